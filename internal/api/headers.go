@@ -1,0 +1,41 @@
+package api
+
+import (
+	"encoding/base64"
+	"net/http"
+	"strings"
+
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
+	HeaderServer + ", " + HeaderDigest + ", Link, Location, Retry-After"
+
+// SetPlaybackHeaders sets the CORS headers that every playback response carries.
+func SetPlaybackHeaders(header http.Header) {
+	header["Access-Control-Allow-Origin"] = []string{"*"}
+	header["Access-Control-Expose-Headers"] = []string{exposedHeaders}
+}
+
+// FormatDigest returns the RFC 9530 Repr-Digest value of digest.
+func FormatDigest(digest segment.Digest) string {
+	return "sha-256=:" + base64.StdEncoding.EncodeToString(digest[:]) + ":"
+}
+
+// GetBearerToken returns the credential of the Authorization header, or "" if it has none.
+func GetBearerToken(header http.Header) string {
+	scheme, credential, _ := strings.Cut(header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(credential)
+}
+
+// GetStreamName returns the validated {stream} path value of request. Its error is a *Problem.
+func GetStreamName(request *http.Request) (string, error) {
+	stream, err := ParseStreamName(request.PathValue("stream"))
+	if err != nil {
+		return "", NewInvalidRequest("%v", err)
+	}
+	return stream, nil
+}

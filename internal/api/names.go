@@ -1,0 +1,64 @@
+// Package api defines the public HTTP contract that nodes and clients share.
+package api
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Route patterns for http.ServeMux.
+const (
+	RouteUpload       = "PUT /v1/streams/{stream}/broadcasts/{broadcast}/segments/{index}"
+	RouteEndBroadcast = "DELETE /v1/streams/{stream}/broadcasts/{broadcast}"
+	RouteHLSIngest    = "/ingest/{stream}/{key}/{file}"
+	RouteLive         = "GET /v1/streams/{stream}/live"
+	RouteLeave        = "DELETE /v1/streams/{stream}/live"
+	RouteSegment      = "GET /v1/streams/{stream}/segments/{number}"
+	RouteHLSEntry     = "GET /hls/{stream}/index.m3u8"
+)
+
+// Header names.
+const (
+	HeaderDuration      = "Bitlark-Duration"
+	HeaderBitrate       = "Bitlark-Bitrate"
+	HeaderSegment       = "Bitlark-Segment"
+	HeaderGap           = "Bitlark-Gap"
+	HeaderDiscontinuity = "Bitlark-Discontinuity"
+	HeaderServer        = "Bitlark-Server"
+	HeaderDigest        = "Repr-Digest"
+)
+
+// Query parameters of watch requests.
+const (
+	QueryAfter  = "after"
+	QueryToken  = "token"
+	QueryRegion = "region"
+	// QueryHops counts the redirects that servers have issued for one join.
+	QueryHops = "hops"
+)
+
+// MaxNameLength is the length limit of a stream name in bytes.
+const MaxNameLength = 64
+
+// UploadResult is the body of a 200 or 201 response to an upload.
+type UploadResult struct {
+	Number uint64 `json:"number"`
+	// UploadURLs are base URLs: the owner first, then fallbacks.
+	UploadURLs []string `json:"upload_urls"`
+}
+
+// ParseStreamName validates name and folds it to lower case.
+func ParseStreamName(name string) (string, error) {
+	if len(name) == 0 || len(name) > MaxNameLength {
+		return "", fmt.Errorf("stream name has %d bytes, expected 1 to %d", len(name), MaxNameLength)
+	}
+	for _, character := range name {
+		switch {
+		case character >= 'a' && character <= 'z', character >= 'A' && character <= 'Z':
+		case character >= '0' && character <= '9', character == '_', character == '-':
+		default:
+			return "", fmt.Errorf("stream name %q contains %q, expected only a-z, 0-9, _ and -", name, character)
+		}
+	}
+	return strings.ToLower(name), nil
+}

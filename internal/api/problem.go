@@ -1,0 +1,88 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// ProblemType identifies the cause of an error response.
+type ProblemType string
+
+// Problem types.
+const (
+	ProblemInvalidRequest  ProblemType = "urn:bitlark:invalid-request"
+	ProblemUnauthorized    ProblemType = "urn:bitlark:unauthorized"
+	ProblemNotFound        ProblemType = "urn:bitlark:not-found"
+	ProblemStreamOffline   ProblemType = "urn:bitlark:stream-offline"
+	ProblemSegmentNotSaved ProblemType = "urn:bitlark:segment-not-saved"
+	ProblemSegmentExpired  ProblemType = "urn:bitlark:segment-expired"
+	ProblemContentConflict ProblemType = "urn:bitlark:content-conflict"
+	ProblemIndexPassed     ProblemType = "urn:bitlark:index-passed"
+	ProblemBroadcastEnded  ProblemType = "urn:bitlark:broadcast-ended"
+	ProblemStreamBusy      ProblemType = "urn:bitlark:stream-busy"
+	ProblemTooLarge        ProblemType = "urn:bitlark:too-large"
+	ProblemRateExceeded    ProblemType = "urn:bitlark:rate-exceeded"
+	ProblemNoCapacity      ProblemType = "urn:bitlark:no-capacity"
+	ProblemStaleReplica    ProblemType = "urn:bitlark:stale-replica"
+	ProblemUnavailable     ProblemType = "urn:bitlark:unavailable"
+)
+
+// Problem is an RFC 9457 error response.
+type Problem struct {
+	Type   ProblemType `json:"type"`
+	Title  string      `json:"title"`
+	Status int         `json:"status"`
+	Detail string      `json:"detail"`
+	// RetryAfter is sent as the Retry-After header, rounded up to whole seconds.
+	RetryAfter time.Duration `json:"-"`
+}
+
+// NewProblem returns a Problem whose Detail is formatted as by fmt.Sprintf.
+func NewProblem(status int, problemType ProblemType, format string, arguments ...any) *Problem {
+	return &Problem{
+		Type:   problemType,
+		Title:  http.StatusText(status),
+		Status: status,
+		Detail: fmt.Sprintf(format, arguments...),
+	}
+}
+
+// NewInvalidRequest returns a 400 Problem.
+func NewInvalidRequest(format string, arguments ...any) *Problem {
+	return NewProblem(http.StatusBadRequest, ProblemInvalidRequest, format, arguments...)
+}
+
+// WithRetryAfter sets p.RetryAfter and returns p.
+func (p *Problem) WithRetryAfter(delay time.Duration) *Problem {
+	p.RetryAfter = delay
+	return p
+}
+
+func (p *Problem) Error() string {
+	return fmt.Sprintf("%d %s: %s", p.Status, p.Title, p.Detail)
+}
+
+// WriteError sends err as a problem response. An err that wraps no *Problem means that the
+// outcome is unknown, and is sent as 503. Every 503 carries Retry-After.
+func WriteError(writer http.ResponseWriter, err error) {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if !isProblem {
+		problem = NewProblem(http.StatusServiceUnavailable, ProblemUnavailable, "%v", err)
+	}
+	header := writer.Header()
+	header.Set("Content-Type", "application/problem+json")
+	header.Set("Cache-Control", "no-store")
+	if problem.RetryAfter > 0 || problem.Status == http.StatusServiceUnavailable {
+		seconds := max((problem.RetryAfter+time.Second-1)/time.Second, 1)
+		header.Set("Retry-After", strconv.FormatInt(int64(seconds), 10))
+	}
+	if problem.Status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
+	writer.WriteHeader(problem.Status)
+	_ = json.NewEncoder(writer).Encode(problem) // A write error means that the client has left.
+}

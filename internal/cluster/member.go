@@ -1,0 +1,51 @@
+// Package cluster defines the nodes and regions of a cluster, and where a stream is saved.
+package cluster
+
+// NodeID identifies a node across restarts.
+type NodeID string
+
+// BootID is random for each process start. A changed BootID means that the node's disk may be
+// empty or rolled back.
+type BootID uint64
+
+// Role is the job of a node process.
+type Role string
+
+// Node roles.
+const (
+	RoleServer    Role = "server"
+	RoleDirectory Role = "directory"
+	RoleMetadata  Role = "metadata"
+)
+
+// Member is the registration of one server or directory node.
+type Member struct {
+	ID          NodeID      `json:"id"`
+	Role        Role        `json:"role"`
+	Region      string      `json:"region"`
+	Coordinates Coordinates `json:"coordinates"`
+	BootID      BootID      `json:"boot_id"`
+	// PublicURL is the base URL for clients, without a trailing slash.
+	PublicURL string `json:"public_url"`
+	// PeerAddress is the host:port for other nodes.
+	PeerAddress string `json:"peer_address"`
+	// CapacityBps is the payload egress capacity in bit/s. It is 0 for a directory node.
+	CapacityBps int64 `json:"capacity_bps"`
+	// Draining is true while the node hands its work to other nodes.
+	Draining bool `json:"draining"`
+	// Live is true while the node holds its etcd lease. It lags a failure by the lease TTL and
+	// is frozen while etcd is unreachable, so it is a hint and never a fence.
+	Live bool `json:"-"`
+}
+
+// StreamLocation names the two servers that save a stream in one epoch.
+type StreamLocation struct {
+	Stream string
+	Epoch  uint64
+	Owner  NodeID
+	Backup NodeID
+	// BitrateBps is the declared peak bitrate of the newest broadcast.
+	BitrateBps int64
+	// Live is false after the newest broadcast has ended.
+	Live bool
+}

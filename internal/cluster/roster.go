@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// RosterSource provides the newest known membership. GetRoster does not block or return nil. It
+// returns the same pointer until the membership changes.
+type RosterSource interface {
+	GetRoster() *Roster
+}
+
+// Roster is an immutable snapshot of the membership. It includes members that are not Live.
+// Callers must not modify the slices that it returns.
+type Roster struct {
+	membersByID    map[NodeID]Member
+	membersByGroup map[memberGroup][]Member
+	coordinates    map[string]Coordinates
+	regions        []string
+}
+
+type memberGroup struct {
+	role   Role
+	region string
+}
+
+// NewRoster indexes members.
+func NewRoster(members []Member) *Roster {
+	roster := &Roster{
+		membersByID:    make(map[NodeID]Member, len(members)),
+		membersByGroup: make(map[memberGroup][]Member),
+		coordinates:    make(map[string]Coordinates),
+	}
+	compareIDs := func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
+	for _, member := range slices.SortedFunc(slices.Values(members), compareIDs) {
+		roster.membersByID[member.ID] = member
+		for _, group := range []memberGroup{{member.Role, member.Region}, {member.Role, AllRegions}} {
+			roster.membersByGroup[group] = append(roster.membersByGroup[group], member)
+		}
+		if roster.coordinates[member.Region] == (Coordinates{}) {
+			roster.coordinates[member.Region] = member.Coordinates
+		}
+	}
+	roster.regions = slices.Sorted(maps.Keys(roster.coordinates))
+	return roster
+}
+
+// AllRegions selects every region in ListMembers.
+const AllRegions = "*"
+
+// GetRoster returns r, so a fixed Roster is a RosterSource.
+func (r *Roster) GetRoster() *Roster { return r }
+
+// GetMember returns the member with id.
+func (r *Roster) GetMember(id NodeID) (Member, bool) {
+	member, found := r.membersByID[id]
+	return member, found
+}
+
+// ListMembers returns the members with role in region, ascending by ID.
+func (r *Roster) ListMembers(role Role, region string) []Member {
+	return r.membersByGroup[memberGroup{role, region}]
+}
+
+// ListRegions returns the region names in ascending order.
+func (r *Roster) ListRegions() []string { return r.regions }
+
+// GetCoordinates returns the position of region, and false if region has no member.
+func (r *Roster) GetCoordinates(region string) (Coordinates, bool) {
+	coordinates, found := r.coordinates[region]
+	return coordinates, found
+}
+
+// ListNearestRegions returns all regions except region, ascending by distance and then by name.
+func (r *Roster) ListNearestRegions(region string) []string {
+	origin := r.coordinates[region]
+	others := slices.DeleteFunc(slices.Clone(r.regions), func(name string) bool { return name == region })
+	slices.SortStableFunc(others, func(a, b string) int {
+		return cmp.Compare(ComputeDistance(origin, r.coordinates[a]), ComputeDistance(origin, r.coordinates[b]))
+	})
+	return others
+}

@@ -1,0 +1,106 @@
+// Package placement decides which servers host each stream and where each viewer goes. Its
+// decisions are deterministic functions of state, time and a random source. It performs no I/O.
+package placement
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// Policy is the routing and planning state of one directory node. RouteViewer and ChooseSources
+// are safe for concurrent use with every method, given one random source per goroutine. The
+// caller serializes all other methods.
+type Policy interface {
+	// SetRoster replaces the membership.
+	SetRoster(now time.Time, roster *cluster.Roster)
+	// SetStream records the location of a live or in-window stream.
+	SetStream(now time.Time, location cluster.StreamLocation)
+	// RemoveStream forgets a stream whose window has expired.
+	RemoveStream(now time.Time, stream string)
+	// ApplyReport records a report of a server in this node's region.
+	ApplyReport(now time.Time, report *ServerReport)
+	// RemoveServer stops routing to a server whose report stream has closed.
+	RemoveServer(now time.Time, server cluster.NodeID)
+	// SummarizeRegion returns the summary that this node sends to other regions.
+	SummarizeRegion(now time.Time, random *rand.Rand) RegionSummary
+	// ApplySummary records the summary of another region.
+	ApplySummary(now time.Time, summary RegionSummary)
+	// RouteViewer chooses a server for one viewer of a stream that SetStream has recorded.
+	RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision
+	// ChooseSources returns the servers from which server should pull stream, best first.
+	ChooseSources(now time.Time, random *rand.Rand, stream string, server cluster.NodeID) []cluster.NodeID
+	// PlanReplicas is called every PlanInterval.
+	PlanReplicas(now time.Time, random *rand.Rand) []Command
+}
+
+// PolicyFactory returns the Policy of the directory node self.
+type PolicyFactory func(self cluster.Member) Policy
+
+// Intervals of the control traffic.
+const (
+	ReportInterval  = 200 * time.Millisecond
+	PlanInterval    = 200 * time.Millisecond
+	SummaryInterval = 500 * time.Millisecond
+)
+
+// ViewerKind selects the admission budget of a viewer.
+type ViewerKind uint8
+
+// Viewer kinds.
+const (
+	// ViewerNew has no valid token.
+	ViewerNew ViewerKind = iota
+	// ViewerDisplaced has a valid token and has lost its server.
+	ViewerDisplaced
+	// ViewerMoving has a slot on a server that is draining its replica.
+	ViewerMoving
+)
+
+// RouteRequest asks for a server for one viewer.
+type RouteRequest struct {
+	Stream string
+	// Region is the viewer's region.
+	Region string
+	Kind   ViewerKind
+	// ViewerID is 0 for ViewerNew.
+	ViewerID uint64
+	// ExcludedServer is the server that the viewer leaves, or "".
+	ExcludedServer cluster.NodeID
+}
+
+// Decision is the answer to a RouteRequest.
+type Decision struct {
+	// Target is a server, or a directory node of another region. It is "" for a refusal.
+	Target cluster.NodeID
+	// RetryAfter is the retry hint of a refusal.
+	RetryAfter time.Duration
+	// Commands are sent at once, so a replica starts while the redirect is in flight.
+	Commands []Command
+}
+
+// CommandKind is the action of a Command.
+type CommandKind uint8
+
+// Command kinds.
+const (
+	// CommandHold starts the replica if it is absent, cancels its drain, and keeps it for
+	// HoldDuration even without viewers.
+	CommandHold CommandKind = iota
+	// CommandDrain moves the replica's viewers to other servers. The replica is removed when
+	// it has no viewer and no subscriber.
+	CommandDrain
+	// CommandSetSources replaces the sources of an existing replica.
+	CommandSetSources
+)
+
+// Command is an idempotent instruction to a server in the directory node's region.
+type Command struct {
+	Kind   CommandKind
+	Server cluster.NodeID
+	Stream string
+	// Sources are ordered best first. The owner and the backup are implicit fallbacks.
+	Sources      []cluster.NodeID
+	HoldDuration time.Duration
+}

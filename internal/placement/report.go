@@ -1,0 +1,55 @@
+package placement
+
+import "bitlark.example/bitlark/internal/cluster"
+
+// ServerReport is the load of one server and the changes to its replicas.
+type ServerReport struct {
+	Server cluster.NodeID
+	Load   ServerLoad
+	// Complete is true if Replicas lists every replica, and false if it lists only changes.
+	Complete       bool
+	Replicas       []ReplicaReport
+	RemovedStreams []string
+}
+
+// ServerLoad is the admission state of one server. Rates are payload bit/s.
+type ServerLoad struct {
+	ViewerCount int
+	// ViewerBps is reserved for admitted viewers.
+	ViewerBps int64
+	// CopyBps is sent to other servers.
+	CopyBps int64
+	// NewViewerFreeBps is what new viewers can still reserve.
+	NewViewerFreeBps int64
+	// DisplacedFreeBps is what displaced viewers can still reserve.
+	DisplacedFreeBps int64
+	// AdmittedCount and RefusedCount are cumulative since the process started.
+	AdmittedCount uint64
+	RefusedCount  uint64
+	Draining      bool
+}
+
+// ReplicaReport is the state of one stream on one server.
+type ReplicaReport struct {
+	Stream      string
+	ViewerCount int
+	// AdmittedCount is cumulative since the replica started.
+	AdmittedCount uint64
+	// Source is "" on the owner and on the backup.
+	Source cluster.NodeID
+	// Depth is the number of hops from the owner or the backup.
+	Depth           int
+	SubscriberCount int
+	// Current is true while the replica has the newest segment and a recent freshness proof.
+	Current  bool
+	Draining bool
+}
+
+// RegionSummary is what a region tells other regions about its free capacity.
+type RegionSummary struct {
+	Region           string
+	NewViewerFreeBps int64
+	DisplacedFreeBps int64
+	// Servers is a sample of the servers with free capacity, as targets for spilled viewers.
+	Servers []cluster.NodeID
+}

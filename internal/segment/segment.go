@@ -1,0 +1,56 @@
+// Package segment defines a saved segment and the freshness proof of its stream.
+package segment
+
+import (
+	"crypto/sha256"
+	"errors"
+	"time"
+)
+
+// WindowDuration is how long a saved segment stays fetchable.
+const WindowDuration = 5 * time.Minute
+
+// Results of a window read. Any other error means that the reader cannot tell.
+var (
+	ErrNotSaved = errors.New("segment is not saved yet")
+	ErrExpired  = errors.New("segment has expired or its number was never used")
+)
+
+// Digest is the SHA-256 of a segment body.
+type Digest = [sha256.Size]byte
+
+// Info describes a segment. It is the same on every server.
+type Info struct {
+	// Number is assigned by the cluster. It starts at 1 and is never reused; 0 means none.
+	Number uint64
+	// PreviousNumber is the number of the preceding saved segment, or 0. It is below Number-1
+	// only after a jump above the reserved ceiling.
+	PreviousNumber uint64
+	// Discontinuity is true if the content does not continue segment PreviousNumber: uploads
+	// were lost, or a new broadcast began.
+	Discontinuity bool
+	// DiscontinuityCount is the number of discontinuities up to and including this segment.
+	DiscontinuityCount uint64
+	Duration           time.Duration
+	ContentType        string
+	Size               int
+	Digest             Digest
+}
+
+// Segment is a saved segment. It is read-only and shared by all of its readers.
+type Segment struct {
+	Info
+	// SavedAt is a lower bound, on this process's monotonic clock, of the first acknowledgement
+	// or delivery of the segment anywhere.
+	SavedAt time.Time
+	Body    []byte
+}
+
+// Proof states that at ValidAt no segment above NewestNumber had been saved.
+type Proof struct {
+	NewestNumber uint64
+	// Ended is true if the broadcast ended with NewestNumber.
+	Ended bool
+	// ValidAt is a lower bound on this process's monotonic clock.
+	ValidAt time.Time
+}
