@@ -1,6 +1,8 @@
 // Package cluster defines the nodes and regions of a cluster, and where a stream is saved.
 package cluster
 
+import "errors"
+
 // NodeID identifies a node across restarts.
 type NodeID string
 
@@ -49,3 +51,6 @@ type StreamLocation struct {
 	// Live is false after the newest broadcast has ended.
 	Live bool
 }
+
+// ErrStreamUnknown indicates that a stream is neither live nor in the window.
+var ErrStreamUnknown = errors.New("stream is offline or unknown")
