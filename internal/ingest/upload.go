@@ -1,0 +1,30 @@
+// Package ingest saves uploaded segments on two servers, numbers them, and serves the window.
+package ingest
+
+import "time"
+
+// Upload is one segment of a broadcast.
+type Upload struct {
+	Stream string
+	// Key is the stream key.
+	Key         string
+	BroadcastID string
+	// Index counts the uploads of the broadcast from 0.
+	Index uint64
+	// Duration is the media duration of Body. 0 selects 2 s.
+	Duration time.Duration
+	// BitrateBps is the declared peak bitrate. 0 selects Options.MaxBitrateBps.
+	BitrateBps  int64
+	ContentType string
+	// Body must not be modified after the call that receives it.
+	Body []byte
+}
+
+// Result describes a saved upload.
+type Result struct {
+	Number uint64
+	// Created is false for a retry of an upload that was already saved.
+	Created bool
+	// UploadURLs are base URLs: the owner first, then fallbacks.
+	UploadURLs []string
+}
