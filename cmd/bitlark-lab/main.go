@@ -1,0 +1,27 @@
+// Command bitlark-lab drives workloads against Bitlark, checks the promises and reports figures.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists the subcommands. Each has a method Run(context.Context) error.
+type commands struct {
+}
+
+func main() {
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stopSignals()
+	parsed := kong.Parse(&commands{},
+		kong.Name("bitlark-lab"),
+		kong.Description("Drive workloads against Bitlark, check its promises and report figures."),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.ShortUsageOnError(),
+	)
+	parsed.FatalIfErrorf(parsed.Run())
+}
