@@ -1,0 +1,40 @@
+// Package segmentlog stores segments durably in append-only files that all streams share.
+// docs/storage.md describes the format and the recovery rules.
+package segmentlog
+
+import "errors"
+
+// Limits of one entry, in bytes.
+const (
+	MaxStreamBytes   = 255
+	MaxMetadataBytes = 64 << 10
+	MaxBodyBytes     = 1 << 30
+)
+
+// Errors of a Log. Match them with errors.Is.
+var (
+	ErrNotFound = errors.New("entry not found")
+	// ErrCorrupt indicates that an entry failed its checksum or could not be read from the disk.
+	ErrCorrupt = errors.New("entry is corrupt")
+	// ErrInvalidEntry indicates an empty stream name or an entry above a size limit.
+	ErrInvalidEntry = errors.New("invalid entry")
+	// ErrLocked indicates that another Log has the directory open.
+	ErrLocked = errors.New("directory is in use by another process")
+	// ErrUnsupportedVersion indicates a file in a format that this build cannot read.
+	ErrUnsupportedVersion = errors.New("unsupported file format version")
+	ErrClosed             = errors.New("log is closed")
+)
+
+// Key identifies an entry.
+type Key struct {
+	Stream string
+	Epoch  uint64
+	Number uint64
+}
+
+// Entry is one stored record. Metadata and Body are opaque, and either may be empty.
+type Entry struct {
+	Key
+	Metadata []byte
+	Body     []byte
+}

@@ -1,0 +1,2 @@
+// Package memfs is an in-memory segmentlog.FS that simulates power loss and disk errors.
+package memfs
