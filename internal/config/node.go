@@ -1,0 +1,156 @@
+// Package config defines and validates the settings of each node role.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/credentials"
+)
+
+const minSecretLength = 16
+
+// Common holds the settings of every role.
+type Common struct {
+	ID         string `help:"Unique name of this node, which it keeps across restarts."`
+	Listen     string `help:"Address of the public HTTP listener." default:":8080"`
+	SecretFile string `help:"File with the cluster secrets, one on each line. The first signs; all verify." type:"path"`
+}
+
+// Node holds the settings of a server or a directory node.
+type Node struct {
+	Common `embed:""`
+
+	Region    string  `help:"Name of this node's region."`
+	Latitude  float64 `help:"Latitude of the region in degrees, to order regions by distance."`
+	Longitude float64 `help:"Longitude of the region in degrees."`
+
+	PublicURL   string `help:"Base URL at which clients reach this node."`
+	TLSCertFile string `help:"PEM certificate of the public listener. It is reloaded when it changes." type:"path" name:"tls-cert-file"`
+	TLSKeyFile  string `help:"PEM key of the public listener." type:"path" name:"tls-key-file"`
+
+	PeerListen  string `help:"Address of the internal listener." default:":7070"`
+	PeerAddress string `help:"host:port at which other nodes reach the internal listener."`
+	// PeerPlaintext saves one round trip on each new internal connection and the encryption of
+	// copies. It is off because uploads carry stream keys between nodes. Turn it on only in a
+	// trusted network; the lab does, so that its link emulator can see segment bodies. See
+	// journal/peer-transport.md.
+	PeerPlaintext bool `help:"Do not encrypt internal connections. All nodes must agree."`
+
+	EtcdEndpoints []string `help:"Client URLs of the etcd members, nearest first."`
+}
+
+// Server holds the settings of a server.
+type Server struct {
+	Node `embed:""`
+
+	DataDir            string  `help:"Directory of the segment log." type:"path"`
+	CapacityMbps       float64 `help:"Payload egress capacity in Mbit/s." default:"1000"`
+	MaxBitrateMbps     float64 `help:"Highest bitrate that a broadcast may declare, and the default, in Mbit/s." default:"10"`
+	MaxSegmentBytes    int     `help:"Size limit of one upload." default:"16777216"`
+	MaxSlotsPerAddress int     `help:"Viewer slots that one client address may hold on this server; 0 is unlimited. Loopback is exempt." default:"256"`
+}
+
+// Directory holds the settings of a directory node.
+type Directory struct {
+	Node `embed:""`
+
+	AdminTokenFile string `help:"File with the admin token." type:"path"`
+}
+
+// NewDefault returns the default settings of one role.
+func NewDefault[T Server | Directory | Metadata]() T {
+	var settings T
+	if err := kong.ApplyDefaults(&settings); err != nil {
+		panic(fmt.Sprintf("default tags of %T are invalid: %v", settings, err))
+	}
+	return settings
+}
+
+// ReadSecrets returns the cluster secrets.
+func (c Common) ReadSecrets() (credentials.Secrets, error) {
+	return readSecretFile("secret-file", c.SecretFile)
+}
+
+// ReadAdminToken returns the admin token.
+func (d Directory) ReadAdminToken() (string, error) {
+	tokens, err := readSecretFile("admin-token-file", d.AdminTokenFile)
+	if err != nil {
+		return "", err
+	}
+	if len(tokens) != 1 {
+		return "", fmt.Errorf("admin-token-file %q has %d tokens, expected 1", d.AdminTokenFile, len(tokens))
+	}
+	return string(tokens[0]), nil
+}
+
+func readSecretFile(key, path string) (credentials.Secrets, error) {
+	if path == "" {
+		return nil, fmt.Errorf("%s is required; create one with: head -c 32 /dev/urandom | base64", key)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	var secrets credentials.Secrets
+	for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
+		secret := strings.TrimSpace(line)
+		if secret == "" {
+			continue
+		}
+		if len(secret) < minSecretLength {
+			return nil, fmt.Errorf("%s %q has a line of %d characters, expected at least %d", key, path, len(secret), minSecretLength)
+		}
+		secrets = append(secrets, []byte(secret))
+	}
+	if len(secrets) == 0 {
+		return nil, fmt.Errorf("%s %q is empty", key, path)
+	}
+	return secrets, nil
+}
+
+func (n Node) checkNode() error {
+	problems := []error{
+		checkName("id", n.ID),
+		checkName("region", n.Region),
+		checkRange("latitude", n.Latitude, -90, 90),
+		checkRange("longitude", n.Longitude, -180, 180),
+		checkBaseURL("public-url", n.PublicURL),
+		checkAddress("peer-address", n.PeerAddress),
+		checkRequired("etcd-endpoints", strings.Join(n.EtcdEndpoints, "")),
+	}
+	for _, endpoint := range n.EtcdEndpoints {
+		problems = append(problems, checkBaseURL("etcd-endpoints", endpoint))
+	}
+	if (n.TLSCertFile == "") != (n.TLSKeyFile == "") {
+		problems = append(problems, errors.New("tls-cert-file and tls-key-file must be set together"))
+	}
+	return errors.Join(problems...)
+}
+
+// CheckSettings reports every invalid setting by its key.
+func (d Directory) CheckSettings() error { return d.checkNode() }
+
+// CheckSettings reports every invalid setting by its key.
+func (s Server) CheckSettings() error {
+	return errors.Join(
+		s.checkNode(),
+		checkRequired("data-dir", s.DataDir),
+		checkRange("capacity-mbps", s.CapacityMbps, 1e-6, 1e7),
+		checkRange("max-bitrate-mbps", s.MaxBitrateMbps, 1e-6, 1e4),
+		checkRange("max-segment-bytes", s.MaxSegmentBytes, 1, 128<<20),
+		checkRange("max-slots-per-address", s.MaxSlotsPerAddress, 0, 1<<30),
+	)
+}
+
+func checkName(key, value string) error {
+	if folded, err := api.ParseStreamName(value); err != nil || folded != value {
+		return fmt.Errorf("%s is %q, expected 1 to %d characters of a-z, 0-9, _ and -", key, value, api.MaxNameLength)
+	}
+	return nil
+}

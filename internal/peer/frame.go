@@ -1,0 +1,53 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+)
+
+// MaxMessageBytes limits the header and payload of one message together.
+const MaxMessageBytes = 256 << 20
+
+const (
+	framePrefixBytes = 9
+	frameMessage     = 0
+	frameHeartbeat   = 1
+)
+
+// frame is encoded as its kind, two 32-bit lengths, the header and the payload.
+type frame struct {
+	kind    byte
+	header  []byte
+	payload []byte
+}
+
+func (f frame) getSize() int { return len(f.header) + len(f.payload) }
+
+func writeFrame(writer *bufio.Writer, message frame) error {
+	prefix := append(writer.AvailableBuffer(), message.kind)
+	prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(message.header)))
+	prefix = binary.BigEndian.AppendUint32(prefix, uint32(len(message.payload)))
+	_, _ = writer.Write(prefix) // A bufio.Writer repeats its first error.
+	_, _ = writer.Write(message.header)
+	_, err := writer.Write(message.payload)
+	return err
+}
+
+func readFrame(reader io.Reader) (frame, error) {
+	var prefix [framePrefixBytes]byte
+	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+		return frame{}, err
+	}
+	headerBytes := int64(binary.BigEndian.Uint32(prefix[1:]))
+	size := headerBytes + int64(binary.BigEndian.Uint32(prefix[5:]))
+	if size > MaxMessageBytes {
+		return frame{}, fmt.Errorf("message has %d bytes, above the limit of %d", size, MaxMessageBytes)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return frame{}, err
+	}
+	return frame{kind: prefix[0], header: body[:headerBytes:headerBytes], payload: body[headerBytes:]}, nil
+}

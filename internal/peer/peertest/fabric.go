@@ -1,0 +1,89 @@
+// Package peertest connects peer.Networks in memory, so tests can run under testing/synctest.
+package peertest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc/test/bufconn"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/peer"
+)
+
+const connectionBufferBytes = 64 << 10
+
+// Fabric is an in-memory network whose addresses are node IDs.
+type Fabric struct {
+	Roster *cluster.Roster
+	// WrapConn, if set, wraps each dialed connection, for fault injection.
+	WrapConn func(from, to cluster.NodeID, connection net.Conn) net.Conn
+
+	mu        sync.Mutex // Guards listeners.
+	listeners map[string]*bufconn.Listener
+}
+
+// NewFabric returns a Fabric of members. It sets their PeerAddress.
+func NewFabric(members ...cluster.Member) *Fabric {
+	for index := range members {
+		members[index].PeerAddress = string(members[index].ID)
+	}
+	return &Fabric{Roster: cluster.NewRoster(members), listeners: make(map[string]*bufconn.Listener)}
+}
+
+// NewOptions opens the listener of node id and returns the options of its Network.
+func (f *Fabric) NewOptions(id cluster.NodeID) peer.Options {
+	listener := bufconn.Listen(connectionBufferBytes)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.listeners[string(id)] = listener
+	return peer.Options{
+		Self:     id,
+		Roster:   f.Roster,
+		Secrets:  credentials.Secrets{[]byte("test secret")},
+		Listener: listener,
+		Dial:     func(ctx context.Context, address string) (net.Conn, error) { return f.dialAddress(ctx, id, address) },
+		Logger:   slog.New(slog.DiscardHandler),
+	}
+}
+
+// StartNetwork runs the Network of node id until the test ends.
+func (f *Fabric) StartNetwork(t testing.TB, id cluster.NodeID) *peer.Network {
+	network := peer.NewNetwork(f.NewOptions(id))
+	StartService(t, network.Run)
+	return network
+}
+
+// StartService runs run until the test ends or stop is called, and fails the test on its error.
+func StartService(t testing.TB, run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; err != nil {
+			t.Errorf("service failed: %v", err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func (f *Fabric) dialAddress(ctx context.Context, from cluster.NodeID, address string) (net.Conn, error) {
+	f.mu.Lock()
+	listener := f.listeners[address]
+	f.mu.Unlock()
+	if listener == nil {
+		return nil, fmt.Errorf("no listener at %q", address)
+	}
+	connection, err := listener.DialContext(ctx)
+	if err != nil || f.WrapConn == nil {
+		return connection, err
+	}
+	return f.WrapConn(from, cluster.NodeID(address), connection), nil
+}

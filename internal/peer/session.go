@@ -1,0 +1,225 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	heartbeatInterval = 4 * time.Second
+	// silenceTimeout ends a session whose peer has sent nothing, or accepted nothing. It replaces
+	// TCP's retransmission backoff, which would delay recovery after a long partition.
+	silenceTimeout = 15 * time.Second
+	idleTimeout    = 10 * time.Minute
+	// minSessionDuration spaces the dials to a peer that refuses or rejects connections.
+	minSessionDuration = 100 * time.Millisecond
+	maxQueuedFrames    = 1 << 16
+	maxQueuedBytes     = MaxMessageBytes
+	bufferBytes        = 8 << 10
+)
+
+// session is the send queue and the connections of one peer. It writes to one connection, and
+// also reads a second one if both nodes dialed at the same time.
+type session struct {
+	messenger *Messenger
+	peer      cluster.NodeID
+	accepted  *Conn // Nil if this node dials.
+	createdAt time.Time
+	ctx       context.Context
+	cancel    context.CancelFunc
+	done      chan struct{} // Closed after HandleDisconnect.
+	queued    chan struct{} // Signals the writer.
+	attached  chan *Conn    // Holds the peer's simultaneous dial.
+	// lastReadAt and lastMessageAt are durations since createdAt.
+	lastReadAt    atomic.Int64
+	lastMessageAt atomic.Int64
+
+	mu           sync.Mutex // Guards the fields below.
+	queue        []frame
+	queuedBytes  int
+	allowsAttach bool
+}
+
+func newSession(messenger *Messenger, peer cluster.NodeID, accepted *Conn) *session {
+	ctx, cancel := context.WithCancel(messenger.lifetime)
+	return &session{
+		messenger:    messenger,
+		peer:         peer,
+		accepted:     accepted,
+		createdAt:    time.Now(),
+		ctx:          ctx,
+		cancel:       cancel,
+		done:         make(chan struct{}),
+		queued:       make(chan struct{}, 1),
+		attached:     make(chan *Conn, 1),
+		allowsAttach: accepted == nil,
+	}
+}
+
+func (s *session) enqueueFrame(message frame) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) >= maxQueuedFrames || s.queuedBytes+message.getSize() > maxQueuedBytes {
+		return false
+	}
+	s.queue = append(s.queue, message)
+	s.queuedBytes += message.getSize()
+	select {
+	case s.queued <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (s *session) takeQueue() []frame {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	queue := s.queue
+	s.queue, s.queuedBytes = nil, 0
+	return queue
+}
+
+// attachConnection reports whether connection can be the peer's half of a simultaneous dial,
+// and takes it if so.
+func (s *session) attachConnection(connection *Conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.allowsAttach || s.ctx.Err() != nil || time.Since(s.createdAt) > handshakeTimeout {
+		return false
+	}
+	s.allowsAttach = false
+	s.attached <- connection
+	return true
+}
+
+func (s *session) runSession() {
+	defer close(s.done)
+	earliestEnd := time.After(minSessionDuration)
+	var readers sync.WaitGroup
+	if s.accepted == nil {
+		readers.Go(s.readAttachedConnection)
+	}
+	connection, err := s.openConnection()
+	if err == nil {
+		readers.Go(func() { s.readFrames(connection) })
+		err = s.writeFrames(connection)
+	}
+	s.cancel()
+	readers.Wait()
+	s.messenger.network.options.Logger.Debug("peer session ended", "peer", s.peer, "protocol", s.messenger.protocol, "error", err)
+	s.messenger.handler.HandleDisconnect(s.peer)
+	if s.accepted == nil {
+		select {
+		case <-earliestEnd:
+		case <-s.messenger.lifetime.Done():
+		}
+	}
+}
+
+func (s *session) openConnection() (net.Conn, error) {
+	if s.accepted != nil {
+		return s.accepted, nil
+	}
+	return s.messenger.network.Dial(s.ctx, s.peer, s.messenger.protocol)
+}
+
+func (s *session) readAttachedConnection() {
+	select {
+	case connection := <-s.attached:
+		s.readFrames(connection)
+	case <-s.ctx.Done():
+		s.mu.Lock()
+		s.allowsAttach = false
+		s.mu.Unlock()
+		if len(s.attached) > 0 {
+			(<-s.attached).Close()
+		}
+	}
+}
+
+// readFrames closes connection when the session ends, and ends the session when connection fails.
+func (s *session) readFrames(connection net.Conn) {
+	defer s.cancel()
+	context.AfterFunc(s.ctx, func() { connection.Close() })
+	reader := bufio.NewReaderSize(&activityReader{connection: connection, session: s}, bufferBytes)
+	for {
+		message, err := readFrame(reader)
+		if err != nil || s.ctx.Err() != nil {
+			return
+		}
+		if message.kind == frameMessage {
+			s.recordTime(&s.lastMessageAt)
+			s.messenger.handler.HandleMessage(s.peer, message.header, message.payload)
+		}
+	}
+}
+
+func (s *session) writeFrames(connection net.Conn) error {
+	writer := bufio.NewWriterSize(connection, bufferBytes)
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	var lastWriteAt time.Time
+	for {
+		var frames []frame
+		select {
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-s.queued:
+			frames = s.takeQueue()
+			s.recordTime(&s.lastMessageAt)
+		case <-ticker.C:
+			if err := s.checkActivity(); err != nil {
+				return err
+			}
+			if time.Since(lastWriteAt) > heartbeatInterval/2 {
+				frames = []frame{{kind: frameHeartbeat}}
+			}
+		}
+		for _, message := range frames {
+			lastWriteAt = time.Now()
+			if err := connection.SetWriteDeadline(lastWriteAt.Add(silenceTimeout)); err != nil {
+				return err
+			}
+			if err := writeFrame(writer, message); err != nil {
+				return err
+			}
+		}
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) recordTime(timestamp *atomic.Int64) {
+	timestamp.Store(int64(time.Since(s.createdAt)))
+}
+
+func (s *session) checkActivity() error {
+	age := time.Since(s.createdAt)
+	if age-time.Duration(s.lastReadAt.Load()) > silenceTimeout {
+		return errors.New("peer is silent")
+	}
+	if age-time.Duration(s.lastMessageAt.Load()) > idleTimeout {
+		return errors.New("session is idle")
+	}
+	return nil
+}
+
+// activityReader records each read, so a large message on a slow link does not count as silence.
+type activityReader struct {
+	connection net.Conn
+	session    *session
+}
+
+func (r *activityReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.connection.Read(buffer)
+	r.session.recordTime(&r.session.lastReadAt)
+	return byteCount, err
+}
