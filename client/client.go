@@ -1,0 +1,131 @@
+// Package client publishes to, watches and administers a Bitlark cluster over its public HTTP
+// API. Publisher and Viewer fail over between nodes without help from their caller.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// Problem is an error response of the cluster. Extract it from an error with errors.As.
+type Problem = api.Problem
+
+// ErrClosed is returned by a Viewer or Publisher after Close.
+var ErrClosed = errors.New("client is closed")
+
+const (
+	// maxDocumentBytes limits the JSON response bodies that the client reads.
+	maxDocumentBytes = 1 << 20
+	minBackoff       = 50 * time.Millisecond
+	maxBackoff       = time.Second
+	maxRetryAfter    = time.Minute
+)
+
+func validateBaseURLs(baseURLs []string) error {
+	if len(baseURLs) == 0 {
+		return errors.New("no cluster URL is given, expected at least one")
+	}
+	for _, baseURL := range baseURLs {
+		// The check is textual because a process may create millions of viewers.
+		scheme, remainder, _ := strings.Cut(baseURL, "://")
+		host := strings.TrimSuffix(remainder, "/")
+		if (scheme != "http" && scheme != "https") || host == "" || strings.ContainsAny(host, "/?#@ ") {
+			return fmt.Errorf("cluster URL %q is invalid, expected http://host[:port] or https://host[:port]", baseURL)
+		}
+	}
+	return nil
+}
+
+func joinURL(baseURL, path string) string {
+	return strings.TrimSuffix(baseURL, "/") + path
+}
+
+func selectTransport(transport http.RoundTripper) http.RoundTripper {
+	if transport == nil {
+		return http.DefaultTransport
+	}
+	return transport
+}
+
+// discardBody reads a short body to its end, which keeps the connection reusable.
+func discardBody(response *http.Response) {
+	if response.ContentLength != 0 {
+		_, _ = io.CopyN(io.Discard, response.Body, maxDocumentBytes) // An error only costs the connection.
+	}
+}
+
+func decodeDocument(response *http.Response, document any) error {
+	defer discardBody(response)
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(document); err != nil {
+		return fmt.Errorf("decode body of status %d: %w", response.StatusCode, err)
+	}
+	return nil
+}
+
+// readProblem converts an error response, which may come from a proxy, to a Problem.
+func readProblem(response *http.Response) *Problem {
+	problem := &Problem{}
+	if decodeDocument(response, problem) != nil {
+		problem = &Problem{Detail: "the response has no problem document"}
+	}
+	problem.Status = response.StatusCode
+	problem.Title = http.StatusText(response.StatusCode)
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
+		problem.RetryAfter = min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	return problem
+}
+
+// isTransient reports whether another node, or the same node later, may accept the request.
+func isTransient(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return !isProblem || problem.Status >= http.StatusInternalServerError || problem.Status == http.StatusRequestTimeout
+}
+
+func getRetryAfter(err error) time.Duration {
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		return problem.RetryAfter
+	}
+	return 0
+}
+
+// computeBackoff returns the jittered delay after failureCount consecutive failures. The first
+// two failures are retried at once, because the retry goes to another node.
+func computeBackoff(failureCount int) time.Duration {
+	if failureCount <= 2 {
+		return 0
+	}
+	limit := min(minBackoff<<min(failureCount-3, 8), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+// sleepFor waits for delay, and returns the cause of ctx if that ends first.
+func sleepFor(ctx context.Context, delay time.Duration) error {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// stripURL removes the URL, which may contain a token, from an error of package url or http.
+func stripURL(err error) error {
+	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
+		return urlError.Err
+	}
+	return err
+}

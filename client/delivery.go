@@ -1,0 +1,139 @@
+package client
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// maxSegmentBytes limits the memory that one response can make a Viewer allocate.
+const maxSegmentBytes = 256 << 20
+
+// ErrDigestMismatch indicates a segment body that does not match its Repr-Digest header. A
+// Viewer reports it to OnRetry and fetches the segment from another server.
+var ErrDigestMismatch = errors.New("segment body does not match its digest")
+
+// Gap is an inclusive range of segment numbers that the server skipped. The zero value is empty.
+type Gap struct {
+	First, Last uint64
+}
+
+// CountSegments returns the number of skipped segments.
+func (g Gap) CountSegments() uint64 {
+	if g.First == 0 {
+		return 0
+	}
+	return g.Last - g.First + 1
+}
+
+// Delivery is one segment as the server sent it. The Viewer neither drops nor reorders any.
+type Delivery struct {
+	Stream string
+	Number uint64
+	Gap    Gap
+	// Discontinuity is true if Body does not continue the previous delivery.
+	Discontinuity bool
+	// Server is the ID of the server that sent the segment.
+	Server      string
+	ContentType string
+	// Digest is the verified SHA-256 of Body.
+	Digest [sha256.Size]byte
+	// Body belongs to the caller.
+	Body []byte
+}
+
+// readDelivery parses the headers of a 200 response, and reads its content from body.
+func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
+	header := response.Header
+	delivery := Delivery{
+		Discontinuity: header.Get(api.HeaderDiscontinuity) == "1",
+		Server:        header.Get(api.HeaderServer),
+		ContentType:   header.Get("Content-Type"),
+	}
+	var err error
+	if delivery.Number, err = strconv.ParseUint(header.Get(api.HeaderSegment), 10, 64); err != nil {
+		return Delivery{}, fmt.Errorf("parse %s header: %w", api.HeaderSegment, err)
+	}
+	if delivery.Gap, err = parseGap(header.Get(api.HeaderGap)); err != nil {
+		return Delivery{}, err
+	}
+	if delivery.Body, err = readSegmentBody(body, response.ContentLength); err != nil {
+		return Delivery{}, fmt.Errorf("read segment %d: %w", delivery.Number, err)
+	}
+	delivery.Digest = sha256.Sum256(delivery.Body)
+	if !strings.Contains(header.Get(api.HeaderDigest), api.FormatDigest(delivery.Digest)) {
+		return Delivery{}, fmt.Errorf("segment %d: %w", delivery.Number, ErrDigestMismatch)
+	}
+	return delivery, nil
+}
+
+func readSegmentBody(body io.Reader, contentLength int64) ([]byte, error) {
+	if contentLength > maxSegmentBytes {
+		return nil, fmt.Errorf("body has %d bytes, expected at most %d", contentLength, maxSegmentBytes)
+	}
+	if contentLength >= 0 {
+		content := make([]byte, contentLength)
+		_, err := io.ReadFull(body, content)
+		return content, err
+	}
+	// A body that is truncated at the limit fails the digest check.
+	var content bytes.Buffer
+	_, err := content.ReadFrom(io.LimitReader(body, maxSegmentBytes))
+	return content.Bytes(), err
+}
+
+func parseGap(value string) (Gap, error) {
+	if value == "" {
+		return Gap{}, nil
+	}
+	firstText, lastText, _ := strings.Cut(value, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 64)
+	last, lastErr := strconv.ParseUint(lastText, 10, 64)
+	if firstErr != nil || lastErr != nil || first == 0 || last < first {
+		return Gap{}, fmt.Errorf("%s header is %q, expected FIRST-LAST with 1 <= FIRST <= LAST", api.HeaderGap, value)
+	}
+	return Gap{First: first, Last: last}, nil
+}
+
+// parseNextLink returns the target of the Link header with rel="next", resolved against base.
+func parseNextLink(base *url.URL, header http.Header) (*url.URL, error) {
+	for _, value := range header["Link"] {
+		for {
+			_, remainder, hasLink := strings.Cut(value, "<")
+			if !hasLink {
+				break
+			}
+			var reference string
+			reference, value, _ = strings.Cut(remainder, ">")
+			parameters, _, _ := strings.Cut(value, ",")
+			if strings.Contains(parameters, `rel="next"`) || strings.Contains(parameters, "rel=next") {
+				return resolveReference(base, reference)
+			}
+		}
+	}
+	return nil, errors.New(`response has no Link header with rel="next"`)
+}
+
+func resolveReference(base *url.URL, reference string) (*url.URL, error) {
+	target, err := url.Parse(reference)
+	if err != nil {
+		return nil, fmt.Errorf("parse URL of the next request: %w", stripURL(err))
+	}
+	switch {
+	case target.IsAbs():
+	case target.Host == "" && strings.HasPrefix(target.Path, "/"):
+		// The usual form, which needs none of the allocations of ResolveReference.
+		target.Scheme, target.Host = base.Scheme, base.Host
+	default:
+		target = base.ResolveReference(target)
+	}
+	return target, nil
+}

@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// DefaultMaxBacklog is the backlog that the cluster accepts at once.
+const DefaultMaxBacklog = 15 * time.Second
+
+// closeTimeout bounds Publisher.Close.
+const closeTimeout = 5 * time.Second
+
+// ErrSegmentDropped indicates that a segment was not acknowledged within MaxBacklog. It may or may
+// not be saved. The broadcast continues, with a discontinuity if the segment is lost.
+var ErrSegmentDropped = errors.New("segment was not acknowledged within the backlog limit")
+
+// PublisherOptions configures a Publisher.
+type PublisherOptions struct {
+	// URLs are base URLs of directory nodes or servers, in order of preference.
+	URLs   []string
+	Stream string
+	Key    string
+	// BitrateBps is the peak bitrate, which servers reserve for each viewer. 0 selects the
+	// cluster's maximum.
+	BitrateBps int64
+	// MaxBacklog is the age at which an unacknowledged segment is dropped, so that a broadcast
+	// returns to live after an outage. Default: DefaultMaxBacklog.
+	MaxBacklog time.Duration
+	// Transport must allow concurrent calls. Default: http.DefaultTransport.
+	Transport http.RoundTripper
+	// OnRetry, if set, is called by Publish with each failure that it handles itself.
+	OnRetry func(cause error)
+}
+
+// Segment is one upload.
+type Segment struct {
+	// Body must not be modified after Publish is called.
+	Body []byte
+	// Duration is the media duration. 0 selects 2 s.
+	Duration    time.Duration
+	ContentType string
+	// Discontinuity is true if Body does not continue the previous segment.
+	Discontinuity bool
+	// CompletedAt is when the encoder finished the segment; MaxBacklog counts from it. The zero
+	// value selects the time of the call.
+	CompletedAt time.Time
+}
+
+// Publisher uploads the segments of one stream in order. It is not safe for concurrent use.
+type Publisher struct {
+	options     PublisherOptions
+	baseURLs    []string // The latest upload_urls, then options.URLs.
+	broadcastID string
+	nextIndex   uint64
+	isClosed    bool
+}
+
+// NewPublisher validates options. It sends no request; the first Publish starts the broadcast.
+func NewPublisher(options PublisherOptions) (*Publisher, error) {
+	if err := validateBaseURLs(options.URLs); err != nil {
+		return nil, err
+	}
+	var err error
+	if options.Stream, err = api.ParseStreamName(options.Stream); err != nil {
+		return nil, err
+	}
+	if options.Key == "" || strings.ContainsFunc(options.Key, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, errors.New("stream key is empty or contains a character other than visible ASCII")
+	}
+	if options.BitrateBps < 0 {
+		return nil, fmt.Errorf("bitrate is %d bit/s, expected 0 or more", options.BitrateBps)
+	}
+	options.Transport = selectTransport(options.Transport)
+	if options.MaxBacklog <= 0 {
+		options.MaxBacklog = DefaultMaxBacklog
+	}
+	if options.OnRetry == nil {
+		options.OnRetry = func(error) {}
+	}
+	publisher := &Publisher{options: options, baseURLs: options.URLs}
+	publisher.startBroadcast()
+	return publisher, nil
+}
+
+// GetBroadcastID returns the ID of the current broadcast. It changes when the cluster has ended
+// the broadcast and Publish starts another.
+func (p *Publisher) GetBroadcastID() string {
+	return p.broadcastID
+}
+
+// Publish returns the number of segment once it is saved on two servers. It retries at other
+// nodes until ctx ends or the segment is older than MaxBacklog (ErrSegmentDropped). A permanent
+// rejection, such as a bad key or an oversized body, is a *Problem. The Publisher remains usable
+// after any error.
+func (p *Publisher) Publish(ctx context.Context, segment Segment) (uint64, error) {
+	if p.isClosed {
+		return 0, ErrClosed
+	}
+	if segment.CompletedAt.IsZero() {
+		segment.CompletedAt = time.Now()
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, segment.CompletedAt.Add(p.options.MaxBacklog), ErrSegmentDropped)
+	defer cancel()
+	if segment.Discontinuity && p.nextIndex > 0 {
+		p.nextIndex++ // The cluster marks an unused index as a discontinuity.
+	}
+	// An index is used once even if its outcome is unknown.
+	defer func() { p.nextIndex++ }()
+
+	for rejectionCount := 1; ; rejectionCount++ {
+		result, err := p.newUploadRequest(segment).sendUntilFinal(ctx)
+		if err == nil {
+			p.setUploadURLs(result.UploadURLs)
+			return result.Number, nil
+		}
+		if ctx.Err() == nil && p.resolveRejection(err) {
+			p.options.OnRetry(err)
+			sleepErr := sleepFor(ctx, max(getRetryAfter(err), computeBackoff(rejectionCount)))
+			if sleepErr == nil {
+				continue
+			}
+			err = errors.Join(sleepErr, err)
+		}
+		return 0, fmt.Errorf("publish index %d of stream %s: %w", p.nextIndex, p.options.Stream, err)
+	}
+}
+
+// Close ends the broadcast. If it fails, the cluster ends the broadcast after 90 s.
+func (p *Publisher) Close(ctx context.Context) error {
+	wasClosed := p.isClosed
+	p.isClosed = true
+	if wasClosed || p.nextIndex == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	_, err := p.newRequest(http.MethodDelete, "").sendUntilFinal(ctx)
+	problem, isProblem := errors.AsType[*Problem](err)
+	if err == nil || (isProblem && (problem.Type == api.ProblemBroadcastEnded || problem.Status == http.StatusNotFound)) {
+		return nil
+	}
+	return fmt.Errorf("end broadcast of stream %s: %w", p.options.Stream, err)
+}
+
+// resolveRejection prepares another attempt after err, and reports whether one can succeed.
+func (p *Publisher) resolveRejection(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if !isProblem {
+		return false
+	}
+	switch problem.Type {
+	case api.ProblemBroadcastEnded:
+		p.startBroadcast()
+	case api.ProblemContentConflict, api.ProblemIndexPassed:
+		p.nextIndex++ // These bytes are not saved under this index, and never will be.
+	case api.ProblemStreamBusy:
+	default:
+		return problem.Status == http.StatusTooManyRequests
+	}
+	return true
+}
+
+func (p *Publisher) startBroadcast() {
+	p.broadcastID, p.nextIndex = strings.ToLower(rand.Text()), 0
+}
+
+func (p *Publisher) setUploadURLs(uploadURLs []string) {
+	if validateBaseURLs(uploadURLs) != nil {
+		return
+	}
+	p.baseURLs = uploadURLs
+	for _, baseURL := range p.options.URLs {
+		if !slices.Contains(uploadURLs, joinURL(baseURL, "")) {
+			p.baseURLs = append(p.baseURLs, baseURL)
+		}
+	}
+}
+
+func (p *Publisher) newRequest(method, pathSuffix string) *hedgedRequest {
+	return &hedgedRequest{
+		transport: p.options.Transport,
+		baseURLs:  p.baseURLs,
+		method:    method,
+		path:      "/v1/streams/" + p.options.Stream + "/broadcasts/" + p.broadcastID + pathSuffix,
+		header:    http.Header{"Authorization": {"Bearer " + p.options.Key}},
+		onRetry:   p.options.OnRetry,
+	}
+}
+
+func (p *Publisher) newUploadRequest(segment Segment) *hedgedRequest {
+	request := p.newRequest(http.MethodPut, "/segments/"+strconv.FormatUint(p.nextIndex, 10))
+	request.body = segment.Body
+	if segment.Duration != 0 {
+		request.header.Set(api.HeaderDuration, strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64))
+	}
+	if p.options.BitrateBps != 0 {
+		request.header.Set(api.HeaderBitrate, strconv.FormatInt(p.options.BitrateBps, 10))
+	}
+	if segment.ContentType != "" {
+		request.header.Set("Content-Type", segment.ContentType)
+	}
+	return request
+}

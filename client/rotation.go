@@ -1,0 +1,40 @@
+package client
+
+import "time"
+
+const (
+	// A directory answers from memory, so its timeout only has to cover a handshake and a round
+	// trip. It grows with each expiry so that a distant or loaded directory is still usable.
+	initialDirectoryTimeout   = 700 * time.Millisecond
+	directoryTimeoutIncrement = 150 * time.Millisecond
+)
+
+// directoryRotation selects the directory for each attempt of one join or resume. Neighbors in
+// the preference list tend to share a region, and therefore its faults.
+type directoryRotation struct {
+	index        int
+	skipCount    int
+	timeoutCount int
+	hasWrapped   bool
+}
+
+// advanceIndex selects the next of directoryCount directories. It follows a failure that cost no time.
+func (r *directoryRotation) advanceIndex(directoryCount int) {
+	r.index = (r.index + 1) % directoryCount
+	r.hasWrapped = r.hasWrapped || r.index == 0
+}
+
+// skipAhead follows a failure that cost time. It advances by 1, 2, 4 and so on to leave a failed
+// region early. After the end of the list, the rotation visits every directory in order.
+func (r *directoryRotation) skipAhead(directoryCount int) {
+	if r.hasWrapped || r.index == directoryCount-1 {
+		r.advanceIndex(directoryCount)
+		return
+	}
+	r.index = min(r.index+1<<r.skipCount, directoryCount-1)
+	r.skipCount++
+}
+
+func (r *directoryRotation) getTimeout() time.Duration {
+	return initialDirectoryTimeout + time.Duration(r.timeoutCount)*directoryTimeoutIncrement
+}
