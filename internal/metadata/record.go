@@ -1,6 +1,9 @@
 package metadata
 
-import "bitlark.example/bitlark/internal/cluster"
+import (
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
+)
 
 // StreamRecord is the durable ownership state of one stream. It changes by compare-and-swap.
 type StreamRecord struct {
@@ -9,14 +12,49 @@ type StreamRecord struct {
 	Revision int64 `json:"-"`
 	// Retired is true once the stream is neither live nor in the window. Directory nodes do not
 	// watch retired records.
-	Retired bool   `json:"retired"`
-	Epoch   uint64 `json:"epoch"`
-	Owner   Holder `json:"owner"`
-	Backup  Holder `json:"backup"`
+	Retired bool `json:"retired"`
+	// Epoch increases with each change of holder or broadcast.
+	Epoch  uint64 `json:"epoch"`
+	Owner  Holder `json:"owner"`
+	Backup Holder `json:"backup"`
 	// Ceiling is the highest reserved segment number. It outlives the broadcast.
 	Ceiling    uint64 `json:"ceiling"`
 	BitrateBps int64  `json:"bitrate_bps"`
 	Live       bool   `json:"live"`
+	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
+	BroadcastID string `json:"broadcast_id,omitempty"`
+	// EndedBroadcasts holds the hashes of the most recently ended broadcast IDs, oldest first.
+	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
+	// FirstNumber is the first number that Epoch assigns. All lower numbers are closed.
+	FirstNumber uint64 `json:"first_number"`
+	// Tail is the newest segment known to be saved before Epoch. Its Number is 0 if there is none.
+	Tail SegmentRecord `json:"tail,omitzero"`
+	// ExpiredThrough is a lower bound of the highest number that has left the window.
+	ExpiredThrough uint64 `json:"expired_through,omitempty"`
+	// Ranges are the closed numbers above ExpiredThrough, ascending. A closed number in no range
+	// was never used.
+	Ranges []EpochRange `json:"ranges,omitempty"`
+	// FormerHolders are other servers that may store segments of Ranges, most recent first.
+	FormerHolders []cluster.NodeID `json:"former_holders,omitempty"`
+}
+
+// SegmentRecord identifies a numbered segment and the upload that created it.
+type SegmentRecord struct {
+	segment.Info
+	// Epoch is the epoch that assigned Number. An epoch assigns each number at most once.
+	Epoch       uint64
+	BroadcastID string
+	Index       uint64
+}
+
+// EpochRange states that Epoch assigned the numbers First to Last, inclusive.
+type EpochRange struct {
+	Epoch uint64 `json:"epoch"`
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	// Unresolved is true if Epoch was closed without knowledge of its tail. Each number of the
+	// range may be saved or unused.
+	Unresolved bool `json:"unresolved,omitempty"`
 }
 
 // Holder is one process incarnation of a server.
@@ -35,4 +73,14 @@ func (r StreamRecord) GetLocation() cluster.StreamLocation {
 		BitrateBps: r.BitrateBps,
 		Live:       r.Live,
 	}
+}
+
+// FindRange returns the element of r.Ranges that contains number.
+func (r StreamRecord) FindRange(number uint64) (EpochRange, bool) {
+	for _, epochRange := range r.Ranges {
+		if epochRange.First <= number && number <= epochRange.Last {
+			return epochRange, true
+		}
+	}
+	return EpochRange{}, false
 }
