@@ -28,5 +28,6 @@ type File interface {
 	// Sync makes the content and the size durable. After an error, the content written since the
 	// last successful Sync is undefined, even if a later Sync succeeds.
 	Sync() error
+	Truncate(size int64) error
 	GetSize() (int64, error)
 }

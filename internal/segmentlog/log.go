@@ -1,41 +1,267 @@
 package segmentlog
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	defaultMaxFileBytes = 256 << 20
+	defaultMaxFileAge   = 30 * time.Second
+	writeBufferBytes    = 64 << 10
 )
 
 // Options configures a Log. The zero value selects the defaults.
 type Options struct {
 	// FS defaults to the file system of the operating system.
-	FS      FS
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	FS FS
+	// MaxFileBytes (default 256 MiB) and MaxFileAge (default 30 s) end the appends to a file.
+	// They bound how long a deleted entry occupies the disk.
+	MaxFileBytes int64
+	MaxFileAge   time.Duration
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
-// Log is a durable map from Key to Entry. It is safe for concurrent use.
-type Log struct{}
+// Log is a durable map from Key to Entry. It is safe for concurrent use and starts no goroutine.
+type Log struct {
+	directory string
+	options   Options
+	lock      io.Closer
+	metrics   metrics
+
+	// Owned by the Append call that set committing.
+	writeBuffer  *bufio.Writer
+	lastSequence uint64
+
+	mu          sync.Mutex // Guards the fields below, and is never held during I/O.
+	commitEnded *sync.Cond
+	records     map[Key]*record
+	files       map[*logFile]struct{}
+	activeFile  *logFile // Receives the next batch. It is nil if that batch needs a new file.
+	nextBatch   *batch
+	committing  bool
+	damageCount int
+	closed      bool
+}
+
+type logFile struct {
+	File
+	id        fileID
+	path      string
+	createdAt time.Time
+	// Guarded by Log.mu.
+	size int64
+	// referenceCount is the number of indexed records, plus one during a commit or recovery.
+	referenceCount int
+}
+
+type record struct {
+	recordHeader
+	file    *logFile
+	offset  int64
+	damaged bool // Guarded by Log.mu.
+}
 
 // Open locks directory, creating it if necessary, and indexes the entries in it.
-func Open(directory string, options Options) (*Log, error) { return nil, errors.ErrUnsupported }
+func Open(directory string, options Options) (*Log, error) {
+	options.FS = cmp.Or[FS](options.FS, osFS{})
+	options.MaxFileBytes = cmp.Or(options.MaxFileBytes, defaultMaxFileBytes)
+	options.MaxFileAge = cmp.Or(options.MaxFileAge, defaultMaxFileAge)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if err := options.FS.CreateDirectory(directory); err != nil {
+		return nil, fmt.Errorf("create segment log directory %s: %w", directory, err)
+	}
+	lock, err := options.FS.LockDirectory(directory)
+	if err != nil {
+		return nil, fmt.Errorf("lock segment log directory %s: %w", directory, err)
+	}
+	l := &Log{
+		directory:   directory,
+		options:     options,
+		lock:        lock,
+		metrics:     newMetrics(options.Metrics),
+		writeBuffer: bufio.NewWriterSize(nil, writeBufferBytes),
+		records:     make(map[Key]*record),
+		files:       make(map[*logFile]struct{}),
+	}
+	l.commitEnded = sync.NewCond(&l.mu)
+	if err := l.recoverFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("recover segment log %s: %w", directory, err), l.Close())
+	}
+	return l, nil
+}
 
-// Append stores entries and returns once they are durable. An entry replaces an earlier one with
-// the same key. After an error the entries are not readable, but may appear after the next Open.
-func (l *Log) Append(entries ...Entry) error { return errors.ErrUnsupported }
+// Read returns the entry with key, or ErrNotFound or ErrCorrupt. The caller owns the slices.
+func (l *Log) Read(key Key) (Entry, error) {
+	var failed *record
+	var readErr error
+	for {
+		l.mu.Lock()
+		current, closed := l.records[key], l.closed
+		l.mu.Unlock()
+		switch {
+		case closed:
+			return Entry{}, ErrClosed
+		case current == nil:
+			return Entry{}, fmt.Errorf("read %v: %w", key, ErrNotFound)
+		case current == failed:
+			// The record is still indexed, so the cause was not the removal of its file.
+			l.markDamaged(current)
+			return Entry{}, fmt.Errorf("read %v at offset %d of %s: %w: %w",
+				key, current.offset, current.file.path, ErrCorrupt, readErr)
+		}
+		body, err := current.readBody()
+		if err == nil {
+			return Entry{Key: key, Metadata: bytes.Clone(current.metadata), Body: body}, nil
+		}
+		failed, readErr = current, err
+	}
+}
 
-// Read returns the entry with key, or ErrNotFound or ErrCorrupt.
-func (l *Log) Read(key Key) (Entry, error) { return Entry{}, errors.ErrUnsupported }
+var errChecksumMismatch = errors.New("checksum mismatch")
 
-// List returns all entries without bodies, ascending by stream, epoch and number.
-func (l *Log) List() []Entry { return nil }
+// readBody also compares the stored header, so that damage there is repaired before a restart
+// depends on it.
+func (r *record) readBody() ([]byte, error) {
+	encoded := make([]byte, r.getRecordSize())
+	if _, err := r.file.ReadAt(encoded, r.offset); err != nil {
+		return nil, err
+	}
+	body, headerMatches := bytes.CutPrefix(encoded, r.encodeHeader(r.file.id.marker))
+	if !headerMatches || computeChecksum(body) != r.bodyChecksum {
+		return nil, errChecksumMismatch
+	}
+	return body, nil
+}
 
-// Delete removes the entry with key. It is not durable: the entry may appear after the next Open.
-func (l *Log) Delete(key Key) {}
+func (l *Log) markDamaged(damaged *record) {
+	l.mu.Lock()
+	alreadyCounted := damaged.damaged
+	damaged.damaged = true
+	l.mu.Unlock()
+	if !alreadyCounted {
+		l.countDamage(damaged.file, damaged.offset)
+	}
+}
 
-// GetDamageCount returns the number of damaged records that Open and Read have found.
-func (l *Log) GetDamageCount() int { return 0 }
+func (l *Log) countDamage(file *logFile, offset int64) {
+	l.mu.Lock()
+	l.damageCount++
+	l.mu.Unlock()
+	l.metrics.damagedRecords.Inc()
+	l.options.Logger.Warn("segment log record is damaged or incomplete", "path", file.path, "offset", offset)
+}
 
-// Close releases the files and the lock.
-func (l *Log) Close() error { return nil }
+// GetDamageCount returns the number of damaged records that Open and Read have found. Adjacent
+// damaged headers count once. An Append that a crash interrupted counts too, because recovery
+// cannot distinguish it from damage to the last confirmed records.
+func (l *Log) GetDamageCount() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.damageCount
+}
+
+// List returns all entries without bodies, ascending by stream, epoch and number. Read can still
+// return ErrCorrupt for a listed entry.
+func (l *Log) List() []Entry {
+	l.mu.Lock()
+	entries := make([]Entry, 0, len(l.records))
+	for key, indexed := range l.records {
+		entries = append(entries, Entry{Key: key, Metadata: bytes.Clone(indexed.metadata)})
+	}
+	l.mu.Unlock()
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Number, b.Number))
+	})
+	return entries
+}
+
+// Delete removes the entry with key, and its file if no other entry remains in it. It is not
+// durable: the entry, or one that it replaced, may appear after the next Open.
+func (l *Log) Delete(key Key) {
+	l.mu.Lock()
+	deleted := l.records[key]
+	delete(l.records, key)
+	l.mu.Unlock()
+	if deleted != nil {
+		l.releaseFile(deleted.file)
+	}
+}
+
+// indexRecords makes durable records readable and releases the records that they replace.
+func (l *Log) indexRecords(records []*record) {
+	var replacedFiles []*logFile
+	l.mu.Lock()
+	for _, added := range records {
+		if replaced := l.records[added.key]; replaced != nil {
+			replacedFiles = append(replacedFiles, replaced.file)
+		}
+		l.records[added.key] = added
+		added.file.referenceCount++
+	}
+	l.mu.Unlock()
+	for _, file := range replacedFiles {
+		l.releaseFile(file)
+	}
+}
+
+// addFile registers file with one reference, which the caller releases.
+func (l *Log) addFile(file *logFile) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	file.referenceCount = 1
+	l.files[file] = struct{}{}
+	l.metrics.files.Inc()
+	l.metrics.diskBytes.Add(float64(file.size))
+}
+
+// releaseFile ends one reference to file, and removes file after the last one.
+func (l *Log) releaseFile(file *logFile) {
+	l.mu.Lock()
+	file.referenceCount--
+	if file.referenceCount > 0 || l.closed {
+		l.mu.Unlock()
+		return
+	}
+	delete(l.files, file)
+	if l.activeFile == file {
+		l.activeFile = nil
+	}
+	l.metrics.files.Dec()
+	l.metrics.diskBytes.Sub(float64(file.size))
+	l.mu.Unlock()
+	if err := errors.Join(file.Close(), l.options.FS.RemoveFile(file.path)); err != nil {
+		l.options.Logger.Warn("segment log file remains until the next start", "path", file.path, "error", err)
+	}
+}
+
+// Close waits for the commit in progress, then releases the files and the lock.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	for l.committing {
+		l.commitEnded.Wait()
+	}
+	files := l.files
+	l.files = nil
+	l.mu.Unlock()
+	if files == nil {
+		return nil
+	}
+	var err error
+	for file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return errors.Join(err, l.lock.Close())
+}

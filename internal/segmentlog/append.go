@@ -1,0 +1,161 @@
+package segmentlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+)
+
+// batch is the records that share one sync. Its size is bounded by the blocked Append calls.
+type batch struct {
+	records []*record
+	bodies  [][]byte
+	done    bool
+	err     error
+}
+
+// Append stores entries and returns once they are durable. An entry replaces an earlier one with
+// the same key. Concurrent calls share one sync.
+//
+// After an error the entries are not readable, but any of them may appear after the next Open.
+// The Log stays usable: the next call writes to a new file.
+func (l *Log) Append(entries ...Entry) error {
+	records := make([]*record, len(entries))
+	for index, entry := range entries {
+		if err := validateEntry(entry); err != nil {
+			return err
+		}
+		records[index] = &record{recordHeader: recordHeader{
+			key:          entry.Key,
+			metadata:     bytes.Clone(entry.Metadata),
+			bodySize:     int64(len(entry.Body)),
+			bodyChecksum: computeChecksum(entry.Body),
+		}}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return ErrClosed
+	}
+	if l.nextBatch == nil {
+		l.nextBatch = &batch{}
+	}
+	joined := l.nextBatch
+	joined.records = append(joined.records, records...)
+	for _, entry := range entries {
+		joined.bodies = append(joined.bodies, entry.Body)
+	}
+	for l.committing && !joined.done {
+		l.commitEnded.Wait()
+	}
+	if joined.done {
+		return joined.err
+	}
+	if l.closed {
+		return ErrClosed
+	}
+	l.committing, l.nextBatch = true, nil
+	l.mu.Unlock()
+	err := l.commitBatch(joined)
+	l.mu.Lock()
+	l.committing, joined.done, joined.err = false, true, err
+	l.commitEnded.Broadcast()
+	return err
+}
+
+func validateEntry(entry Entry) error {
+	if entry.Stream == "" || len(entry.Stream) > MaxStreamBytes ||
+		len(entry.Metadata) > MaxMetadataBytes || len(entry.Body) > MaxBodyBytes {
+		return fmt.Errorf("%w: stream has %d bytes (1 to %d), metadata %d (at most %d), body %d (at most %d)",
+			ErrInvalidEntry, len(entry.Stream), MaxStreamBytes, len(entry.Metadata), MaxMetadataBytes,
+			len(entry.Body), MaxBodyBytes)
+	}
+	return nil
+}
+
+func (l *Log) commitBatch(pending *batch) error {
+	startedAt := time.Now()
+	file, err := l.acquireActiveFile(startedAt)
+	if err != nil {
+		l.metrics.failedCommits.Inc()
+		return fmt.Errorf("create segment log file in %s: %w", l.directory, err)
+	}
+	defer l.releaseFile(file)
+
+	writtenBytes, err := l.writeBatch(file, pending)
+	if err != nil {
+		// After a failed sync the kernel can mark the pages as clean, so a later sync of this file
+		// would prove nothing. The truncation frees the space and hides those pages from Open.
+		l.mu.Lock()
+		l.activeFile = nil
+		l.mu.Unlock()
+		l.metrics.failedCommits.Inc()
+		return fmt.Errorf("append %d entries to %s: %w",
+			len(pending.records), file.path, errors.Join(err, file.Truncate(file.size)))
+	}
+	l.mu.Lock()
+	file.size += writtenBytes
+	l.mu.Unlock()
+	l.indexRecords(pending.records)
+	l.metrics.diskBytes.Add(float64(writtenBytes))
+	l.metrics.appendedEntries.Add(float64(len(pending.records)))
+	l.metrics.commitSeconds.Observe(time.Since(startedAt).Seconds())
+	return nil
+}
+
+// acquireActiveFile returns the file for the next batch with a reference for the caller.
+func (l *Log) acquireActiveFile(now time.Time) (*logFile, error) {
+	l.mu.Lock()
+	if file := l.activeFile; file != nil &&
+		file.size < l.options.MaxFileBytes && now.Sub(file.createdAt) < l.options.MaxFileAge {
+		file.referenceCount++
+		l.mu.Unlock()
+		return file, nil
+	}
+	l.mu.Unlock()
+
+	l.lastSequence++
+	// The top-level generator is ChaCha8 seeded by the operating system, so a broadcaster cannot
+	// predict the marker.
+	id := fileID{sequence: l.lastSequence, marker: rand.Uint64()}
+	path := filepath.Join(l.directory, id.formatName())
+	created, err := l.options.FS.CreateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	file := &logFile{File: created, id: id, path: path, createdAt: now}
+	l.addFile(file)
+	if err := l.options.FS.SyncDirectory(l.directory); err != nil {
+		l.releaseFile(file)
+		return nil, err
+	}
+	l.mu.Lock()
+	l.activeFile = file
+	l.mu.Unlock()
+	return file, nil
+}
+
+// writeBatch writes and syncs the records at the end of file, and returns their total size.
+func (l *Log) writeBatch(file *logFile, pending *batch) (int64, error) {
+	l.writeBuffer.Reset(io.NewOffsetWriter(file, file.size))
+	offset := file.size
+	for index, added := range pending.records {
+		added.file, added.offset, added.startsBatch = file, offset, index == 0
+		offset += added.getRecordSize()
+		// A bufio.Writer keeps its first error, and Flush returns it.
+		_, _ = l.writeBuffer.Write(added.encodeHeader(file.id.marker))
+		_, _ = l.writeBuffer.Write(pending.bodies[index])
+	}
+	if err := l.writeBuffer.Flush(); err != nil {
+		return 0, err
+	}
+	return offset - file.size, file.Sync()
+}

@@ -1,0 +1,34 @@
+package segmentlog
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	appendedEntries prometheus.Counter
+	failedCommits   prometheus.Counter
+	damagedRecords  prometheus.Counter
+	commitSeconds   prometheus.Histogram
+	files           prometheus.Gauge
+	diskBytes       prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(registerer)
+	return metrics{
+		appendedEntries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_segmentlog_appended_entries_total", Help: "Entries made durable."}),
+		failedCommits: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_segmentlog_failed_commits_total", Help: "Batches that failed to create, write or sync a file."}),
+		damagedRecords: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_segmentlog_damaged_records_total", Help: "Damaged or incomplete records found."}),
+		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "bitlark_segmentlog_commit_seconds", Help: "Time to write and sync one batch.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}),
+		files: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "bitlark_segmentlog_files", Help: "Log files on disk."}),
+		diskBytes: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "bitlark_segmentlog_disk_bytes", Help: "Total size of the log files."}),
+	}
+}
