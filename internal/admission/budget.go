@@ -1,0 +1,89 @@
+// Package admission decides whether a server has egress capacity for a viewer. It performs no
+// I/O and reads no clock.
+package admission
+
+import "bitlark.example/bitlark/internal/placement"
+
+// Limits in percent of the egress capacity. journal/admission-budgets.md explains the values.
+const (
+	// newViewerPercent limits the viewers alone when a new viewer asks.
+	newViewerPercent = 88
+	// newTotalPercent limits viewers plus copying when a new viewer asks.
+	newTotalPercent = 93
+	// displacedTotalPercent limits viewers plus copying when a displaced viewer asks. The
+	// remainder is for window fetches and repair.
+	displacedTotalPercent = 97
+)
+
+// Budget is the egress reservations of one server. It is not safe for concurrent use.
+type Budget struct {
+	capacityBps int64
+	load        placement.ServerLoad // GetLoad computes the free rates.
+}
+
+// NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
+func NewBudget(capacityBps int64) *Budget {
+	return &Budget{capacityBps: capacityBps}
+}
+
+// SetCopyBps records the rate that the server sends to other servers.
+func (b *Budget) SetCopyBps(copyBps int64) { b.load.CopyBps = copyBps }
+
+// SetDraining makes the Budget refuse every further reservation while draining is true.
+func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
+
+// GetFreeBps returns what viewers of kind can still reserve. A placement.ViewerMoving has a
+// working slot elsewhere, so it does not use the reserve for displaced viewers.
+func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
+	if b.load.Draining {
+		return 0
+	}
+	limitBps := b.capacityBps*displacedTotalPercent/100 - b.load.CopyBps
+	if kind != placement.ViewerDisplaced {
+		limitBps = min(b.capacityBps*newViewerPercent/100, b.capacityBps*newTotalPercent/100-b.load.CopyBps)
+	}
+	return max(limitBps-b.load.ViewerBps, 0)
+}
+
+// GetExcessBps returns the rate of viewers that should move to other servers because copying
+// has grown since their admission.
+func (b *Budget) GetExcessBps() int64 {
+	return max(b.load.ViewerBps+b.load.CopyBps-b.capacityBps*displacedTotalPercent/100, 0)
+}
+
+// AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.
+func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
+	if max(bitrateBps, 1) > b.GetFreeBps(kind) {
+		b.load.RefusedCount++
+		return false
+	}
+	b.load.ViewerCount++
+	b.load.ViewerBps += bitrateBps
+	b.load.AdmittedCount++
+	return true
+}
+
+// ChangeBitrate changes an admitted viewer's reservation from oldBps to newBps and reports
+// whether it fits. Only a rise can fail, and a failure keeps the old reservation.
+func (b *Budget) ChangeBitrate(oldBps, newBps int64) bool {
+	if newBps-oldBps > b.GetFreeBps(placement.ViewerDisplaced) {
+		b.load.RefusedCount++
+		return false
+	}
+	b.load.ViewerBps += newBps - oldBps
+	return true
+}
+
+// ReleaseViewer frees the reservation of one admitted viewer.
+func (b *Budget) ReleaseViewer(bitrateBps int64) {
+	b.load.ViewerCount--
+	b.load.ViewerBps -= bitrateBps
+}
+
+// GetLoad returns the state that the server reports to directory nodes.
+func (b *Budget) GetLoad() placement.ServerLoad {
+	load := b.load
+	load.NewViewerFreeBps = b.GetFreeBps(placement.ViewerNew)
+	load.DisplacedFreeBps = b.GetFreeBps(placement.ViewerDisplaced)
+	return load
+}

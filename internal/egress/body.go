@@ -1,0 +1,89 @@
+package egress
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const (
+	// A grant covers at least minChunkSize and chunkLinkTime. At 25 Gbit/s that is a whole segment.
+	minChunkSize  = 64 << 10
+	chunkLinkTime = 2 * time.Millisecond
+	// Write timeouts of one body, from its first grant.
+	liveWriteTimeout   = 15 * time.Second
+	windowWriteTimeout = 60 * time.Second
+)
+
+// Transfer describes how a response body is scheduled.
+type Transfer struct {
+	Class Class
+	// Deadline is the latest start, as in Acquire.
+	Deadline time.Time
+	// FlushAt, unless zero, is when the headers are sent if the body still waits.
+	FlushAt time.Time
+}
+
+func computeChunkSize(capacityBps int64) int {
+	return max(minChunkSize, int(float64(capacityBps)/8*chunkLinkTime.Seconds()))
+}
+
+// WriteBody sets Content-Length and sends body as a 200 response. After ErrLinkBusy nothing has
+// been sent, and the caller may send an error response. After any other error it must not write.
+func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, class Class, body []byte, deadline time.Time) error {
+	_, err := s.WriteTransfer(ctx, writer, Transfer{Class: class, Deadline: deadline}, body)
+	return err
+}
+
+// WriteTransfer is WriteBody with more control. It also returns when the body would have started
+// if it had not waited between chunks, from which the caller can derive the client's own speed.
+func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) (time.Time, error) {
+	controller := http.NewResponseController(writer)
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	var flush func()
+	if !transfer.FlushAt.IsZero() {
+		flush = func() { _ = controller.Flush() } // The write of the body reports a failure.
+	}
+	chunk := s.cutChunk(body)
+	if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
+		if errors.Is(err, ErrLinkBusy) {
+			writer.Header().Del("Content-Length")
+		}
+		return time.Time{}, err
+	}
+	startedAt := time.Now()
+	writeDeadline := startedAt.Add(liveWriteTimeout)
+	if transfer.Class >= ClassWindow {
+		writeDeadline = startedAt.Add(windowWriteTimeout)
+		transfer.Deadline = writeDeadline
+	}
+	if err := controller.SetWriteDeadline(writeDeadline); err != nil && !errors.Is(err, http.ErrNotSupported) {
+		return startedAt, fmt.Errorf("set write deadline: %w", err)
+	}
+	for {
+		if _, err := writer.Write(chunk); err != nil {
+			return startedAt, fmt.Errorf("write %d body bytes: %w", len(chunk), err)
+		}
+		if body = body[len(chunk):]; len(body) == 0 {
+			return startedAt, nil
+		}
+		chunk = s.cutChunk(body)
+		waitStartedAt := time.Now()
+		if err := s.waitForGrant(ctx, transfer, len(chunk), nil); err != nil {
+			// The response has begun, so the error must not match ErrLinkBusy.
+			return startedAt, fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())
+		}
+		startedAt = startedAt.Add(time.Since(waitStartedAt))
+	}
+}
+
+// cutChunk returns the prefix of body that the next grant covers. It leaves no short remainder.
+func (s *Scheduler) cutChunk(body []byte) []byte {
+	if s.fairShare || len(body) < 2*s.chunkSize {
+		return body
+	}
+	return body[:s.chunkSize]
+}

@@ -1,0 +1,186 @@
+// Package egress decides when each transfer of a server starts. It paces starts slightly below
+// the link capacity, so that transfers queue here, by priority, and not in the network.
+package egress
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+// journal/egress-scheduler.md explains these values.
+const (
+	// pacingShare is the share of the capacity at which transfers start.
+	pacingShare = 0.98
+	// idleBurst is the link time that an idle queue grants at once.
+	idleBurst = 5 * time.Millisecond
+	// MaxPopDelay is how late a call to Pop may be without a loss of throughput.
+	MaxPopDelay = 100 * time.Millisecond
+	// maxDebt bounds how long traffic that did not wait delays the traffic that does.
+	maxDebt = 2 * time.Second
+	// firstShare and firstBurst bound the first segments that start without waiting.
+	firstShare = 0.75
+	firstBurst = 300 * time.Millisecond
+	// urgentSlack is the time before its deadline from which a live delivery precedes first
+	// segments. It covers one segment for every viewer of a full server.
+	urgentSlack = 2 * time.Second
+	// windowGrantsPerRepair keeps window fetches from starving repair.
+	windowGrantsPerRepair = 3
+)
+
+// Grant lets Count transfers of Item start.
+type Grant[T any] struct {
+	Item  *Item[T]
+	Count int
+	// Overdue is true if Item.Deadline has passed. The transfers of a ClassWindow or
+	// ClassRepair item have then expired and must not start.
+	Overdue bool
+}
+
+// Queue is the deterministic core of the Scheduler. Times are non-negative offsets from an
+// arbitrary origin, and never decrease. It is not safe for concurrent use.
+type Queue[T any] struct {
+	nanosecondsPerByte float64
+	heaps              [classCount]itemHeap[T]
+	itemCount          int
+	nextSequence       uint64
+	// linkReadyAt and firstReadyAt are token buckets, each stored as the time at which it is empty.
+	linkReadyAt      time.Duration
+	firstReadyAt     time.Duration
+	windowGrantCount int // Since the last repair grant.
+}
+
+// NewQueue returns an empty Queue for a link with a payload capacity of capacityBps.
+func NewQueue[T any](capacityBps int64) *Queue[T] {
+	return &Queue[T]{
+		nanosecondsPerByte: 8 * float64(time.Second) / (float64(capacityBps) * pacingShare),
+		linkReadyAt:        -idleBurst,
+		firstReadyAt:       -firstBurst,
+	}
+}
+
+// Push adds item, whose Count must be positive. Call Pop afterwards.
+func (q *Queue[T]) Push(now time.Duration, item *Item[T]) {
+	q.limitCredit(now)
+	item.sequence = q.nextSequence
+	q.nextSequence++
+	q.itemCount++
+	heap.Push(&q.heaps[item.Class], item)
+}
+
+// Remove withdraws a waiting item and sets its Count to 0.
+func (q *Queue[T]) Remove(item *Item[T]) {
+	heap.Remove(&q.heaps[item.Class], item.heapIndex)
+	q.itemCount--
+	item.Count = 0
+}
+
+// Charge accounts for bytes that are sent without waiting.
+func (q *Queue[T]) Charge(now time.Duration, bytes int) {
+	q.limitCredit(now)
+	q.debitLink(now, q.computeLinkTime(bytes))
+}
+
+// CountItems returns the number of waiting items of class.
+func (q *Queue[T]) CountItems(class Class) int { return len(q.heaps[class]) }
+
+// Pop returns the next transfers that start at now. Call it until it returns false, and again
+// at GetNextPopTime.
+func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
+	if q.itemCount == 0 {
+		return Grant[T]{}, false
+	}
+	q.limitCredit(now)
+	for _, items := range q.heaps {
+		if len(items) > 0 && items[0].Deadline <= now {
+			return q.grantItem(now, items[0], items[0].Count), true
+		}
+	}
+	if q.hasPriorityFirst(now) && q.firstReadyAt <= now {
+		item := q.heaps[ClassFirst][0]
+		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / firstShare)
+		count := countAffordable(now-q.firstReadyAt, cost, item.Count)
+		q.firstReadyAt += cost * time.Duration(count)
+		return q.grantItem(now, item, count), true
+	}
+	if q.linkReadyAt > now {
+		return Grant[T]{}, false
+	}
+	item := q.heaps[q.choosePacedClass()][0]
+	return q.grantItem(now, item, countAffordable(now-q.linkReadyAt, q.computeLinkTime(item.Bytes), item.Count)), true
+}
+
+// GetNextPopTime returns when Pop can next succeed, and false if the Queue is empty.
+func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
+	next := q.linkReadyAt
+	if q.hasPriorityFirst(now) {
+		next = min(next, q.firstReadyAt)
+	}
+	for _, items := range q.heaps {
+		if len(items) > 0 {
+			next = min(next, items[0].Deadline)
+		}
+	}
+	return max(next, now), q.itemCount > 0
+}
+
+// hasPriorityFirst reports whether a first segment waits and no live delivery is urgent.
+func (q *Queue[T]) hasPriorityFirst(now time.Duration) bool {
+	live := q.heaps[ClassLive]
+	return len(q.heaps[ClassFirst]) > 0 && (len(live) == 0 || live[0].Deadline-now > urgentSlack)
+}
+
+// choosePacedClass returns the class that gets the next link time. The Queue must not be empty.
+func (q *Queue[T]) choosePacedClass() Class {
+	switch {
+	case len(q.heaps[ClassLive]) > 0:
+		return ClassLive
+	case len(q.heaps[ClassFirst]) > 0:
+		return ClassFirst
+	case len(q.heaps[ClassWindow]) > 0 && (len(q.heaps[ClassRepair]) == 0 || q.windowGrantCount < windowGrantsPerRepair):
+		q.windowGrantCount++
+		return ClassWindow
+	default:
+		q.windowGrantCount = 0
+		return ClassRepair
+	}
+}
+
+func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[T] {
+	grant := Grant[T]{Item: item, Count: count, Overdue: item.Deadline <= now}
+	if !grant.IsExpired() {
+		q.debitLink(now, q.computeLinkTime(item.Bytes)*time.Duration(count))
+	}
+	if item.Count -= count; item.Count == 0 {
+		q.Remove(item)
+	}
+	return grant
+}
+
+// IsExpired reports whether the transfers were dropped instead of started.
+func (g Grant[T]) IsExpired() bool { return g.Overdue && g.Item.Class >= ClassWindow }
+
+// limitCredit discards the tokens above each bucket's size. While items wait the link bucket is
+// larger, so that a late timer costs no throughput.
+func (q *Queue[T]) limitCredit(now time.Duration) {
+	credit := MaxPopDelay
+	if q.itemCount == 0 {
+		credit = idleBurst
+	}
+	q.linkReadyAt = max(q.linkReadyAt, now-credit)
+	q.firstReadyAt = max(q.firstReadyAt, now-firstBurst)
+}
+
+func (q *Queue[T]) debitLink(now, linkTime time.Duration) {
+	q.linkReadyAt = min(q.linkReadyAt+linkTime, now+maxDebt)
+}
+
+func (q *Queue[T]) computeLinkTime(bytes int) time.Duration {
+	return time.Duration(math.Ceil(float64(bytes) * q.nanosecondsPerByte))
+}
+
+// countAffordable returns how many of waitingCount transfers start with credit. The last one may
+// overdraw it.
+func countAffordable(credit, cost time.Duration, waitingCount int) int {
+	return min(int(credit/max(cost, 1))+1, waitingCount)
+}

@@ -1,0 +1,180 @@
+package egress
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// minDispatchInterval batches grants, so that a busy link costs at most 500 timer wake-ups a second.
+	minDispatchInterval = 2 * time.Millisecond
+	// maxBackgroundItems bounds the ClassWindow queue and the ClassRepair queue. Admission
+	// bounds the other two.
+	maxBackgroundItems = 4096
+)
+
+// ErrLinkBusy indicates that a ClassWindow or ClassRepair transfer could not start by its deadline.
+var ErrLinkBusy = errors.New("egress link has no capacity for the transfer before its deadline")
+
+// Options configures a Scheduler.
+type Options struct {
+	// CapacityBps is the payload capacity of the link in bit/s. It must be positive.
+	CapacityBps int64
+	// FairShare starts every transfer at once and leaves the sharing to TCP, as other servers
+	// do. It saves one goroutine wake-up per delivery. It is off because a joiner then competes
+	// with the live burst. Turn it on only to measure a baseline (journal/egress-scheduler.md).
+	FairShare bool
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+}
+
+// Scheduler runs a Queue in real time. It is safe for concurrent use. It has no goroutine: a
+// timer is armed while a transfer waits.
+type Scheduler struct {
+	fairShare bool
+	chunkSize int
+	origin    time.Time
+	metrics   *metrics
+	waiters   sync.Pool
+
+	mu       sync.Mutex // Guards the fields below.
+	queue    *Queue[chan error]
+	timer    *time.Timer
+	timerDue time.Duration // 0 while the timer is not armed.
+}
+
+// waiter is one blocked transfer. Its Value has capacity 1 and receives the outcome.
+type waiter = Item[chan error]
+
+// New returns a Scheduler with an idle link.
+func New(options Options) *Scheduler {
+	scheduler := &Scheduler{
+		fairShare: options.FairShare,
+		chunkSize: computeChunkSize(options.CapacityBps),
+		origin:    time.Now(),
+		queue:     NewQueue[chan error](options.CapacityBps),
+		waiters:   sync.Pool{New: func() any { return &waiter{Value: make(chan error, 1)} }},
+	}
+	scheduler.metrics = newMetrics(options.Metrics, scheduler.countWaiters)
+	return scheduler
+}
+
+// Charge accounts for a save or a copy of bytes, which the caller sends without waiting.
+func (s *Scheduler) Charge(bytes int) {
+	s.metrics.chargedBytes.Add(float64(bytes))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.Charge(time.Since(s.origin), bytes)
+}
+
+// Acquire blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
+// transfer starts whatever the load, and another fails with ErrLinkBusy.
+func (s *Scheduler) Acquire(ctx context.Context, class Class, bytes int, deadline time.Time) error {
+	return s.waitForGrant(ctx, Transfer{Class: class, Deadline: deadline}, bytes, nil)
+}
+
+// waitForGrant implements Acquire. If flush is not nil, it calls flush when the transfer still
+// waits at transfer.FlushAt.
+func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes int, flush func()) error {
+	classMetrics := &s.metrics.classes[transfer.Class]
+	if s.fairShare {
+		classMetrics.bytes.Add(float64(bytes))
+		return nil
+	}
+	item := s.waiters.Get().(*waiter)
+	defer s.waiters.Put(item)
+	item.Class, item.Bytes, item.Count, item.Deadline = transfer.Class, bytes, 1, transfer.Deadline.Sub(s.origin)
+	enqueuedAt, isWaiting := s.enqueueWaiter(item)
+	var flushTimeout <-chan time.Time
+	if isWaiting && flush != nil {
+		flushTimer := time.NewTimer(time.Until(transfer.FlushAt))
+		defer flushTimer.Stop()
+		flushTimeout = flushTimer.C
+	}
+	for {
+		select {
+		case err := <-item.Value:
+			if err == nil {
+				classMetrics.bytes.Add(float64(bytes))
+				classMetrics.waitSeconds.Observe((time.Since(s.origin) - enqueuedAt).Seconds())
+			}
+			return err
+		case <-flushTimeout:
+			flush()
+		case <-ctx.Done():
+			s.cancelWaiter(item)
+			return ctx.Err()
+		}
+	}
+}
+
+// enqueueWaiter returns the current queue time, and false if item.Value already has the outcome.
+func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now = time.Since(s.origin)
+	if item.Class >= ClassWindow && s.queue.CountItems(item.Class) >= maxBackgroundItems {
+		s.metrics.classes[item.Class].overdueCount.Inc()
+		item.Count = 0
+		item.Value <- ErrLinkBusy
+		return now, false
+	}
+	// A deadline in the past still gets one attempt, so an idle link never refuses a transfer.
+	item.Deadline = max(item.Deadline, now+1)
+	s.queue.Push(now, item)
+	s.dispatchGrants(now)
+	return now, item.Count > 0
+}
+
+func (s *Scheduler) cancelWaiter(item *waiter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if item.Count > 0 {
+		s.queue.Remove(item)
+	} else {
+		<-item.Value
+	}
+}
+
+// dispatchGrants wakes the transfers that start at now and arms the timer. The caller holds s.mu.
+func (s *Scheduler) dispatchGrants(now time.Duration) {
+	for grant, found := s.queue.Pop(now); found; grant, found = s.queue.Pop(now) {
+		if grant.Overdue {
+			s.metrics.classes[grant.Item.Class].overdueCount.Inc()
+		}
+		var outcome error
+		if grant.IsExpired() {
+			outcome = ErrLinkBusy
+		}
+		grant.Item.Value <- outcome
+	}
+	next, isPending := s.queue.GetNextPopTime(now)
+	next = max(next, now+minDispatchInterval)
+	if !isPending || (s.timerDue != 0 && s.timerDue <= next) {
+		return
+	}
+	s.timerDue = next
+	if s.timer == nil {
+		s.timer = time.AfterFunc(next-now, s.handleTimer)
+	} else {
+		s.timer.Reset(next - now)
+	}
+}
+
+func (s *Scheduler) handleTimer() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timerDue = 0
+	s.dispatchGrants(time.Since(s.origin))
+}
+
+func (s *Scheduler) countWaiters(class Class) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queue.CountItems(class)
+}

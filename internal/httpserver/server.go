@@ -1,0 +1,63 @@
+// Package httpserver runs the public HTTP server of a node.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	// readHeaderTimeout also covers the TLS handshake.
+	readHeaderTimeout = 10 * time.Second
+	// readTimeout and writeTimeout bound one request. A handler may set its own deadlines.
+	readTimeout  = 60 * time.Second
+	writeTimeout = 90 * time.Second
+	idleTimeout  = 30 * time.Second
+	// shutdownTimeout exceeds the hold time of a long poll.
+	shutdownTimeout = 3 * time.Second
+)
+
+// Options configures Serve.
+type Options struct {
+	// TLSConfig is nil for plain HTTP.
+	TLSConfig *tls.Config
+	Logger    *slog.Logger
+}
+
+// Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
+// running requests shutdownTimeout to finish, closes their connections and returns nil.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
+	server := &http.Server{
+		Handler:           handler,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+	}
+	if options.TLSConfig != nil {
+		listener = newTLSListener(listener, options.TLSConfig)
+	}
+	serveResult := make(chan error, 1)
+	go func() { serveResult <- server.Serve(listener) }()
+	select {
+	case err := <-serveResult:
+		_ = server.Close() // The listener has already failed with err.
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownCtx) != nil {
+		_ = server.Close() // Shutdown has already closed the listener.
+	}
+	<-serveResult
+	return nil
+}
