@@ -1,0 +1,163 @@
+// Package linksim emulates wide-area links in user space, over real TCP sockets.
+//
+// Each process has one Emulator, which holds the bytes that the process writes until their
+// computed arrival time. Processes share no clock and no state. docs/link-model.md describes the
+// model and its limits.
+package linksim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Kind is the type of an endpoint.
+type Kind string
+
+// Endpoint kinds.
+const (
+	KindServer    Kind = "server"
+	KindDirectory Kind = "directory"
+	KindMetadata  Kind = "metadata"
+	KindClient    Kind = "client"
+	// KindController is the lab's own traffic. It is not delayed, partitioned or counted.
+	KindController Kind = "controller"
+)
+
+// Endpoint describes one end of a connection.
+type Endpoint struct {
+	Kind Kind
+	// Region indexes Options.RoundTrips.
+	Region int
+	// RateBps is in full-size bit/s, and 0 means unlimited. For a node it is the egress rate that
+	// all of its connections share. For a client it limits each direction of each connection.
+	RateBps int64
+}
+
+// Options configures an Emulator.
+type Options struct {
+	// RoundTrips is the square matrix of round trips between nodes, by region.
+	RoundTrips [][]time.Duration
+	// Self is the endpoint for Dial and Listen. It is zero in a process that only calls DialAs.
+	Self Endpoint
+	// DialSocket and ListenSocket open the underlying connections. The default is TCP.
+	DialSocket   func(ctx context.Context, address string) (net.Conn, error)
+	ListenSocket func(address string) (net.Listener, error)
+}
+
+// ByteCounts counts the bytes that were written to connections.
+type ByteCounts struct {
+	// PayloadBytes is the full size of synthetic bodies.
+	PayloadBytes int64 `json:"payload_bytes"`
+	// ControlBytes is the true size of all other bytes.
+	ControlBytes int64 `json:"control_bytes"`
+}
+
+// Traffic counts sent bytes by the kind of their receiver.
+type Traffic map[Kind]ByteCounts
+
+// Emulator emulates the links of one process. It is safe for concurrent use. It has one timer and
+// no permanent goroutine, so it needs no shutdown.
+type Emulator struct {
+	options   Options // RoundTrips is guarded by mu; its length is constant.
+	startedAt time.Time
+	partition atomic.Pointer[partitionState]
+
+	mu         sync.Mutex // Guards the fields below and every sender.
+	link       sharedLink
+	resumes    timeQueue[*sender] // Senders that wait for their next slow-start round.
+	arrivals   timeQueue[*sender] // Senders by the arrival time of their first chunk in flight.
+	held       map[*sender]struct{}
+	traffic    Traffic
+	nodeFlows  int // Senders between two nodes that have isSending set.
+	timer      *time.Timer
+	timerDueAt time.Duration
+}
+
+// New returns an Emulator.
+func New(options Options) (*Emulator, error) {
+	options.RoundTrips = slices.Clone(options.RoundTrips)
+	for region, row := range options.RoundTrips {
+		if len(row) != len(options.RoundTrips) {
+			return nil, fmt.Errorf("RoundTrips[%d] has %d entries, expected %d", region, len(row), len(options.RoundTrips))
+		}
+		options.RoundTrips[region] = slices.Clone(row)
+	}
+	if options.DialSocket == nil {
+		options.DialSocket = dialTCP
+	}
+	if options.ListenSocket == nil {
+		options.ListenSocket = listenTCP
+	}
+	emulator := &Emulator{
+		options:    options,
+		startedAt:  time.Now(),
+		link:       sharedLink{byteRate: float64(options.Self.RateBps) / 8},
+		held:       make(map[*sender]struct{}),
+		traffic:    make(Traffic),
+		timerDueAt: never,
+	}
+	if err := emulator.validateEndpoint(options.Self); err != nil {
+		return nil, fmt.Errorf("validate Self: %w", err)
+	}
+	emulator.partition.Store(&partitionState{changed: make(chan struct{})})
+	return emulator, nil
+}
+
+func (e *Emulator) validateEndpoint(endpoint Endpoint) error {
+	if regionCount := len(e.options.RoundTrips); endpoint.Region < 0 || endpoint.Region >= regionCount {
+		return fmt.Errorf("region %d is outside the %d regions of RoundTrips", endpoint.Region, regionCount)
+	}
+	if endpoint.RateBps < 0 {
+		return errors.New("RateBps is negative")
+	}
+	return nil
+}
+
+// SetRoundTrip changes the round trip between two regions, for existing connections too. It
+// affects what this process sends, so call it in every process.
+func (e *Emulator) SetRoundTrip(firstRegion, secondRegion int, roundTrip time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.options.RoundTrips[firstRegion][secondRegion] = roundTrip
+	e.options.RoundTrips[secondRegion][firstRegion] = roundTrip
+}
+
+// GetTraffic returns the bytes that this process has written.
+func (e *Emulator) GetTraffic() Traffic {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return maps.Clone(e.traffic)
+}
+
+// getPath returns the path from route.local to route.remote. The caller holds e.mu.
+func (e *Emulator) getPath(route route) Path {
+	local, remote := route.local, route.remote
+	path := Path{RoundTrip: e.options.RoundTrips[local.Region][remote.Region], RateBps: local.RateBps}
+	if route.hasClient() {
+		path.RoundTrip += ClientRoundTrip
+	}
+	if remote.Kind == KindClient && remote.RateBps > 0 && (path.RateBps == 0 || remote.RateBps < path.RateBps) {
+		path.RateBps = remote.RateBps
+	}
+	return path
+}
+
+// readClock returns the monotonic time on which all deadlines in the model are based.
+func (e *Emulator) readClock() time.Duration { return time.Since(e.startedAt) }
+
+func (e *Emulator) countTraffic(receiver Kind, span span) {
+	counts := e.traffic[receiver]
+	if span.isPayload {
+		counts.PayloadBytes += span.charge
+	} else {
+		counts.ControlBytes += span.charge
+	}
+	e.traffic[receiver] = counts
+}

@@ -1,0 +1,85 @@
+package linksim
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+)
+
+type acceptResult struct {
+	conn net.Conn
+	err  error
+}
+
+// listener runs each handshake in a short-lived goroutine, so that a stalled one blocks no other.
+type listener struct {
+	net.Listener
+	emulator   *Emulator
+	results    chan acceptResult
+	closed     context.Context
+	markClosed context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Listen accepts emulated connections to Options.Self. It closes a connection that does not come
+// from an Emulator, so no traffic bypasses the model.
+func (e *Emulator) Listen(address string) (net.Listener, error) {
+	socketListener, err := e.options.ListenSocket(address)
+	if err != nil {
+		return nil, err
+	}
+	l := &listener{Listener: socketListener, emulator: e, results: make(chan acceptResult)}
+	l.closed, l.markClosed = context.WithCancel(context.Background())
+	l.goroutines.Go(l.acceptSockets)
+	return l, nil
+}
+
+func (l *listener) acceptSockets() {
+	for {
+		socket, err := l.Listener.Accept()
+		if err == nil {
+			l.goroutines.Go(func() { l.answerHandshake(socket) })
+		} else if !l.offerResult(acceptResult{err: err}) || errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+func (l *listener) answerHandshake(socket net.Conn) {
+	emulator := l.emulator
+	stopInterrupt := context.AfterFunc(l.closed, func() { socket.Close() })
+	remote, err := emulator.readPreamble(socket)
+	route := route{local: emulator.options.Self, remote: remote}
+	isEstablished := err == nil && emulator.waitForHandshakePath(l.closed.Done(), route) &&
+		writePreamble(socket, route.local) == nil
+	if !stopInterrupt() || !isEstablished || !l.offerResult(acceptResult{conn: emulator.newConn(socket, route)}) {
+		socket.Close()
+	}
+}
+
+// offerResult returns false if the listener closes before Accept takes result.
+func (l *listener) offerResult(result acceptResult) bool {
+	select {
+	case l.results <- result:
+		return true
+	case <-l.closed.Done():
+		return false
+	}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.results:
+		return result.conn, result.err
+	case <-l.closed.Done():
+		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: net.ErrClosed}
+	}
+}
+
+func (l *listener) Close() error {
+	l.markClosed()
+	err := l.Listener.Close()
+	l.goroutines.Wait()
+	return err
+}

@@ -1,0 +1,165 @@
+package linksim
+
+import (
+	"bytes"
+	"time"
+)
+
+// progressInterval limits a chunk to this much time at the path's rate, so that a receiver with
+// an idle timeout sees progress during a slow transfer.
+const progressInterval = 500 * time.Millisecond
+
+// chunk is delivered as a whole when its last byte arrives.
+type chunk struct {
+	data     []byte // Nil for the end of the stream.
+	charge   int64
+	arriveAt time.Duration
+}
+
+// sender is the sending half of a connection. Emulator.mu guards it.
+type sender struct {
+	conn    *conn
+	scanner bodyScanner
+
+	// chunks[:arrivedCount] await the socket write, chunks[arrivedCount:sentCount] are in flight,
+	// and the others are unsent.
+	chunks         []chunk
+	arrivedCount   int
+	sentCount      int
+	bufferedCharge int64 // The charge of all chunks.
+	sentCharge     int64 // The transmitted part of chunks[sentCount], including the part in progress.
+
+	windowBytes      int64
+	roundBytes       int64 // Bytes sent in the current slow-start round.
+	roundEndAt       time.Duration
+	isSending        bool // In Emulator.link or Emulator.resumes.
+	isArriving       bool // In Emulator.arrivals.
+	isFlushing       bool
+	isEndQueued      bool
+	isEndWritten     bool
+	hasBlockedWriter bool
+	err              error // The first socket write error.
+}
+
+// enqueueData queues the leading bytes of data that fit the send buffer, and returns their count.
+func (s *sender) enqueueData(now time.Duration, data []byte) int {
+	emulator, route := s.conn.emulator, s.conn.route
+	path := emulator.getPath(route)
+	maxCharge := min(max(int64(path.computeByteRate()*progressInterval.Seconds()), 1), MaxWindowBytes/4)
+	length := 0
+	for length < len(data) && s.bufferedCharge < MaxWindowBytes {
+		span := s.scanner.scanSpan(data[length:], maxCharge)
+		emulator.countTraffic(route.remote.Kind, span)
+		s.enqueueChunk(now, chunk{data: bytes.Clone(data[length : length+span.length]), charge: span.charge})
+		length += span.length
+	}
+	return length
+}
+
+// enqueueEnd queues the end of the stream behind all data.
+func (s *sender) enqueueEnd(now time.Duration) {
+	if !s.isEndQueued {
+		s.isEndQueued = true
+		s.enqueueChunk(now, chunk{})
+	}
+}
+
+func (s *sender) enqueueChunk(now time.Duration, chunk chunk) {
+	s.chunks = append(s.chunks, chunk)
+	s.bufferedCharge += chunk.charge
+	s.startSending(now)
+}
+
+func (s *sender) startSending(now time.Duration) {
+	if !s.isSending {
+		s.setSending(true)
+		s.startTransmission(now)
+	}
+}
+
+func (s *sender) setSending(isSending bool) {
+	s.isSending = isSending
+	if s.conn.route.hasClient() {
+		return
+	}
+	if isSending {
+		s.conn.emulator.nodeFlows++
+	} else {
+		s.conn.emulator.nodeFlows--
+	}
+}
+
+// startTransmission transmits as much of the first unsent chunk as the congestion window allows.
+func (s *sender) startTransmission(now time.Duration) {
+	emulator := s.conn.emulator
+	if s.sentCount == len(s.chunks) || s.holdIfPartitioned() {
+		s.setSending(false)
+		return
+	}
+	now = max(now, emulator.link.updatedAt)
+	path := emulator.getPath(s.conn.route)
+	byteCount := s.chunks[s.sentCount].charge - s.sentCharge
+	if now >= s.roundEndAt {
+		s.windowBytes = growWindow(s.windowBytes, s.roundBytes)
+		s.roundBytes, s.roundEndAt = 0, now+path.RoundTrip
+	}
+	if byteCount > 0 && !path.isWindowOpen(s.windowBytes) {
+		if s.roundBytes >= s.windowBytes {
+			emulator.resumes.pushEntry(s.roundEndAt, s)
+			return
+		}
+		byteCount = min(byteCount, s.windowBytes-s.roundBytes)
+		s.roundBytes += byteCount
+	}
+	s.sentCharge += byteCount
+	emulator.link.startTransmission(now, s, byteCount, path.computeByteRate())
+}
+
+func (s *sender) finishTransmission(now time.Duration) {
+	if chunk := &s.chunks[s.sentCount]; s.sentCharge == chunk.charge {
+		chunk.arriveAt = now + s.conn.emulator.getPath(s.conn.route).RoundTrip/2
+		s.sentCount++
+		s.sentCharge = 0
+		s.scheduleArrival(now)
+	}
+	s.startTransmission(now)
+}
+
+func (s *sender) scheduleArrival(now time.Duration) {
+	if !s.isArriving && s.arrivedCount < s.sentCount {
+		s.isArriving = true
+		s.conn.emulator.arrivals.pushEntry(max(now, s.chunks[s.arrivedCount].arriveAt), s)
+	}
+}
+
+// collectArrivals marks the chunks that arrive by now, in order. It returns true if the caller
+// must call flushArrivals.
+func (s *sender) collectArrivals(now time.Duration) bool {
+	s.isArriving = false
+	if s.holdIfPartitioned() {
+		return false
+	}
+	for s.arrivedCount < s.sentCount && s.chunks[s.arrivedCount].arriveAt <= now {
+		s.arrivedCount++
+	}
+	s.scheduleArrival(now)
+	wasFlushing := s.isFlushing
+	s.isFlushing = true
+	return !wasFlushing
+}
+
+func (s *sender) holdIfPartitioned() bool {
+	emulator := s.conn.emulator
+	isBlocked := emulator.partition.Load().blocksOutbound(s.conn.route)
+	if isBlocked {
+		emulator.held[s] = struct{}{}
+	}
+	return isBlocked
+}
+
+// release resumes after a partition in slow start, as TCP does after a retransmission timeout.
+func (s *sender) release(now time.Duration) {
+	s.windowBytes, s.roundBytes = InitialWindowBytes, 0
+	s.scheduleArrival(now)
+	s.startSending(now)
+}
