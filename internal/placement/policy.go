@@ -68,11 +68,14 @@ type RouteRequest struct {
 	ViewerID uint64
 	// ExcludedServer is the server that the viewer leaves, or "".
 	ExcludedServer cluster.NodeID
+	// Forwarded is true if another directory node has redirected the viewer here. The target is
+	// then never a directory node, so redirects between directory nodes cannot loop.
+	Forwarded bool
 }
 
 // Decision is the answer to a RouteRequest.
 type Decision struct {
-	// Target is a server, or a directory node of another region. It is "" for a refusal.
+	// Target is a server or another directory node. It is "" for a refusal.
 	Target cluster.NodeID
 	// RetryAfter is the retry hint of a refusal.
 	RetryAfter time.Duration

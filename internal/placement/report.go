@@ -47,9 +47,19 @@ type ReplicaReport struct {
 
 // RegionSummary is what a region tells other regions about its free capacity.
 type RegionSummary struct {
-	Region           string
+	Region string
+	// Directory is the sender.
+	Directory        cluster.NodeID
 	NewViewerFreeBps int64
 	DisplacedFreeBps int64
 	// Servers is a sample of the servers with free capacity, as targets for spilled viewers.
 	Servers []cluster.NodeID
+	// ServerBudgets has one entry for each entry of Servers.
+	ServerBudgets []ServerBudget
+}
+
+// ServerBudget is the capacity that one server offers to viewers of other regions.
+type ServerBudget struct {
+	NewViewerFreeBps int64
+	DisplacedFreeBps int64
 }

@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// contentionDuration is how long a refusal makes the estimate of a server's capacity strict.
+const contentionDuration = 5 * time.Second
+
+func (p *regionPolicy) ApplyReport(wallTime time.Time, report *ServerReport) {
+	now := p.convertTime(wallTime)
+	server := p.ensureServer(report.Server)
+	server.applyLoad(now, report)
+	for _, stream := range report.RemovedStreams {
+		p.removeReplica(server, stream)
+	}
+	if report.Complete && len(server.replicas) > 0 {
+		unlisted := maps.Clone(server.replicas)
+		for _, replica := range report.Replicas {
+			delete(unlisted, replica.Stream)
+		}
+		p.removeReplicas(server, unlisted)
+	}
+	for index := range report.Replicas {
+		p.applyReplicaReport(now, server, &report.Replicas[index], report.Complete)
+	}
+}
+
+func (p *regionPolicy) RemoveServer(_ time.Time, id cluster.NodeID) {
+	if server := p.servers[id]; server != nil {
+		server.expiresAt.Store(0)
+		p.removeReplicas(server, server.replicas)
+	}
+}
+
+func (s *serverState) applyLoad(now instant, report *ServerReport) {
+	s.newViewerFreeBps.Store(report.Load.NewViewerFreeBps)
+	s.displacedFreeBps.Store(report.Load.DisplacedFreeBps)
+	s.settlePending(now - s.reportedAt)
+	if !report.Complete && report.Load.RefusedCount > s.refusedCount {
+		s.contendedUntil.Store(int64(now + contentionDuration))
+	}
+	s.reportedAt, s.refusedCount = now, report.Load.RefusedCount
+	if report.Load.Draining || s.draining {
+		s.expiresAt.Store(0)
+	} else {
+		s.expiresAt.Store(int64(now + ReportTimeout))
+	}
+}
+
+// applyReplicaReport records report. A complete report describes the past as well, so it does
+// not count as a trend.
+func (p *regionPolicy) applyReplicaReport(now instant, server *serverState, report *ReplicaReport, complete bool) {
+	replica := server.replicas[report.Stream]
+	var stream *streamState
+	if replica != nil {
+		stream = replica.stream
+	} else {
+		stream = p.ensureStream(report.Stream)
+	}
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if replica == nil {
+		if replica = stream.findReplica(server); replica == nil {
+			replica = stream.addReplica(now, server)
+		}
+		replica.reported = true
+		server.replicas[stream.name] = replica
+	}
+
+	stream.demand.viewerCount += report.ViewerCount - replica.viewerCount
+	if !complete {
+		stream.demand.growthSum += float32(report.ViewerCount - replica.viewerCount)
+		stream.demand.admittedSum += float32(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))
+	}
+	replica.viewerCount, replica.admittedCount = report.ViewerCount, report.AdmittedCount
+	replica.subscriberCount = report.SubscriberCount
+	if report.Current || report.Source != "" {
+		replica.source = report.Source
+	}
+	if report.Current { // A replica learns its depth from its source.
+		replica.depth = report.Depth
+		replica.staleAt.Store(int64(never))
+	} else if replica.current {
+		replica.staleAt.Store(int64(now))
+	}
+	replica.current = report.Current
+	location := stream.location.Load()
+	replica.setCountedStale(!report.Current && location != nil && location.Live)
+	stream.setDraining(now, replica, report.Draining)
+	p.activateStream(stream)
+}
+
+func (r *replicaState) setCountedStale(stale bool) {
+	if stale && !r.countedStale {
+		r.server.staleCount++
+	} else if !stale && r.countedStale {
+		r.server.staleCount--
+	}
+	r.countedStale = stale
+}
+
+func (p *regionPolicy) removeReplicas(server *serverState, replicas map[string]*replicaState) {
+	for _, stream := range slices.Sorted(maps.Keys(replicas)) {
+		p.removeReplica(server, stream)
+	}
+}
+
+func (p *regionPolicy) removeReplica(server *serverState, streamName string) {
+	replica := server.replicas[streamName]
+	if replica == nil {
+		return
+	}
+	delete(server.replicas, streamName)
+	stream := replica.stream
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	replica.setCountedStale(false)
+	stream.demand.viewerCount -= replica.viewerCount
+	stream.demand.growthSum -= float32(replica.viewerCount)
+	stream.removeReplicas(func(candidate *replicaState) bool { return candidate == replica })
+	p.activateStream(stream)
+}

@@ -1,0 +1,51 @@
+package placement
+
+import "time"
+
+// Settings are the parameters of the policy that NewPolicy returns. docs/placement.md explains
+// them, and journal/placement-policy.md has the measurements behind the defaults.
+type Settings struct {
+	// ViewersPerReplica is the audience in one region that justifies one more replica.
+	ViewersPerReplica int
+	// ForecastHorizon is how far ahead the growth of an audience is extrapolated.
+	ForecastHorizon time.Duration
+	// RedirectsPerReplica is the number of recent redirects of one directory node that justifies
+	// one more replica before any report confirms them.
+	RedirectsPerReplica int
+	// MaxSpeculativeReplicas limits the replicas that unconfirmed redirects can add.
+	MaxSpeculativeReplicas int
+	// Prefetch starts a replica while the redirect to it is in flight.
+	Prefetch bool
+	// MaxFanOut is the number of subscribers from which a replica is a source of last resort.
+	MaxFanOut int
+	// MaxDepth is the number of hops from the owner or the backup beyond which the planner
+	// changes a replica's source.
+	MaxDepth int
+	// ShrinkDelay is how long a stream must have surplus replicas before any is drained.
+	ShrinkDelay time.Duration
+}
+
+// DefaultSettings returns the production settings.
+func DefaultSettings() Settings {
+	return Settings{
+		ViewersPerReplica:      100,
+		ForecastHorizon:        2 * time.Second,
+		RedirectsPerReplica:    10,
+		MaxSpeculativeReplicas: 48,
+		Prefetch:               true,
+		MaxFanOut:              8,
+		MaxDepth:               4,
+		ShrinkDelay:            15 * time.Second,
+	}
+}
+
+const (
+	// ReportTimeout is the silence after which a server gets no viewers.
+	ReportTimeout = 700 * time.Millisecond
+	// SummaryTimeout is the silence after which a region gets no spilled viewers.
+	SummaryTimeout = 3 * SummaryInterval
+	// holdDuration keeps a new replica until the redirected viewer has arrived.
+	holdDuration = 3 * time.Second
+	// startTimeout is how long a new replica may take to be reported and to become current.
+	startTimeout = 2 * time.Second
+)

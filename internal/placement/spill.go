@@ -1,0 +1,141 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	// maxSummaryServers bounds the size of a summary.
+	maxSummaryServers = 64
+	// localReserveShare of each server's capacity is not offered to new viewers of other regions.
+	// Many directory nodes spend the same offer, so its last slots would mostly cause refusals.
+	localReserveShare = 0.01
+	// fallbackRegionCount is the number of nearest regions to which an isolated node redirects.
+	fallbackRegionCount = 2
+)
+
+// regionState is one region of the cluster.
+type regionState struct {
+	name  string
+	offer atomic.Pointer[regionOffer]
+}
+
+// regionOffer is the newest summary of another region. Only its servers' budgets change.
+type regionOffer struct {
+	directory        cluster.NodeID
+	expiresAt        instant
+	newViewerFreeBps int64
+	servers          []serverState
+}
+
+// getOffer returns nil if the region has sent no summary within SummaryTimeout.
+func (r *regionState) getOffer(now instant) *regionOffer {
+	if offer := r.offer.Load(); offer != nil && now < offer.expiresAt {
+		return offer
+	}
+	return nil
+}
+
+func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) RegionSummary {
+	summary := RegionSummary{Region: p.self.Region, Directory: p.self.ID}
+	if p.degraded.Load() {
+		return summary
+	}
+	now, servers := p.convertTime(wallTime), p.topology.Load().servers
+	for _, index := range random.Perm(len(servers)) {
+		server := servers[index]
+		if !server.isAvailable(now) || server.displacedFreeBps.Load() <= 0 {
+			continue
+		}
+		reserveBps := int64(localReserveShare * float64(server.capacityBps.Load()))
+		offered := ServerBudget{
+			NewViewerFreeBps: max(server.newViewerFreeBps.Load()-reserveBps, 0),
+			DisplacedFreeBps: server.displacedFreeBps.Load(),
+		}
+		summary.NewViewerFreeBps += offered.NewViewerFreeBps
+		summary.DisplacedFreeBps += offered.DisplacedFreeBps
+		if len(summary.Servers) < maxSummaryServers {
+			summary.Servers = append(summary.Servers, server.id)
+			summary.ServerBudgets = append(summary.ServerBudgets, offered)
+		}
+	}
+	return summary
+}
+
+func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
+	roster := p.topology.Load().roster
+	offer := &regionOffer{
+		directory:        summary.Directory,
+		expiresAt:        p.convertTime(wallTime) + SummaryTimeout,
+		newViewerFreeBps: summary.NewViewerFreeBps,
+		servers:          make([]serverState, len(summary.ServerBudgets)),
+	}
+	for index, offered := range summary.ServerBudgets {
+		server := &offer.servers[index]
+		server.id = summary.Servers[index]
+		server.hash = xxh3.HashString(string(server.id))
+		member, _ := roster.GetMember(server.id)
+		server.capacityBps.Store(member.CapacityBps)
+		server.expiresAt.Store(int64(offer.expiresAt))
+		server.newViewerFreeBps.Store(offered.NewViewerFreeBps)
+		server.displacedFreeBps.Store(offered.DisplacedFreeBps)
+	}
+	p.ensureRegion(summary.Region).offer.Store(offer)
+}
+
+// routeToOffer returns a target in another region, or "" if that region is full. A spilled viewer
+// goes straight to a server, which saves two long round trips. A new viewer of that region itself
+// goes to its directory node, which knows the holders.
+func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.NodeID {
+	if l.Kind == ViewerNew && offer.newViewerFreeBps < l.location.BitrateBps {
+		return ""
+	}
+	index := l.chooseIndex(len(offer.servers), func(index int) (*serverState, bool) { return &offer.servers[index], false })
+	if index < 0 {
+		return ""
+	}
+	if isViewerRegion && l.ExcludedServer == "" && !l.Forwarded {
+		return offer.directory
+	}
+	server := &offer.servers[index]
+	server.pendingBps.Add(l.location.BitrateBps * int64(len(l.topology.directories)))
+	return server.id
+}
+
+func (l *lookup) hasReportingServer() bool {
+	return slices.ContainsFunc(l.topology.servers, func(server *serverState) bool { return server.isAvailable(l.now) })
+}
+
+// chooseOtherDirectory returns a directory node for the viewers of an isolated node, or "". It
+// prefers other regions, because this node cannot tell whether its whole region is cut off.
+func (l *lookup) chooseOtherDirectory() cluster.NodeID {
+	var candidates []cluster.NodeID
+	regionCount := 0
+	for _, region := range l.topology.regionsByDistance[l.policy.self.Region][1:] {
+		previousCount := len(candidates)
+		for _, member := range l.topology.roster.ListMembers(cluster.RoleDirectory, region.name) {
+			if member.Live {
+				candidates = append(candidates, member.ID)
+			}
+		}
+		if len(candidates) > previousCount {
+			if regionCount++; regionCount == fallbackRegionCount {
+				break
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		candidates = l.topology.directories[1:]
+	}
+	if len(candidates) == 0 {
+		return ""
+	}
+	return candidates[l.random.IntN(len(candidates))]
+}
