@@ -1,0 +1,100 @@
+package baseline
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+// ProductPolicy is the name of Bitlark's own policy.
+const ProductPolicy = "bitlark"
+
+// Flags are the command-line flags that select a policy.
+type Flags struct {
+	Policy        string            `default:"bitlark" help:"Routing policy: bitlark, or our implementation of score (MistServer), bounded-load (HAProxy), dispersion (Traffic Router) or holder-first (Catalyst)."`
+	PolicySetting map[string]string `placeholder:"KEY=VALUE" help:"Override a setting of the policy. Repeatable. An unknown key lists the valid ones."`
+	Scheduler     string            `default:"auto" enum:"auto,on,off" help:"Egress scheduler: on, off (fair share), or auto (on for bitlark only)."`
+}
+
+// FormatArguments returns the command-line arguments that reproduce f in a child process.
+func (f Flags) FormatArguments() []string {
+	arguments := []string{"--policy=" + f.Policy, "--scheduler=" + f.Scheduler}
+	for _, name := range slices.Sorted(maps.Keys(f.PolicySetting)) {
+		arguments = append(arguments, "--policy-setting="+name+"="+f.PolicySetting[name])
+	}
+	return arguments
+}
+
+// Selection is a policy with validated settings.
+type Selection struct {
+	Name    string
+	Factory placement.PolicyFactory
+	// FairShare is true if the egress scheduler is off.
+	FairShare bool
+	// Settings has the value of every setting, defaults included.
+	Settings map[string]string
+}
+
+// NewRun returns the description of a run with this policy.
+func (s Selection) NewRun(mode string) report.Run {
+	// A policy that plans no replica counts has no such setting, which gives 0.
+	viewersPerReplica, _ := strconv.Atoi(s.Settings["viewers_per_replica"])
+	return report.Run{Mode: mode, Policy: s.Name, PolicySettings: s.Settings, Scheduler: !s.FairShare, ViewersPerReplica: viewersPerReplica}
+}
+
+// Resolve returns the policy that f names.
+func (f Flags) Resolve() (Selection, error) {
+	policies := listPolicies()
+	configure, found := policies[f.Policy]
+	if !found {
+		return Selection{}, fmt.Errorf("unknown policy %q, expected one of %v", f.Policy, slices.Sorted(maps.Keys(policies)))
+	}
+	factory, settings, err := configure(f.PolicySetting)
+	if err != nil {
+		return Selection{}, fmt.Errorf("policy %s: %w", f.Policy, err)
+	}
+	isFairShare := f.Scheduler == "off" || (f.Scheduler != "on" && f.Policy != ProductPolicy)
+	return Selection{Name: f.Policy, Factory: factory, FairShare: isFairShare, Settings: settings}, nil
+}
+
+type configureFunc func(overrides map[string]string) (placement.PolicyFactory, map[string]string, error)
+
+func definePolicy[Settings any](settings Settings, build func(cluster.Member, Settings) placement.Policy) configureFunc {
+	return func(overrides map[string]string) (placement.PolicyFactory, map[string]string, error) {
+		values, err := applySettings(&settings, overrides)
+		return func(self cluster.Member) placement.Policy { return build(self, settings) }, values, err
+	}
+}
+
+// listPolicies gives each baseline the best settings of its sweep in docs/performance-raid.md.
+func listPolicies() map[string]configureFunc {
+	return map[string]configureFunc{
+		ProductPolicy: definePolicy(placement.DefaultSettings(), placement.NewPolicy),
+		"score": definePolicy(
+			scoreSettings{PollInterval: 5 * time.Second, HolderBonus: 50, MaxLoad: 1, Sources: SourcesRegional},
+			func(self cluster.Member, settings scoreSettings) placement.Policy {
+				return newPolicy(self, settings.Sources, &scoreBalancer{settings})
+			}),
+		"bounded-load": definePolicy(
+			boundedLoadSettings{BalanceFactor: 110, Sources: SourcesRegional},
+			func(self cluster.Member, settings boundedLoadSettings) placement.Policy {
+				return newPolicy(self, settings.Sources, &boundedLoadBalancer{settings, hashRing{pointsPerServer: haproxyPointsPerServer}})
+			}),
+		"dispersion": definePolicy(
+			dispersionSettings{Dispersion: 0, PollInterval: 6 * time.Second, MaxLoad: 0.85, Sources: SourcesRegional},
+			func(self cluster.Member, settings dispersionSettings) placement.Policy {
+				return newPolicy(self, settings.Sources, &dispersionBalancer{settings, hashRing{pointsPerServer: trafficRouterPointsPerServer}})
+			}),
+		"holder-first": definePolicy(
+			holderFirstSettings{PollInterval: 5 * time.Second, LowLoad: 0.5, HighLoad: 0.85, Sources: SourcesRegional},
+			func(self cluster.Member, settings holderFirstSettings) placement.Policy {
+				return newPolicy(self, settings.Sources, &holderFirstBalancer{settings})
+			}),
+	}
+}
