@@ -1,6 +1,11 @@
 package config
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+)
 
 // Metadata holds the settings of an embedded etcd member. With https URLs, the member admits
 // only holders of the cluster secret.
@@ -21,9 +26,16 @@ func (m Metadata) CheckSettings() error {
 	return errors.Join(
 		checkName("id", m.ID),
 		checkRequired("data-dir", m.DataDir),
-		checkBaseURL("client-listen-url", m.ClientListenURL),
-		checkBaseURL("client-url", m.ClientURL),
-		checkBaseURL("peer-listen-url", m.PeerListenURL),
-		checkBaseURL("peer-url", m.PeerURL),
+		checkEtcdURL("client-listen-url", m.ClientListenURL),
+		checkEtcdURL("client-url", m.ClientURL),
+		checkEtcdURL("peer-listen-url", m.PeerListenURL),
+		checkEtcdURL("peer-url", m.PeerURL),
 	)
+}
+
+func checkEtcdURL(key, value string) error {
+	if _, err := types.NewURLs([]string{value}); err != nil {
+		return fmt.Errorf("%s is %q, expected https://host:port: %w", key, value, err)
+	}
+	return nil
 }

@@ -1,0 +1,123 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	progressRetryDelay = 25 * time.Millisecond
+	// barrierInterval limits the etcd reads that lookups of unknown names can cause.
+	barrierInterval = 10 * time.Millisecond
+)
+
+// watchBarrier lets callers wait until a watch has seen every change that preceded their call.
+// All callers that arrive during one etcd read share the next one.
+type watchBarrier struct {
+	requested      chan struct{}
+	progressNeeded chan struct{}
+
+	mu             sync.Mutex // Guards the fields below.
+	nextBatch      *barrierBatch
+	seenRevision   int64
+	targetRevision int64
+	targetReached  chan struct{} // Nil without a target.
+}
+
+type barrierBatch struct {
+	done chan struct{}
+	err  error // Set before done is closed.
+}
+
+func newWatchBarrier() *watchBarrier {
+	return &watchBarrier{requested: make(chan struct{}, 1), progressNeeded: make(chan struct{}, 1)}
+}
+
+// WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
+// before the call.
+func (c *Client) WaitForStreamWatch(ctx context.Context) error {
+	batch := c.barrier.joinBatch()
+	select {
+	case <-batch.done:
+		return batch.err
+	case <-ctx.Done():
+		return fmt.Errorf("wait for etcd: %w", ctx.Err())
+	}
+}
+
+func (b *watchBarrier) joinBatch() *barrierBatch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.nextBatch == nil {
+		b.nextBatch = &barrierBatch{done: make(chan struct{})}
+		b.requested <- struct{}{}
+	}
+	return b.nextBatch
+}
+
+func (c *Client) serveBarrier(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.barrier.requested:
+		}
+		c.barrier.mu.Lock()
+		batch := c.barrier.nextBatch
+		c.barrier.nextBatch = nil
+		c.barrier.mu.Unlock()
+		batch.err = c.waitForCurrentRevision(ctx)
+		close(batch.done)
+		sleepContext(ctx, barrierInterval)
+	}
+}
+
+func (c *Client) waitForCurrentRevision(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := c.endpoints.readKey(ctx, revocationKey, clientv3.WithCountOnly())
+	if err != nil {
+		return err
+	}
+	select {
+	case <-c.barrier.setTarget(response.Header.Revision):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", response.Header.Revision, ctx.Err())
+	}
+}
+
+// setTarget returns a channel that is closed once the watch has seen revision.
+func (b *watchBarrier) setTarget(revision int64) <-chan struct{} {
+	reached := make(chan struct{})
+	b.mu.Lock()
+	b.targetRevision, b.targetReached = revision, reached
+	b.mu.Unlock()
+	if !b.advanceRevision(0) {
+		signalChannel(b.progressNeeded)
+	}
+	return reached
+}
+
+// advanceRevision records that the watch has seen revision, and reports whether no target is pending.
+func (b *watchBarrier) advanceRevision(revision int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.seenRevision = max(b.seenRevision, revision)
+	if b.targetReached != nil && b.seenRevision >= b.targetRevision {
+		close(b.targetReached)
+		b.targetReached = nil
+	}
+	return b.targetReached == nil
+}
+
+func signalChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

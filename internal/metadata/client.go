@@ -1,0 +1,108 @@
+// Package metadata keeps the membership, the stream records and the stream keys in etcd.
+package metadata
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// Key layout. Each value is a versioned JSON envelope; see encodeValue.
+const (
+	keyRoot       = "/bitlark/"
+	nodePrefix    = keyRoot + "nodes/"
+	memberPrefix  = nodePrefix + "member/" // Kept until the node is removed.
+	leasePrefix   = nodePrefix + "lease/"  // Bound to the node's lease.
+	activePrefix  = keyRoot + "streams/"   // Live and in-window streams.
+	retiredPrefix = keyRoot + "retired/"
+	digestPrefix  = keyRoot + "keys/"
+	revocationKey = keyRoot + "revocation" // Names the stream whose key was last replaced.
+)
+
+const retryDelay = 250 * time.Millisecond
+
+// Options configures a Client.
+type Options struct {
+	Self cluster.Member
+	// Endpoints are the client URLs of the etcd members, nearest first.
+	Endpoints []string
+	// TLS applies to https endpoints.
+	TLS    *tls.Config
+	Dial   func(ctx context.Context, address string) (net.Conn, error)
+	Logger *slog.Logger
+}
+
+// Client is one node's view of etcd. Run registers the node and keeps the view current.
+type Client struct {
+	logger    *slog.Logger
+	endpoints *endpointSet
+
+	self        atomic.Pointer[cluster.Member]
+	selfChanged chan struct{}
+	lastContact atomic.Pointer[time.Time]
+	roster      atomic.Pointer[cluster.Roster]
+	registered  chan struct{} // Closed once the roster has this process.
+
+	keys    *keyCache
+	barrier *watchBarrier
+}
+
+// NewClient returns a Client without connecting. The caller must call Run.
+func NewClient(options Options) (*Client, error) {
+	endpoints, err := newEndpointSet(options)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{
+		logger:      options.Logger,
+		endpoints:   endpoints,
+		selfChanged: make(chan struct{}, 1),
+		registered:  make(chan struct{}),
+		keys:        newKeyCache(),
+		barrier:     newWatchBarrier(),
+	}
+	client.self.Store(&options.Self)
+	client.lastContact.Store(new(time.Time))
+	client.roster.Store(cluster.NewRoster(nil))
+	return client, nil
+}
+
+// Run holds this node's lease and follows the membership and key revocations until ctx ends.
+// It retries every etcd failure.
+func (c *Client) Run(ctx context.Context) error {
+	defer c.endpoints.closeClients()
+	var loops sync.WaitGroup
+	loops.Go(func() { c.holdLease(ctx) })
+	loops.Go(func() { c.followMembers(ctx) })
+	loops.Go(func() { c.followPrefix(ctx, revocationKey, c.keys, nil) })
+	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
+	loops.Wait()
+	return nil
+}
+
+// WaitForRegistration returns once GetRoster includes this process.
+func (c *Client) WaitForRegistration(ctx context.Context) error {
+	select {
+	case <-c.registered:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("register in etcd: %w", ctx.Err())
+	}
+}
+
+// sleepContext waits for duration and reports whether ctx is still active.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

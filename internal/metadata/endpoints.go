@@ -1,0 +1,128 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/peer"
+)
+
+const (
+	// hedgeDelay is above a cross-region etcd write, and far below etcd's own 7 s timeout.
+	hedgeDelay      = 600 * time.Millisecond
+	hedgesPerSecond = 5
+	hedgeBurst      = 100
+	requestTimeout  = 10 * time.Second
+)
+
+// endpointSet has one etcd client for each member. A single client would spread requests over
+// all members, including a paused or partitioned one, and each of those requests would hang.
+type endpointSet struct {
+	clients []*clientv3.Client
+	// preferred is the index of the member that last answered first.
+	preferred atomic.Int32
+	// hedgeLimiter keeps a slow etcd from receiving a multiple of its load.
+	hedgeLimiter *rate.Limiter
+}
+
+func newEndpointSet(options Options) (*endpointSet, error) {
+	if len(options.Endpoints) == 0 {
+		return nil, errors.New("no etcd endpoint is configured")
+	}
+	set := &endpointSet{hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+	for _, endpoint := range options.Endpoints {
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints:            []string{endpoint},
+			TLS:                  options.TLS,
+			DialKeepAliveTime:    10 * time.Second,
+			DialKeepAliveTimeout: 10 * time.Second,
+			DialOptions:          []grpc.DialOption{grpc.WithContextDialer(options.Dial), peer.WithFastReconnect()},
+			Logger:               zap.NewNop(),
+		})
+		if err != nil {
+			set.closeClients()
+			return nil, fmt.Errorf("create etcd client for %q: %w", endpoint, err)
+		}
+		set.clients = append(set.clients, client)
+	}
+	return set, nil
+}
+
+func (s *endpointSet) closeClients() {
+	for _, client := range s.clients {
+		client.Close()
+	}
+}
+
+type etcdRequest[T any] func(ctx context.Context, client *clientv3.Client) (T, error)
+
+// callEtcd sends request to the preferred member first. See callEtcdFrom.
+func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[T]) (T, error) {
+	return callEtcdFrom(ctx, set, int(set.preferred.Load()), request)
+}
+
+// callEtcdFrom sends request to member firstIndex, and to one more member after each error and
+// each hedgeDelay. It returns the first success, so request must be safe to repeat.
+func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), requestTimeout)
+	defer cancel()
+	type outcome struct {
+		index    int
+		response T
+		err      error
+	}
+	outcomes := make(chan outcome, len(set.clients))
+	startedCount, failedCount := 0, 0
+	startAttempt := func() {
+		index := (firstIndex + startedCount) % len(set.clients)
+		startedCount++
+		go func() {
+			response, err := request(ctx, set.clients[index])
+			outcomes <- outcome{index, response, err}
+		}()
+	}
+	hedge := time.NewTicker(hedgeDelay)
+	defer hedge.Stop()
+	startAttempt()
+	for {
+		select {
+		case result := <-outcomes:
+			if result.err == nil {
+				set.preferred.Store(int32(result.index))
+				return result.response, nil
+			}
+			if failedCount++; failedCount == len(set.clients) || ctx.Err() != nil {
+				return result.response, fmt.Errorf("etcd is unavailable: %w", result.err)
+			}
+			if startedCount < len(set.clients) {
+				startAttempt()
+			}
+		case <-hedge.C:
+			if startedCount < len(set.clients) && set.hedgeLimiter.Allow() {
+				startAttempt()
+			}
+		}
+	}
+}
+
+// commitOperations applies operations in one unconditional transaction.
+func (s *endpointSet) commitOperations(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		return client.Txn(ctx).Then(operations...).Commit()
+	})
+}
+
+// readKey performs a linearizable range read.
+func (s *endpointSet) readKey(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
+		return client.Get(ctx, key, options...)
+	})
+}

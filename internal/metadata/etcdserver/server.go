@@ -1,0 +1,78 @@
+// Package etcdserver runs an embedded etcd member.
+package etcdserver
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/credentials"
+)
+
+const (
+	// etcd advises an election timeout of ten round trips; the longest one is about 250 ms.
+	heartbeatMilliseconds = 100
+	electionMilliseconds  = 2500
+	historyRetention      = "10m"
+	backendQuotaBytes     = 8 << 30
+)
+
+// StartMember starts the member that settings describe. It serves once its cluster has a quorum.
+func StartMember(settings config.Metadata, secrets credentials.Secrets) (*embed.Etcd, error) {
+	if err := os.MkdirAll(settings.DataDir, 0o700); err != nil {
+		return nil, fmt.Errorf("data-dir: %w", err)
+	}
+	files, err := secrets.WriteClusterCertificate(settings.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	options := embed.NewConfig()
+	options.Name = settings.ID
+	options.Dir = filepath.Join(settings.DataDir, "etcd")
+	options.ListenClientUrls = types.MustNewURLs([]string{settings.ClientListenURL})
+	options.AdvertiseClientUrls = types.MustNewURLs([]string{settings.ClientURL})
+	options.ListenPeerUrls = types.MustNewURLs([]string{settings.PeerListenURL})
+	options.AdvertisePeerUrls = types.MustNewURLs([]string{settings.PeerURL})
+	options.InitialCluster = settings.InitialCluster
+	if options.InitialCluster == "" {
+		options.InitialCluster = options.InitialClusterFromName(settings.ID)
+	}
+	if settings.JoinExisting {
+		options.ClusterState = embed.ClusterStateFlagExisting
+	}
+	identity := transport.TLSInfo{
+		CertFile:            files.Certificate,
+		KeyFile:             files.Key,
+		TrustedCAFile:       files.Authority,
+		ClientCertAuth:      true,
+		ServerName:          credentials.ClusterServerName,
+		SkipClientSANVerify: true, // The certificate names the cluster, not a host.
+	}
+	if options.ListenClientUrls[0].Scheme == "https" {
+		options.ClientTLSInfo = identity
+	}
+	if options.ListenPeerUrls[0].Scheme == "https" {
+		options.PeerTLSInfo = identity
+	}
+	options.EnableGRPCGateway = false
+	options.TickMs = heartbeatMilliseconds
+	options.ElectionMs = electionMilliseconds
+	options.AutoCompactionMode = embed.CompactorModePeriodic
+	options.AutoCompactionRetention = historyRetention
+	options.QuotaBackendBytes = backendQuotaBytes
+	options.WatchProgressNotifyInterval = time.Minute // Keeps quiet watches ahead of compaction.
+	options.WarningApplyDuration = 2 * time.Second
+	options.WarningUnaryRequestDuration = 5 * time.Second
+	options.LogLevel = "error"
+	member, err := embed.StartEtcd(options)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
+	}
+	return member, nil
+}

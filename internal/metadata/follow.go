@@ -1,0 +1,109 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const listPageSize = 2000
+
+// prefixObserver receives the contents of a key prefix from one goroutine.
+type prefixObserver interface {
+	// resetKeys replaces everything that the observer knows.
+	resetKeys(entries []*mvccpb.KeyValue)
+	applyEvents(events []*clientv3.Event)
+}
+
+// followPrefix lists and then watches prefix until ctx ends. It resumes on another member when
+// the preferred one changes, and lists again if its revision has been compacted. barrier, if not
+// nil, learns each revision that observer has seen.
+func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefixObserver, barrier *watchBarrier) {
+	var revision int64
+	for {
+		var err error
+		if revision == 0 {
+			revision, err = c.listPrefix(ctx, prefix, observer)
+		}
+		if err == nil {
+			revision, err = c.watchPrefix(ctx, prefix, revision, observer, barrier)
+		}
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			revision = 0
+		}
+		c.logger.Debug("etcd watch restarts", "prefix", prefix, "error", err)
+		if !sleepContext(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+func (c *Client) listPrefix(ctx context.Context, prefix string, observer prefixObserver) (revision int64, err error) {
+	var entries []*mvccpb.KeyValue
+	for startKey := prefix; ; {
+		page, err := c.endpoints.readKey(ctx, startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
+			clientv3.WithRev(revision), clientv3.WithLimit(listPageSize))
+		if err != nil {
+			return 0, err
+		}
+		if revision == 0 {
+			revision = page.Header.Revision
+		}
+		entries = append(entries, page.Kvs...)
+		if !page.More {
+			observer.resetKeys(entries)
+			return revision, nil
+		}
+		startKey = string(entries[len(entries)-1].Key) + "\x00"
+	}
+}
+
+// watchPrefix delivers the events after revision and returns the last revision that it covered.
+func (c *Client) watchPrefix(ctx context.Context, prefix string, revision int64, observer prefixObserver, barrier *watchBarrier) (int64, error) {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	index := c.endpoints.preferred.Load()
+	client := c.endpoints.clients[index]
+	go func() { // Watch itself blocks on an unreachable member, so this check runs beside it.
+		for sleepContext(ctx, retryDelay) && c.endpoints.preferred.Load() == index {
+			continue
+		}
+		cancel()
+	}()
+	responses := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithProgressNotify())
+	var progressRetry <-chan time.Time
+	for {
+		var progressNeeded <-chan struct{}
+		if barrier != nil {
+			progressNeeded = barrier.progressNeeded
+			if !barrier.advanceRevision(revision) && progressRetry == nil {
+				// etcd drops a progress request while the watch is catching up, so it is repeated.
+				if err := client.RequestProgress(ctx); err != nil {
+					return revision, err
+				}
+				progressRetry = time.After(progressRetryDelay)
+			}
+		}
+		select {
+		case <-progressNeeded:
+		case <-progressRetry:
+			progressRetry = nil
+		case response, open := <-responses:
+			switch {
+			case !open:
+				return revision, ctx.Err()
+			case response.Err() != nil:
+				return revision, response.Err()
+			case response.IsProgressNotify():
+				revision = max(revision, response.Header.Revision)
+			case len(response.Events) > 0:
+				observer.applyEvents(response.Events)
+				revision = response.Events[len(response.Events)-1].Kv.ModRevision
+			}
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// StreamObserver receives the live and in-window stream records from one goroutine.
+type StreamObserver interface {
+	SetStream(record StreamRecord)
+	RemoveStream(stream string)
+}
+
+// GetStream returns the current record of stream, retired or not. The read is linearizable.
+// A stream without a record has Revision 0.
+func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
+	response, err := c.endpoints.commitOperations(ctx, buildStreamReads(stream)...)
+	if err != nil {
+		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
+	}
+	return decodeStreamReads(stream, response.Responses)
+}
+
+// SwapStream stores record if the stream's revision is still record.Revision. It returns the
+// record that is then current. After an error the swap may have happened, or may still happen.
+func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
+	activeKey, retiredKey := activePrefix+record.Stream, retiredPrefix+record.Stream
+	encoded := encodeValue(record)
+	writes := []clientv3.Op{clientv3.OpPut(activeKey, encoded), clientv3.OpDelete(retiredKey)}
+	if record.Retired {
+		writes = []clientv3.Op{clientv3.OpPut(retiredKey, encoded), clientv3.OpDelete(activeKey)}
+	}
+	// A record is under at most one of its two keys, and an absent key has revision 0.
+	compareRevisions := func(presentKey, absentKey string) []clientv3.Cmp {
+		return []clientv3.Cmp{
+			clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision),
+			clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0),
+		}
+	}
+	var attemptCount atomic.Int32
+	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		attemptCount.Add(1)
+		swapRetired := clientv3.OpTxn(compareRevisions(retiredKey, activeKey), writes, buildStreamReads(record.Stream))
+		return client.Txn(ctx).If(compareRevisions(activeKey, retiredKey)...).Then(writes...).Else(swapRetired).Commit()
+	})
+	if err != nil {
+		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
+	}
+	if response.Succeeded || response.Responses[0].GetResponseTxn().Succeeded {
+		record.Revision = response.Header.Revision
+		return record, true, nil
+	}
+	current, err = decodeStreamReads(record.Stream, response.Responses[0].GetResponseTxn().Responses)
+	if err != nil || attemptCount.Load() == 1 {
+		return current, false, err
+	}
+	// The conflict may be with another attempt of this same call.
+	if encodeValue(current) == encoded {
+		return current, true, nil
+	}
+	return StreamRecord{}, false, fmt.Errorf("swap stream %q: a repeated request conflicted at revision %d", record.Stream, current.Revision)
+}
+
+// WatchStreams feeds observer, and serves WaitForStreamWatch, until ctx ends.
+func (c *Client) WatchStreams(ctx context.Context, observer StreamObserver) error {
+	var barrierLoop sync.WaitGroup
+	barrierLoop.Go(func() { c.serveBarrier(ctx) })
+	c.followPrefix(ctx, activePrefix, &streamFollower{observer: observer, logger: c.logger}, c.barrier)
+	barrierLoop.Wait()
+	return nil
+}
+
+func buildStreamReads(stream string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
+}
+
+func decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (StreamRecord, error) {
+	for _, response := range responses {
+		if entries := response.GetResponseRange().Kvs; len(entries) > 0 {
+			return decodeStream(entries[0])
+		}
+	}
+	return StreamRecord{Stream: stream}, nil
+}
+
+func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {
+	record, err := decodeValue[StreamRecord](entry.Key, entry.Value)
+	record.Revision = entry.ModRevision
+	return record, err
+}
+
+// streamFollower translates etcd events for a StreamObserver.
+type streamFollower struct {
+	observer StreamObserver
+	logger   *slog.Logger
+	streams  map[string]struct{}
+}
+
+func (f *streamFollower) resetKeys(entries []*mvccpb.KeyValue) {
+	previous := f.streams
+	f.streams = make(map[string]struct{}, len(entries))
+	for _, entry := range entries {
+		f.applyEntry(entry)
+	}
+	for stream := range previous {
+		if _, found := f.streams[stream]; !found {
+			f.observer.RemoveStream(stream)
+		}
+	}
+}
+
+func (f *streamFollower) applyEvents(events []*clientv3.Event) {
+	for _, event := range events {
+		if event.Type == clientv3.EventTypePut {
+			f.applyEntry(event.Kv)
+			continue
+		}
+		stream := strings.TrimPrefix(string(event.Kv.Key), activePrefix)
+		delete(f.streams, stream)
+		f.observer.RemoveStream(stream)
+	}
+}
+
+func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
+	record, err := decodeStream(entry)
+	if err != nil {
+		f.logger.Error("stream record ignored", "error", err)
+		return
+	}
+	f.streams[record.Stream] = struct{}{}
+	f.observer.SetStream(record)
+}
