@@ -38,13 +38,18 @@ func newEndpointSet(options Options) (*endpointSet, error) {
 		return nil, errors.New("no etcd endpoint is configured")
 	}
 	set := &endpointSet{hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+	dialOptions := []grpc.DialOption{grpc.WithContextDialer(options.Dial), peer.WithFastReconnect()}
+	if options.TLS != nil && options.TLS.ServerName != "" {
+		// gRPC verifies the certificate against the authority, not against TLS.ServerName.
+		dialOptions = append(dialOptions, grpc.WithAuthority(options.TLS.ServerName))
+	}
 	for _, endpoint := range options.Endpoints {
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints:            []string{endpoint},
 			TLS:                  options.TLS,
 			DialKeepAliveTime:    10 * time.Second,
 			DialKeepAliveTimeout: 10 * time.Second,
-			DialOptions:          []grpc.DialOption{grpc.WithContextDialer(options.Dial), peer.WithFastReconnect()},
+			DialOptions:          dialOptions,
 			Logger:               zap.NewNop(),
 		})
 		if err != nil {

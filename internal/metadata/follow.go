@@ -27,7 +27,10 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 	for {
 		var err error
 		if revision == 0 {
-			revision, err = c.listPrefix(ctx, prefix, observer)
+			var entries []*mvccpb.KeyValue
+			if entries, revision, err = c.listPrefix(ctx, prefix); err == nil {
+				observer.resetKeys(entries)
+			}
 		}
 		if err == nil {
 			revision, err = c.watchPrefix(ctx, prefix, revision, observer, barrier)
@@ -42,21 +45,20 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 	}
 }
 
-func (c *Client) listPrefix(ctx context.Context, prefix string, observer prefixObserver) (revision int64, err error) {
-	var entries []*mvccpb.KeyValue
+// listPrefix reads all keys under prefix at one revision.
+func (c *Client) listPrefix(ctx context.Context, prefix string) (entries []*mvccpb.KeyValue, revision int64, err error) {
 	for startKey := prefix; ; {
 		page, err := c.endpoints.readKey(ctx, startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
 			clientv3.WithRev(revision), clientv3.WithLimit(listPageSize))
 		if err != nil {
-			return 0, err
+			return nil, 0, err
 		}
 		if revision == 0 {
 			revision = page.Header.Revision
 		}
 		entries = append(entries, page.Kvs...)
 		if !page.More {
-			observer.resetKeys(entries)
-			return revision, nil
+			return entries, revision, nil
 		}
 		startKey = string(entries[len(entries)-1].Key) + "\x00"
 	}

@@ -29,6 +29,21 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	return decodeStreamReads(stream, response.Responses)
 }
 
+// ListStreams returns every record that is not retired.
+func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
+	entries, _, err := c.listPrefix(ctx, activePrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list streams: %w", err)
+	}
+	records := make([]StreamRecord, len(entries))
+	for index, entry := range entries {
+		if records[index], err = decodeStream(entry); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
 // SwapStream stores record if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
 func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
