@@ -1,0 +1,114 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// RecoveryAllowance extends each fault interval, for the skips and refusals of viewers that
+	// are still resuming when the fault ends.
+	RecoveryAllowance = 10 * time.Second
+
+	maxSamplesPerClause = 10
+)
+
+// Interval is the time in which a fault was in effect. A kill without a restart has End == Start.
+// It excuses skips and dropped viewers, and nothing else.
+type Interval struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// IsOutage is true if no capacity was left, as in a restart of the whole cluster. It also
+	// excuses late segments and fetches without an answer, but no wrong answer.
+	IsOutage bool `json:"is_outage,omitzero"`
+}
+
+// CheckOptions holds what the checker knows besides the history.
+type CheckOptions struct {
+	Faults []Interval
+	// ClockError bounds the difference between the clocks of any two recorders. Time limits that
+	// span two recorders are relaxed by it.
+	ClockError time.Duration
+}
+
+// Result is the verdict on a history.
+type Result struct {
+	Totals
+	// ViolationCount is the sum of ViolationCounts. ClauseLate counts segments, not viewers.
+	ViolationCount  int            `json:"violation_count"`
+	ViolationCounts map[Clause]int `json:"violation_counts"`
+	// Violations holds the earliest samples of each clause, ascending by time.
+	Violations []Violation `json:"violations"`
+	// ExcusedCounts counts the failures that CheckOptions.Faults excuse.
+	ExcusedCounts map[Clause]int `json:"excused_counts"`
+	// DroppedViewerCount counts interruptions of admitted viewers that no fault excuses.
+	DroppedViewerCount      int `json:"dropped_viewer_count"`
+	RefusalWithoutHintCount int `json:"refusal_without_hint_count"`
+}
+
+// Checker merges the histories of several processes. It is not safe for concurrent use.
+type Checker struct {
+	state *state
+}
+
+// NewChecker returns an empty Checker.
+func NewChecker() *Checker { return &Checker{state: newState()} }
+
+// ReadSummary adds the output of one WriteSummary. After an error the Checker is incomplete.
+func (c *Checker) ReadSummary(reader io.Reader) error {
+	added, err := decodeSummary(reader)
+	if err == nil {
+		err = c.state.mergeSummary(added)
+	}
+	if err != nil {
+		return fmt.Errorf("read history summary: %w", err)
+	}
+	return nil
+}
+
+// WriteSummary writes the merged history as one summary, for a further merge.
+func (c *Checker) WriteSummary(writer io.Writer) error {
+	return c.state.buildSummary(nil).encodeTo(writer)
+}
+
+// Check validates the merged history. It does not modify it.
+func (c *Checker) Check(options CheckOptions) Result {
+	checked := newAggregates()
+	checked.mergeAggregates(c.state.aggregates)
+	for _, name := range slices.Sorted(maps.Keys(c.state.streams)) {
+		checked.validateStream(name, c.state.streams[name], options.ClockError)
+	}
+	checked.validateOverload()
+
+	result := Result{Totals: checked.Totals, ViolationCounts: make(map[Clause]int), ExcusedCounts: make(map[Clause]int)}
+	sampleCounts := make(map[Clause]int)
+	keys := slices.SortedFunc(maps.Keys(checked.Findings), func(a, b findingKey) int {
+		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Clause, b.Clause))
+	})
+	for _, key := range keys {
+		finding := checked.Findings[key]
+		if options.isExcused(key) {
+			result.ExcusedCounts[key.Clause] += finding.Count
+			continue
+		}
+		result.ViolationCount += finding.Count
+		result.ViolationCounts[key.Clause] += finding.Count
+		if sampleCounts[key.Clause]++; sampleCounts[key.Clause] <= maxSamplesPerClause {
+			result.Violations = append(result.Violations, finding.Sample)
+		}
+	}
+	result.DroppedViewerCount = result.ViolationCounts[ClauseDropped]
+	result.RefusalWithoutHintCount = result.ViolationCounts[ClauseMissingRetryHint]
+	return result
+}
+
+func (o CheckOptions) isExcused(key findingKey) bool {
+	return slices.ContainsFunc(o.Faults, func(fault Interval) bool {
+		return key.Clause.isExcusedBy(fault) && key.Second >= fault.Start.Add(-o.ClockError).Unix() &&
+			key.Second <= fault.End.Add(RecoveryAllowance+o.ClockError).Unix()
+	})
+}

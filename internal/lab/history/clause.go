@@ -1,0 +1,54 @@
+package history
+
+import "time"
+
+// FreshnessBound is the time in which a served viewer must learn of each segment.
+const FreshnessBound = 6 * time.Second
+
+// Clause is one checked predicate. Its name starts with the promise that it belongs to.
+type Clause string
+
+// The clauses. docs/promises.md defines them.
+const (
+	ClauseFetchFailed     Clause = "saved/fetch-failed"
+	ClauseFetchUnanswered Clause = "saved/fetch-unanswered"
+
+	ClauseContentConflict Clause = "one-content/conflict"
+	ClauseWrongDigest     Clause = "one-content/wrong-digest"
+	ClauseRetryRenumbered Clause = "one-content/retry-renumbered"
+
+	ClauseNotIncreasing        Clause = "order/not-increasing"
+	ClauseWrongGap             Clause = "order/wrong-gap"
+	ClauseMissingDiscontinuity Clause = "order/missing-discontinuity"
+	ClauseSkipped              Clause = "order/skipped"
+	ClauseFalseEnd             Clause = "order/false-end"
+
+	ClauseLate Clause = "freshness/late"
+
+	ClauseMissingRetryHint   Clause = "overload/missing-retry-hint"
+	ClauseDropped            Clause = "overload/dropped"
+	ClauseDisplacedOutranked Clause = "overload/displaced-outranked"
+)
+
+// isExcusedBy reports whether the promises allow the clause to fail during fault.
+func (c Clause) isExcusedBy(fault Interval) bool {
+	switch c {
+	case ClauseSkipped, ClauseDropped:
+		return true
+	case ClauseLate, ClauseFetchUnanswered:
+		return fault.IsOutage
+	default:
+		return false
+	}
+}
+
+// Violation is the evidence for one failure of a clause.
+type Violation struct {
+	Clause Clause    `json:"clause"`
+	At     time.Time `json:"at"`
+	Stream string    `json:"stream,omitzero"`
+	Number uint64    `json:"number,omitzero"`
+	// ViewerID is 0 if no viewer is involved or the summary kept no witness.
+	ViewerID uint64 `json:"viewer_id,omitzero"`
+	Detail   string `json:"detail"`
+}

@@ -1,0 +1,99 @@
+// Package history checks what clients sent and received against the five promises in
+// docs/promises.md.
+//
+// Each load process feeds a Recorder, whose memory grows with the number of segments and live
+// viewers, not with the number of exchanges. A Checker merges the summaries of all processes.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/lab/linksim"
+)
+
+// Content identifies the bytes of a segment.
+type Content uint64
+
+// IdentifyContent returns the identity of body. An intact synthetic body is identified by the
+// parameters that generate it, so consecutive segments have consecutive identities and cost no
+// space in a summary. Any other body is identified by 64 bits of its SHA-256.
+func IdentifyContent(body []byte) Content {
+	if spec, isIntact := linksim.ParseBody(body); isIntact {
+		return Content(spec.Series)<<32 | Content(spec.Index)
+	}
+	digest := sha256.Sum256(body)
+	return Content(binary.BigEndian.Uint64(digest[:]))
+}
+
+// Timing holds the instants of one HTTP exchange at the client.
+type Timing struct {
+	SentAt time.Time `json:"sent_at"`
+	// HeadersAt is when the response headers arrived. If it is zero, FinishedAt stands for it.
+	HeadersAt time.Time `json:"headers_at,omitzero"`
+	// FinishedAt is when the last byte arrived or the exchange failed.
+	FinishedAt time.Time `json:"finished_at"`
+}
+
+// Gap is an inclusive range of skipped numbers.
+type Gap struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// Exchange is one request to the live endpoint and its response.
+type Exchange struct {
+	Timing
+	Stream string `json:"stream"`
+	// IsLeave is true for a DELETE request.
+	IsLeave bool `json:"is_leave,omitzero"`
+	// HasAfter is true if the request had an after parameter.
+	HasAfter bool `json:"has_after,omitzero"`
+	// Status is 0 if no complete response arrived.
+	Status       int             `json:"status"`
+	HasRetryHint bool            `json:"has_retry_hint,omitzero"`
+	Problem      api.ProblemType `json:"problem,omitzero"`
+
+	// The fields below describe a 200 response.
+	Number        uint64  `json:"number,omitzero"`
+	Content       Content `json:"content,omitzero"`
+	Gap           Gap     `json:"gap,omitzero"`
+	Discontinuity bool    `json:"discontinuity,omitzero"`
+	Server        string  `json:"server,omitzero"`
+	// HasWrongDigest is true if Repr-Digest is not the digest of the body.
+	HasWrongDigest bool `json:"has_wrong_digest,omitzero"`
+}
+
+// Upload is one upload request and its response.
+type Upload struct {
+	Timing
+	Stream      string  `json:"stream"`
+	BroadcastID string  `json:"broadcast_id"`
+	Index       uint64  `json:"index"`
+	Content     Content `json:"content"`
+	// Status is 0 if no complete response arrived.
+	Status       int    `json:"status"`
+	HasRetryHint bool   `json:"has_retry_hint,omitzero"`
+	Number       uint64 `json:"number,omitzero"`
+}
+
+// Fetch is one window fetch, including its redirects and its retries after 503 or no response.
+type Fetch struct {
+	Stream    string    `json:"stream"`
+	Number    uint64    `json:"number"`
+	StartedAt time.Time `json:"started_at"`
+	// Status is that of the last response, or 0 if there was none.
+	Status  int     `json:"status"`
+	Content Content `json:"content,omitzero"`
+}
+
+// ViewerInfo describes a viewer.
+type ViewerInfo struct {
+	// ID is unique in the run.
+	ID     uint64 `json:"id"`
+	Region int    `json:"region"`
+	// SlowLink is true if the viewer's link is below the stream's bitrate.
+	SlowLink bool `json:"slow_link,omitzero"`
+}

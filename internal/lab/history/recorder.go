@@ -1,0 +1,95 @@
+package history
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Options configures a Recorder.
+type Options struct {
+	// Log, if set, receives every event as a JSON line that Checker.ReplayLog reads.
+	Log io.Writer
+	// Now is the clock of the wrapped transports and of Viewer.Close. The default is time.Now.
+	Now func() time.Time
+}
+
+// Recorder checks and summarizes the events of one process. It is safe for concurrent use.
+type Recorder struct {
+	readClock func() time.Time
+	log       *eventLog // Nil without Options.Log.
+
+	mu    sync.Mutex // Guards state and every Viewer.
+	state *state
+}
+
+// NewRecorder returns an empty Recorder.
+func NewRecorder(options Options) *Recorder {
+	recorder := &Recorder{readClock: options.Now, log: newEventLog(options.Log), state: newState()}
+	if recorder.readClock == nil {
+		recorder.readClock = time.Now
+	}
+	return recorder
+}
+
+// RecordUpload checks one upload attempt.
+func (r *Recorder) RecordUpload(upload Upload) {
+	r.log.writeEntry(logEntry{Upload: &upload})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case upload.Status == http.StatusOK || upload.Status == http.StatusCreated:
+		r.state.Totals.AcknowledgementCount++
+		r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{
+			flags:       flagHasContent | flagAcknowledged,
+			content:     upload.Content,
+			upload:      uploadID{broadcastHash: uint32(xxh3.HashString(upload.BroadcastID)), index: upload.Index},
+			availableAt: newInstant(upload.FinishedAt),
+		})
+	case upload.Status == http.StatusServiceUnavailable && !upload.HasRetryHint:
+		r.state.reportViolation(Violation{Clause: ClauseMissingRetryHint, At: upload.FinishedAt.UTC(), Stream: upload.Stream},
+			"503 for the upload of index %d has no Retry-After", upload.Index)
+	}
+}
+
+// RecordFetch checks one window fetch.
+func (r *Recorder) RecordFetch(fetch Fetch) {
+	r.log.writeEntry(logEntry{Fetch: &fetch})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state.Totals.FetchCount++
+	if fetch.Status == http.StatusOK {
+		r.state.mergeSegment(fetch.Stream, fetch.Number, segmentRecord{flags: flagHasContent, content: fetch.Content})
+		return
+	}
+	stream := r.state.ensureStream(fetch.Stream)
+	stream.failedFetches = append(stream.failedFetches, fetch)
+}
+
+// GetAvailableAt returns the earliest acknowledgement or delivery of a segment in this process.
+func (r *Recorder) GetAvailableAt(stream string, number uint64) (time.Time, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if streamRecord := r.state.streams[stream]; streamRecord != nil {
+		if record := streamRecord.segments[number]; record != nil && record.availableAt != 0 {
+			return record.availableAt.toTime(), true
+		}
+	}
+	return time.Time{}, false
+}
+
+// WriteSummary writes the compressed summary that Checker.ReadSummary reads. Close all viewers
+// first. isLocal, which may be nil, names the streams whose publishers, viewers and fetchers all
+// ran in this process: those are decided now, and only the result is written.
+func (r *Recorder) WriteSummary(writer io.Writer, isLocal func(stream string) bool) error {
+	r.mu.Lock()
+	summary := r.state.buildSummary(isLocal)
+	r.mu.Unlock()
+	return summary.encodeTo(writer)
+}
+
+// FlushLog writes the buffered part of the log, and returns the first error of any log write.
+func (r *Recorder) FlushLog() error { return r.log.flushEntries() }

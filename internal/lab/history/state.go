@@ -1,0 +1,187 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// instant is a Unix time in milliseconds. 0 means never.
+type instant int64
+
+func newInstant(at time.Time) instant { return instant(at.UnixMilli()) }
+
+func (i instant) toTime() time.Time { return time.UnixMilli(int64(i)).UTC() }
+
+func (i instant) measureSince(earlier instant) time.Duration {
+	return time.Duration(i-earlier) * time.Millisecond
+}
+
+func selectEarliest(a, b instant) instant {
+	if a == 0 || (b != 0 && b < a) {
+		return b
+	}
+	return a
+}
+
+type segmentFlags uint8
+
+const (
+	flagHasContent segmentFlags = 1 << iota
+	flagAcknowledged
+	// flagUnmarked: a viewer received the segment after its predecessor with no discontinuity.
+	flagUnmarked
+	// flagEnded: a viewer whose last segment was this one received 410.
+	flagEnded
+)
+
+// uploadID identifies an upload within a stream.
+type uploadID struct {
+	broadcastHash uint32
+	index         uint64
+}
+
+// segmentRecord is all that is known about one number of one stream. Records merge in any order.
+type segmentRecord struct {
+	flags   segmentFlags
+	content Content  // Valid with flagHasContent.
+	upload  uploadID // Valid with flagAcknowledged.
+	// availableAt is the earliest acknowledgement or delivery.
+	availableAt instant
+	// newestUntil is the latest instant at which a served viewer knew of no higher number.
+	newestUntil instant
+	witnessID   uint64 // That viewer.
+	// offlineAt is the earliest 404 for a viewer whose last segment was this one.
+	offlineAt instant
+}
+
+type streamRecord struct {
+	segments      map[uint64]*segmentRecord
+	failedFetches []Fetch
+}
+
+func (s *streamRecord) listNumbers() []uint64 { return slices.Sorted(maps.Keys(s.segments)) }
+
+// Totals counts the checked events.
+type Totals struct {
+	DeliveryCount        int64 `json:"delivery_count"`
+	AcknowledgementCount int64 `json:"acknowledgement_count"`
+	FetchCount           int64 `json:"fetch_count"`
+	// SkippedSegmentCount includes the skips that a fault or a slow link excuses.
+	SkippedSegmentCount int64 `json:"skipped_segment_count"`
+	// MaxLag is the longest time for which a served viewer did not know of an available segment.
+	MaxLag time.Duration `json:"max_lag_ns"`
+}
+
+// findingKey groups failures by second, because fault intervals are known only at the merge.
+type findingKey struct {
+	Clause Clause
+	Second int64
+}
+
+type finding struct {
+	Count  int
+	Sample Violation
+}
+
+type regionSecond struct {
+	Region int
+	Second int64
+}
+
+// refusalStreak is an interval in which a displaced viewer received only refusals for capacity.
+type refusalStreak struct {
+	Region                  int
+	FirstSecond, LastSecond int64
+}
+
+// aggregates is the part of the state that does not belong to one stream. Its size is bounded by
+// the duration of the run.
+type aggregates struct {
+	Totals         Totals
+	Findings       map[findingKey]finding
+	JoinCounts     map[regionSecond]int // Admitted new viewers.
+	RefusalStreaks map[refusalStreak]int
+}
+
+func newAggregates() aggregates {
+	return aggregates{
+		Findings:       make(map[findingKey]finding),
+		JoinCounts:     make(map[regionSecond]int),
+		RefusalStreaks: make(map[refusalStreak]int),
+	}
+}
+
+func (a *aggregates) reportViolation(violation Violation, format string, arguments ...any) {
+	key := findingKey{Clause: violation.Clause, Second: violation.At.Unix()}
+	if a.Findings[key].Count == 0 {
+		violation.Detail = fmt.Sprintf(format, arguments...)
+	}
+	a.addFinding(key, finding{Count: 1, Sample: violation})
+}
+
+func (a *aggregates) addFinding(key findingKey, added finding) {
+	if existing, found := a.Findings[key]; found {
+		added = finding{Count: existing.Count + added.Count, Sample: existing.Sample}
+	}
+	a.Findings[key] = added
+}
+
+func (a *aggregates) mergeAggregates(other aggregates) {
+	a.Totals.DeliveryCount += other.Totals.DeliveryCount
+	a.Totals.AcknowledgementCount += other.Totals.AcknowledgementCount
+	a.Totals.FetchCount += other.Totals.FetchCount
+	a.Totals.SkippedSegmentCount += other.Totals.SkippedSegmentCount
+	a.Totals.MaxLag = max(a.Totals.MaxLag, other.Totals.MaxLag)
+	for key, added := range other.Findings {
+		a.addFinding(key, added)
+	}
+	for key, count := range other.JoinCounts {
+		a.JoinCounts[key] += count
+	}
+	for key, count := range other.RefusalStreaks {
+		a.RefusalStreaks[key] += count
+	}
+}
+
+// state is a mergeable summary of a history.
+type state struct {
+	aggregates
+	streams map[string]*streamRecord
+}
+
+func newState() *state {
+	return &state{aggregates: newAggregates(), streams: make(map[string]*streamRecord)}
+}
+
+func (s *state) ensureStream(name string) *streamRecord {
+	stream := s.streams[name]
+	if stream == nil {
+		stream = &streamRecord{segments: make(map[uint64]*segmentRecord)}
+		s.streams[name] = stream
+	}
+	return stream
+}
+
+func (s *state) mergeSegment(name string, number uint64, added segmentRecord) {
+	stream := s.ensureStream(name)
+	record := stream.segments[number]
+	if record == nil {
+		record = new(segmentRecord)
+		stream.segments[number] = record
+	}
+	s.validateOneContent(name, number, record, &added)
+	if record.flags&flagHasContent == 0 {
+		record.content = added.content
+	}
+	if record.flags&flagAcknowledged == 0 {
+		record.upload = added.upload
+	}
+	record.flags |= added.flags
+	record.availableAt = selectEarliest(record.availableAt, added.availableAt)
+	record.offlineAt = selectEarliest(record.offlineAt, added.offlineAt)
+	if added.newestUntil > record.newestUntil {
+		record.newestUntil, record.witnessID = added.newestUntil, added.witnessID
+	}
+}
