@@ -28,6 +28,7 @@ const (
 	ProblemRateExceeded    ProblemType = "urn:bitlark:rate-exceeded"
 	ProblemNoCapacity      ProblemType = "urn:bitlark:no-capacity"
 	ProblemStaleReplica    ProblemType = "urn:bitlark:stale-replica"
+	ProblemSlowLink        ProblemType = "urn:bitlark:slow-link"
 	ProblemUnavailable     ProblemType = "urn:bitlark:unavailable"
 )
 

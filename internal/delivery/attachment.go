@@ -1,0 +1,114 @@
+package delivery
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// attachment links one session to a slot. It keeps the audience's replica alive, even if the
+// slot is removed or switches stream meanwhile. The zero value is attached to nothing.
+type attachment struct {
+	slot     *slot
+	audience *audience
+	// link, bitrateBps and moveTarget are copies of the slot's state when the session began.
+	link       linkEstimate
+	bitrateBps int64
+	moveTarget cluster.NodeID
+}
+
+// attachSession is called with slotTable.mu held.
+func (s *slot) attachSession(now time.Time) attachment {
+	s.sessionCount++
+	s.audience.referenceCount++
+	s.link.finishTransfer(now)
+	if now.Sub(s.moveRequestedAt) > reservationLifetime {
+		s.moveTarget = ""
+	}
+	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget}
+}
+
+func (t *slotTable) detachSession(now time.Time, attached attachment) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	attached.slot.idleSince = now
+	if attached.slot.sessionCount--; attached.slot.sessionCount == 0 && !attached.slot.isAnnounced {
+		t.removeSlot(attached.slot)
+	}
+	t.releaseAudience(attached.audience)
+}
+
+// announceSlot makes the slot outlive its sessions. The first call returns the server, if any,
+// that must be told to drop its slot for the same viewer.
+func (t *slotTable) announceSlot(attached attachment) (previousServer cluster.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	previousServer = attached.slot.previousServer
+	attached.slot.isAnnounced, attached.slot.previousServer = true, ""
+	return previousServer
+}
+
+// claimSegment reports whether the session may send segment number. If it may not, the slot
+// accepts the numbers above highestNumber.
+func (t *slotTable) claimSegment(now time.Time, attached attachment, number uint64) (isClaimed bool, highestNumber uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if attached.slot.audience != attached.audience {
+		// The slot was removed or has switched stream since this request arrived.
+		return attached.slot.spendExtraCredit(now, switchCost), number
+	}
+	return attached.slot.claimSegment(now, number), attached.slot.highestNumber
+}
+
+// claimNamedSegment is claimSegment for a player that names its segments. Such a player may ask
+// for old segments, each of which costs its duration, so it cannot replay the window as live
+// traffic. It also reports whether requested is the first segment of the slot.
+func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, requested *segment.Segment) (isClaimed, isFirst bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	claiming := attached.slot
+	isOld := now.Sub(requested.SavedAt) > deliveryBudget
+	if claiming.audience != attached.audience || (isOld && !claiming.spendExtraCredit(now, requested.Duration)) {
+		return false, false
+	}
+	isFirst = claiming.highestNumber == 0
+	if isOld {
+		claiming.highestNumber = max(claiming.highestNumber, requested.Number)
+		return true, isFirst
+	}
+	return claiming.claimSegment(now, requested.Number), isFirst
+}
+
+// recordTransfer notes that the transfer of sent began at startedAt.
+func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sent *segment.Segment) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// With a second session, the time of the next request says nothing about this transfer.
+	if attached.slot.sessionCount == 1 {
+		attached.slot.link.startTransfer(startedAt, len(sent.Body))
+	}
+}
+
+// resetLink forgets the speed of the viewer's link.
+func (t *slotTable) resetLink(attached attachment) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	attached.slot.link = linkEstimate{}
+}
+
+// updateBitrate follows a new broadcast's declared bitrate, and reports whether it fits.
+func (t *slotTable) updateBitrate(attached attachment, bitrateBps int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return attached.slot.audience != attached.audience || t.changeBitrate(attached.slot, bitrateBps)
+}
+
+// dropSlot removes the slot of a viewer that was redirected without a reservation.
+func (t *slotTable) dropSlot(viewerID uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if dropped := t.slots[viewerID]; dropped != nil {
+		t.removeSlot(dropped)
+	}
+}

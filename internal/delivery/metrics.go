@@ -1,0 +1,63 @@
+package delivery
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bitlark.example/bitlark/internal/placement"
+)
+
+type metrics struct {
+	admissions       *prometheus.CounterVec
+	redirects        *prometheus.CounterVec
+	refusals         *prometheus.CounterVec
+	deliveries       prometheus.Counter
+	failedDeliveries prometheus.Counter
+	gaps             prometheus.Counter
+	expiredSlots     prometheus.Counter
+	droppedMessages  prometheus.Counter
+	segmentAge       prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer, getLoad func() placement.ServerLoad) *metrics {
+	const prefix = "bitlark_delivery_"
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, getValue func(placement.ServerLoad) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
+			func() float64 { return float64(getValue(getLoad())) })
+	}
+	addGauge("viewers", "Admitted viewers.", func(load placement.ServerLoad) int64 { return int64(load.ViewerCount) })
+	addGauge("reserved_bps", "Bit/s reserved for viewers.", func(load placement.ServerLoad) int64 { return load.ViewerBps })
+	addGauge("copy_bps", "Bit/s reserved for other servers.", func(load placement.ServerLoad) int64 { return load.CopyBps })
+	addGauge("free_bps", "Bit/s that new viewers can reserve.", func(load placement.ServerLoad) int64 { return load.NewViewerFreeBps })
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	newCounterVec := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+	}
+	return &metrics{
+		admissions:       newCounterVec("admissions_total", "Viewers admitted: new, displaced, moved or switched.", "kind"),
+		redirects:        newCounterVec("redirects_total", "Viewers redirected: full, stale, move or forward.", "cause"),
+		refusals:         newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link or address_limit.", "cause"),
+		deliveries:       newCounter("segments_total", "Segments written to viewers."),
+		failedDeliveries: newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
+		gaps:             newCounter("gaps_total", "Responses with a gap marker."),
+		expiredSlots:     newCounter("expired_slots_total", "Slots removed because they were idle."),
+		droppedMessages:  newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
+		segmentAge: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "segment_age_seconds", Help: "Time from a save to the start of a live delivery.",
+			Buckets: []float64{0.1, 0.25, 0.5, 1, 1.5, 2, 3, 4, 5, 6},
+		}),
+	}
+}
+
+func (m *metrics) countAdmission(kind placement.ViewerKind, isSwitch bool) {
+	label := "new"
+	if isSwitch {
+		label = "switched"
+	} else if kind == placement.ViewerDisplaced {
+		label = "displaced"
+	}
+	m.admissions.WithLabelValues(label).Inc()
+}

@@ -1,0 +1,124 @@
+package delivery
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sort"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// restartGrace is how long a join waits on an ended broadcast. The directory sent the viewer
+	// here because it knows of a new one, whose first segment is then in flight.
+	restartGrace = time.Second
+	// maxBackfillCount bounds the fetches for one request.
+	maxBackfillCount = 16
+)
+
+// waitForNext returns the segment to send to a viewer whose last one is after, or 0 for a join.
+// It returns a nil segment if there is none within holdTime.
+func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segment, egress.Transfer, error) {
+	isJoin := after == 0
+	holdUntil := s.receivedAt.Add(holdTime)
+	for {
+		snapshot, proofExpiresAt, err := s.waitForProof(ctx, isJoin)
+		if err != nil {
+			return nil, egress.Transfer{}, err
+		}
+		chosen, err := s.chooseNext(ctx, snapshot, after, isJoin)
+		if err != nil {
+			return nil, egress.Transfer{}, err
+		}
+		now := time.Now()
+		if chosen.segment != nil {
+			var isClaimed bool
+			if isClaimed, after = s.service.slots.claimSegment(now, s.attachment, chosen.segment.Number); !isClaimed {
+				continue // The token was replayed: skip to a segment that the slot has not had.
+			}
+			transfer := egress.Transfer{Class: egress.ClassLive, Deadline: chosen.latestStart, FlushAt: holdUntil}
+			if isJoin {
+				transfer.Class = egress.ClassFirst
+			}
+			return chosen.segment, transfer, nil
+		}
+		if !now.Before(holdUntil) {
+			return nil, egress.Transfer{}, nil
+		}
+		wakeAt := getEarlier(holdUntil, proofExpiresAt)
+		if !chosen.waitUntil.IsZero() {
+			wakeAt = getEarlier(wakeAt, chosen.waitUntil)
+		}
+		if err := waitForChange(ctx, snapshot.Changed, wakeAt); err != nil {
+			return nil, egress.Transfer{}, err
+		}
+	}
+}
+
+// chooseNext returns the zero selection if snapshot has nothing above after.
+func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, after uint64, isJoin bool) (selection, error) {
+	newest := getNewest(snapshot)
+	switch {
+	case isJoin && snapshot.Ended:
+		if waitUntil := s.receivedAt.Add(restartGrace); time.Now().Before(waitUntil) {
+			return selection{waitUntil: waitUntil}, nil
+		}
+		return selection{}, newOfflineProblem(s.request.Stream)
+	case newest == nil || newest.Number <= after:
+		if snapshot.Ended {
+			return selection{}, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded,
+				"the broadcast of stream %s has ended and has no segment after %d", s.request.Stream, after)
+		}
+		return selection{}, nil
+	case isJoin:
+		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
+	}
+	candidates := s.listCandidates(ctx, snapshot, after)
+	chosen := selectSegment(time.Now(), candidates, &s.link)
+	if chosen.isRefused {
+		s.service.slots.resetLink(s.attachment)
+		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
+		return selection{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink,
+			"the viewer needs %v for one segment, so segment %d would arrive more than 6 s after it was saved",
+			s.link.transferTime.Round(time.Millisecond), newest.Number)
+	}
+	return chosen, nil
+}
+
+// listCandidates returns the segments above after, which snapshot must have at least one of. It
+// fetches those that the replica lacks, newest first, until one is too old to be sent.
+func (s *Session) listCandidates(ctx context.Context, snapshot *replica.Snapshot, after uint64) []*segment.Segment {
+	retained := snapshot.Segments
+	candidates := retained[sort.Search(len(retained), func(i int) bool { return retained[i].Number > after }):]
+	for fetchCount, index := 0, len(candidates)-1; index >= 0 && fetchCount < maxBackfillCount; {
+		previousNumber := candidates[index].PreviousNumber
+		if previousNumber <= after || time.Since(candidates[index].SavedAt) > deliveryBudget {
+			break
+		}
+		if index > 0 && candidates[index-1].Number == previousNumber {
+			index--
+			continue
+		}
+		fetchCount++
+		fetched, err := s.FetchSegment(ctx, previousNumber)
+		if err != nil {
+			s.service.options.Logger.Debug("backfill failed", "stream", s.request.Stream, "number", previousNumber, "error", err)
+			break
+		}
+		candidates = slices.Insert(slices.Clip(candidates), index, fetched) // Clip forces a copy.
+	}
+	return candidates
+}
+
+// FetchSegment returns a segment of the session's stream, from memory or from another server. It
+// returns within holdTime of the request.
+func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {
+	ctx, cancel := context.WithDeadline(ctx, s.receivedAt.Add(holdTime))
+	defer cancel()
+	return s.audience.replica.FetchSegment(ctx, number)
+}

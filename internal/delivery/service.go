@@ -1,0 +1,147 @@
+// Package delivery admits viewers and sends them live segments. docs/delivery.md describes it.
+package delivery
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/token"
+)
+
+const (
+	slotProtocol        = "slots"
+	maintenanceInterval = 500 * time.Millisecond
+)
+
+// Router finds another server for a viewer.
+type Router interface {
+	// RouteViewer returns a target with an empty ID, and a retry hint, for a refusal.
+	RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error)
+}
+
+// Options configures a Service.
+type Options struct {
+	Self      cluster.Member
+	Network   *peer.Network
+	Roster    cluster.RosterSource
+	Hub       *replica.Hub
+	Router    Router
+	Signer    *token.Signer
+	Scheduler *egress.Scheduler
+	// GetCopyBps returns the rate that this server sends to other servers.
+	GetCopyBps func() int64
+	// MaxSlotsPerAddress limits new viewers from one IPv4 address or IPv6 /64. 0 is unlimited,
+	// and loopback is exempt.
+	MaxSlotsPerAddress int
+	GetClientAddress   func(*http.Request) netip.Addr
+	Logger             *slog.Logger
+	Metrics            prometheus.Registerer
+}
+
+// StreamLoad is the audience of one stream on this server.
+type StreamLoad struct {
+	ViewerCount int
+	// AdmittedCount counts arrivals, except planned moves, since the stream last had no viewer.
+	AdmittedCount uint64
+}
+
+// Service serves the live endpoint of one server.
+type Service struct {
+	options      Options
+	slots        *slotTable
+	messenger    *peer.Messenger
+	reservations chan reservation
+	metrics      *metrics
+}
+
+// New returns a Service. It expires and moves slots while Run is active.
+func New(options Options) *Service {
+	service := &Service{
+		options:      options,
+		slots:        newSlotTable(options.Self, options.MaxSlotsPerAddress),
+		reservations: make(chan reservation, maxPendingReservations),
+	}
+	service.messenger = peer.NewMessenger(options.Network, slotProtocol, slotMessageHandler{service})
+	service.metrics = newMetrics(options.Metrics, service.slots.getLoad)
+	return service
+}
+
+// RegisterRoutes adds api.RouteLive and api.RouteLeave to mux.
+func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	mux.HandleFunc(api.RouteLive, s.handleLive)
+	mux.HandleFunc(api.RouteLeave, s.handleLeave)
+}
+
+// Run returns after ctx ends and the goroutines of the Service have exited.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.messenger.Run(ctx) })
+	group.Go(func() error { return s.serveReservations(ctx) })
+	group.Go(func() error {
+		for sleepFor(ctx, maintenanceInterval) {
+			s.slots.setCopyBps(s.options.GetCopyBps())
+			s.metrics.expiredSlots.Add(float64(s.slots.expireIdle(time.Now())))
+			s.requestMoves(ctx)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// GetLoad returns the admission state.
+func (s *Service) GetLoad() placement.ServerLoad {
+	s.slots.setCopyBps(s.options.GetCopyBps())
+	return s.slots.getLoad()
+}
+
+// ListStreamLoads returns the audience of each stream that has one.
+func (s *Service) ListStreamLoads() map[string]StreamLoad { return s.slots.listStreamLoads() }
+
+// Drain stops admission for the rest of the process's life, and returns once every viewer has
+// moved or left. Viewers for which no other server has room stay, and are served.
+func (s *Service) Drain(ctx context.Context) error {
+	s.slots.startDraining()
+	for s.slots.getLoad().ViewerCount > 0 {
+		if !sleepFor(ctx, pollInterval) {
+			return fmt.Errorf("drain with %d viewers left: %w", s.slots.getLoad().ViewerCount, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// sleepFor returns false if ctx ends before duration has elapsed.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	return waitForChange(ctx, nil, time.Now().Add(duration)) == nil
+}
+
+// waitForChange returns nil when changed is closed or at wakeAt, and ctx.Err() when ctx ends.
+func waitForChange(ctx context.Context, changed <-chan struct{}, wakeAt time.Time) error {
+	timer := time.NewTimer(time.Until(wakeAt))
+	defer timer.Stop()
+	select {
+	case <-changed:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func getEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,218 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/token"
+)
+
+const (
+	// maxResponseTime is when response headers leave at the latest. Clients give up after 2.9 s.
+	maxResponseTime = 2450 * time.Millisecond
+	// holdTime is how long a request waits for a segment.
+	holdTime = 2300 * time.Millisecond
+	// startupTimeout is how long a request waits for a replica. It leaves time for a redirect.
+	startupTimeout = maxResponseTime - routeTimeout
+	// maxProofAge is the age of the freshness proof at which a server gives up its viewers.
+	maxProofAge = 4500 * time.Millisecond
+	// maxJoinProofAge keeps a first segment within 6 s of the newest.
+	maxJoinProofAge = 2500 * time.Millisecond
+	// pollInterval is the period of waits for a state change that has no notification.
+	pollInterval = 50 * time.Millisecond
+)
+
+// SessionRequest is the viewer's part of one HTTP request.
+type SessionRequest struct {
+	// Stream is a validated name.
+	Stream string
+	// Token may be empty, invalid or expired: the viewer is then new, unless its slot is in use.
+	Token string
+	// Region is the viewer's region, or "" for the region of this server.
+	Region string
+	// Hops is the Hops of the Redirect that led here, or 0.
+	Hops int
+}
+
+// Session is one request of an admitted viewer. It is not safe for concurrent use, but a slot
+// may have several sessions. An error of its methods is a *Redirect, an *api.Problem, or means
+// that the request failed.
+type Session struct {
+	service    *Service
+	request    SessionRequest
+	viewer     applicant
+	receivedAt time.Time
+	// hasSlot is true if the viewer had a slot on this server before this request.
+	hasSlot bool
+	attachment
+}
+
+// OpenSession finds the viewer's slot, switches its stream, or admits the viewer. The caller must
+// Close the Session. The slot of a new viewer outlives it only if SignToken was called.
+func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest) (*Session, error) {
+	session := s.newSession(request)
+	if err := session.openSlot(httpRequest); err != nil {
+		return nil, err
+	}
+	return session, nil
+}
+
+func (s *Service) newSession(request SessionRequest) *Session {
+	session := &Session{service: s, request: request, receivedAt: time.Now()}
+	session.identifyViewer()
+	return session
+}
+
+func (s *Session) openSlot(httpRequest *http.Request) error {
+	if s.request.Token != "" {
+		s.attachment, s.hasSlot = s.service.slots.resumeSlot(s.receivedAt, s.viewer)
+	}
+	if s.hasSlot {
+		s.viewer.kind = placement.ViewerDisplaced
+	} else if redirect := s.followForward(); redirect != nil {
+		return redirect
+	}
+	if s.slot == nil {
+		s.viewer.address = s.service.options.GetClientAddress(httpRequest)
+		return s.admitViewer(httpRequest.Context())
+	}
+	if redirect := s.completeMove(); redirect != nil {
+		s.Close()
+		return redirect
+	}
+	return nil
+}
+
+func (s *Session) identifyViewer() {
+	s.viewer = applicant{kind: placement.ViewerNew, stream: s.request.Stream, region: s.request.Region}
+	claims, err := s.service.options.Signer.Verify(s.request.Token, s.receivedAt)
+	switch {
+	case err == nil:
+		s.viewer.claims, s.viewer.kind = claims, placement.ViewerDisplaced
+	case errors.Is(err, token.ErrExpired):
+		s.viewer.claims = claims
+	default:
+		// The signature protects the ID, so it need not be unpredictable.
+		s.viewer.claims.ViewerID, s.request.Token = rand.Uint64()|1, ""
+	}
+}
+
+// isSwitch reports whether the viewer's token is for another stream.
+func (s *Session) isSwitch() bool {
+	return s.viewer.claims.Stream != "" && s.viewer.claims.Stream != s.request.Stream
+}
+
+func (s *Session) admitViewer(ctx context.Context) error {
+	var err error
+	s.attachment, err = s.service.acquireSlot(ctx, s.viewer)
+	switch {
+	case err == nil:
+		s.service.metrics.countAdmission(s.viewer.kind, s.hasSlot)
+		return nil
+	case errors.Is(err, cluster.ErrStreamUnknown):
+		return newOfflineProblem(s.request.Stream)
+	case errors.Is(err, errAddressLimit):
+		s.service.metrics.refusals.WithLabelValues("address_limit").Inc()
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
+			"address %s already has %d viewers on server %s", s.viewer.address,
+			s.service.options.MaxSlotsPerAddress, s.service.options.Self.ID).WithRetryAfter(slotIdleTimeout)
+	case errors.Is(err, errServerFull):
+		return s.redirectOrRefuse(ctx, causeFull)
+	default:
+		return s.redirectOrRefuse(ctx, causeStale)
+	}
+}
+
+// acquireSlot starts the replica if necessary, and attaches to a slot for it.
+func (s *Service) acquireSlot(ctx context.Context, viewer applicant) (attachment, error) {
+	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+	defer cancel()
+	source, err := s.options.Hub.Acquire(ctx, viewer.stream)
+	if err != nil {
+		return attachment{}, fmt.Errorf("acquire replica of stream %s: %w", viewer.stream, err)
+	}
+	return s.slots.admitViewer(time.Now(), viewer, source)
+}
+
+// Close ends the request. The slot stays for slotIdleTimeout.
+func (s *Session) Close() { s.service.slots.detachSession(time.Now(), s.attachment) }
+
+// SignToken returns a renewed token for the slot.
+func (s *Session) SignToken() string {
+	if previousServer := s.service.slots.announceSlot(s.attachment); previousServer != "" {
+		s.service.sendRelocated(previousServer, s.slot.viewerID, s.service.options.Self.ID)
+	}
+	return s.signTokenFor(s.service.options.Self.ID)
+}
+
+func (s *Session) signTokenFor(server cluster.NodeID) string {
+	return s.service.options.Signer.Sign(token.Claims{
+		ViewerID:     s.viewer.claims.ViewerID,
+		Stream:       s.request.Stream,
+		Server:       server,
+		ExpiresAt:    time.Now().Add(token.Lifetime),
+		TransferTime: s.link.transferTime,
+	})
+}
+
+// WaitUntilCurrent returns a snapshot that has a segment and a recent freshness proof, or whose
+// broadcast has ended. It returns within maxResponseTime of the request. After an error the viewer must
+// go elsewhere; a refusal keeps its slot.
+func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
+	snapshot, _, err := s.waitForProof(ctx, !s.hasSlot)
+	return snapshot, err
+}
+
+// waitForProof implements WaitUntilCurrent. It also returns when the proof expires.
+func (s *Session) waitForProof(ctx context.Context, isFirstSegment bool) (*replica.Snapshot, time.Time, error) {
+	ageLimit := maxProofAge
+	if isFirstSegment {
+		ageLimit = maxJoinProofAge
+	}
+	for {
+		currentAt := s.audience.replica.GetCurrentAt()
+		snapshot := s.audience.replica.GetSnapshot()
+		now := time.Now()
+		expiresAt := currentAt.Add(ageLimit)
+		if now.Before(expiresAt) && (len(snapshot.Segments) > 0 || snapshot.Ended) {
+			return snapshot, expiresAt, s.followBitrate(ctx, snapshot)
+		}
+		giveUpAt := s.receivedAt.Add(startupTimeout)
+		if !currentAt.IsZero() {
+			giveUpAt = getEarlier(giveUpAt, currentAt.Add(maxProofAge))
+		}
+		switch {
+		case now.Before(giveUpAt):
+		case snapshot.Ended:
+			// Proofs may stop when a broadcast has ended.
+			return snapshot, now.Add(holdTime), nil
+		default:
+			return nil, now, s.redirectOrRefuse(ctx, causeStale)
+		}
+		if err := waitForChange(ctx, snapshot.Changed, getEarlier(giveUpAt, now.Add(pollInterval))); err != nil {
+			return nil, now, err
+		}
+	}
+}
+
+// followBitrate adapts the reservation to a broadcast with another declared bitrate.
+func (s *Session) followBitrate(ctx context.Context, snapshot *replica.Snapshot) error {
+	bitrateBps := snapshot.Location.BitrateBps
+	if bitrateBps != s.bitrateBps && !s.service.slots.updateBitrate(s.attachment, bitrateBps) {
+		return s.redirectOrRefuse(ctx, causeFull)
+	}
+	s.bitrateBps = bitrateBps
+	return nil
+}
+
+func newOfflineProblem(stream string) *api.Problem {
+	return api.NewProblem(http.StatusNotFound, api.ProblemStreamOffline, "stream %s is offline or unknown", stream)
+}

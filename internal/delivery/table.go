@@ -1,0 +1,241 @@
+package delivery
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/admission"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// slotIdleTimeout is how long a slot outlives its last request.
+const slotIdleTimeout = 10 * time.Second
+
+var (
+	errServerFull   = errors.New("server has no capacity for the viewer")
+	errAddressLimit = errors.New("client address has its maximum number of viewers")
+)
+
+// slotTable is the admission state of a server. Its methods do not block.
+type slotTable struct {
+	self               cluster.NodeID
+	maxSlotsPerAddress int
+
+	mu            sync.Mutex // Guards the fields below, and every slot and audience.
+	budget        *admission.Budget
+	slots         map[uint64]*slot
+	audiences     map[string]*audience
+	addressCounts map[netip.Addr]int
+	forwards      map[uint64]forward
+}
+
+// forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
+type forward struct {
+	server    cluster.NodeID
+	expiresAt time.Time
+}
+
+// applicant is a viewer that asks for a slot, or for another stream in its slot.
+type applicant struct {
+	// claims has only ViewerID if the viewer has no authentic token.
+	claims  token.Claims
+	kind    placement.ViewerKind
+	stream  string
+	region  string
+	address netip.Addr
+	// isReservation is true if another server asks, ahead of a planned move.
+	isReservation bool
+}
+
+func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
+	return &slotTable{
+		self:               self.ID,
+		maxSlotsPerAddress: maxSlotsPerAddress,
+		budget:             admission.NewBudget(self.CapacityBps),
+		slots:              make(map[uint64]*slot),
+		audiences:          make(map[string]*audience),
+		addressCounts:      make(map[netip.Addr]int),
+		forwards:           make(map[uint64]forward),
+	}
+}
+
+// resumeSlot attaches a session to the viewer's slot if that watches viewer.stream. It also
+// reports whether the viewer has a slot for any stream.
+func (t *slotTable) resumeSlot(now time.Time, viewer applicant) (attached attachment, hasSlot bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	existing := t.slots[viewer.claims.ViewerID]
+	if existing == nil || existing.audience.stream != viewer.stream {
+		return attachment{}, existing != nil
+	}
+	existing.region = viewer.region // A reservation has none.
+	return existing.attachSession(now), true
+}
+
+// admitViewer attaches a session to the viewer's slot, after creating it or switching its
+// stream. It takes over the reference to source, also when it fails.
+func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica.Replica) (attachment, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	joined := t.audiences[viewer.stream]
+	if joined == nil {
+		joined = &audience{stream: viewer.stream, replica: source}
+		t.audiences[viewer.stream] = joined
+	} else {
+		source.Release()
+	}
+	joined.referenceCount++
+	defer t.releaseAudience(joined)
+
+	snapshot := joined.replica.GetSnapshot()
+	admitted := t.slots[viewer.claims.ViewerID]
+	var err error
+	switch {
+	case admitted == nil:
+		admitted, err = t.createSlot(viewer, snapshot.Location.BitrateBps)
+	case viewer.isReservation && admitted.audience != joined:
+		err = errServerFull // A late request must not switch a viewer's stream.
+	case admitted.audience == joined:
+		return admitted.attachSession(now), nil
+	default:
+		err = t.vacateForSwitch(now, admitted, snapshot)
+	}
+	if err != nil {
+		return attachment{}, err
+	}
+	admitted.audience = joined
+	joined.referenceCount++
+	joined.load.ViewerCount++
+	if !viewer.isReservation {
+		joined.load.AdmittedCount++
+	}
+	return admitted.attachSession(now), nil
+}
+
+func (t *slotTable) createSlot(viewer applicant, bitrateBps int64) (*slot, error) {
+	created := &slot{
+		viewerID:   viewer.claims.ViewerID,
+		bitrateBps: bitrateBps,
+		region:     viewer.region,
+		link:       linkEstimate{transferTime: viewer.claims.TransferTime},
+	}
+	if viewer.claims.Server != t.self {
+		created.previousServer = viewer.claims.Server
+	}
+	if t.maxSlotsPerAddress > 0 {
+		created.address = getAddressKey(viewer.address)
+		if viewer.kind == placement.ViewerNew && t.addressCounts[created.address] >= t.maxSlotsPerAddress {
+			return nil, errAddressLimit
+		}
+	}
+	if !t.budget.AdmitViewer(viewer.kind, bitrateBps) {
+		return nil, errServerFull
+	}
+	if created.address.IsValid() {
+		t.addressCounts[created.address]++
+	}
+	t.slots[created.viewerID] = created
+	delete(t.forwards, created.viewerID)
+	return created, nil
+}
+
+// vacateForSwitch takes switching out of its audience, and prepares it for the stream of snapshot.
+func (t *slotTable) vacateForSwitch(now time.Time, switching *slot, snapshot *replica.Snapshot) error {
+	if !t.changeBitrate(switching, snapshot.Location.BitrateBps) {
+		return errServerFull
+	}
+	t.leaveAudience(switching)
+	switching.highestNumber, switching.moveTarget, switching.moveRequestedAt = 0, "", time.Time{}
+	switching.link.discardTransfer()
+	if newest := getNewest(snapshot); !switching.spendExtraCredit(now, switchCost) && newest != nil {
+		switching.highestNumber = newest.Number // The viewer starts with the next segment.
+	}
+	return nil
+}
+
+func (t *slotTable) changeBitrate(changed *slot, bitrateBps int64) bool {
+	if !t.budget.ChangeBitrate(changed.bitrateBps, bitrateBps) {
+		return false
+	}
+	changed.bitrateBps = bitrateBps
+	return true
+}
+
+// removeSlot does nothing if removed has already been removed. The caller holds t.mu.
+func (t *slotTable) removeSlot(removed *slot) {
+	if removed.audience == nil {
+		return
+	}
+	t.leaveAudience(removed)
+	t.budget.ReleaseViewer(removed.bitrateBps)
+	delete(t.slots, removed.viewerID)
+	if t.addressCounts[removed.address] > 1 {
+		t.addressCounts[removed.address]--
+	} else {
+		delete(t.addressCounts, removed.address)
+	}
+}
+
+func (t *slotTable) leaveAudience(leaving *slot) {
+	leaving.audience.load.ViewerCount--
+	t.releaseAudience(leaving.audience)
+	leaving.audience = nil
+}
+
+func (t *slotTable) releaseAudience(released *audience) {
+	if released.referenceCount--; released.referenceCount == 0 {
+		delete(t.audiences, released.stream)
+		released.replica.Release()
+	}
+}
+
+// expireIdle removes idle slots and old forwards, and returns the number of removed slots.
+func (t *slotTable) expireIdle(now time.Time) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	slotCount := len(t.slots)
+	for _, candidate := range t.slots {
+		if candidate.sessionCount == 0 && now.Sub(candidate.idleSince) >= slotIdleTimeout {
+			t.removeSlot(candidate)
+		}
+	}
+	for viewerID, candidate := range t.forwards {
+		if now.After(candidate.expiresAt) {
+			delete(t.forwards, viewerID)
+		}
+	}
+	return slotCount - len(t.slots)
+}
+
+func (t *slotTable) setCopyBps(copyBps int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.budget.SetCopyBps(copyBps)
+}
+
+func (t *slotTable) startDraining() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.budget.SetDraining(true)
+}
+
+func (t *slotTable) getLoad() placement.ServerLoad {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.budget.GetLoad()
+}
+
+func (t *slotTable) listStreamLoads() map[string]StreamLoad {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	loads := make(map[string]StreamLoad, len(t.audiences))
+	for stream, watching := range t.audiences {
+		loads[stream] = watching.load
+	}
+	return loads
+}
