@@ -1,0 +1,77 @@
+package broadcast
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/media"
+)
+
+// outageTransport acknowledges every request, except between outageStart and outageEnd.
+type outageTransport struct {
+	outageStart, outageEnd time.Time
+	lastMethod             string
+}
+
+func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if now := time.Now(); now.After(o.outageStart) && now.Before(o.outageEnd) {
+		return nil, io.ErrClosedPipe
+	}
+	o.lastMethod = request.Method
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
+}
+
+// publishFile publishes segmentCount segments of 2 s that are all available at once. It returns
+// the time of each acknowledgement and the number of dropped segments.
+func publishFile(t *testing.T, transport *outageTransport, segmentCount int) (savedAt []time.Duration, droppedCount int) {
+	t.Helper()
+	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: []string{"http://node"}, Stream: "a", Key: "k", Transport: transport})
+	if err != nil {
+		t.Fatal(err)
+	}
+	startedAt := time.Now()
+	err = PublishSource(t.Context(), publisher, func(emitSegment func(media.Segment) error) error {
+		for range segmentCount {
+			if err := emitSegment(media.Segment{Body: []byte{1}, Duration: 2 * time.Second}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(outcome Outcome) {
+		if outcome.Err != nil {
+			droppedCount++
+		} else {
+			savedAt = append(savedAt, time.Since(startedAt).Round(time.Second))
+		}
+	})
+	if err != nil || transport.lastMethod != http.MethodDelete {
+		t.Fatalf("PublishSource = %v with last method %s, expected success and DELETE", err, transport.lastMethod)
+	}
+	return savedAt, droppedCount
+}
+
+func TestFileIsPublishedInRealTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		actual, _ := publishFile(t, &outageTransport{}, 5)
+		if expected := []time.Duration{0, 0, 0, 2 * time.Second, 4 * time.Second}; !slices.Equal(actual, expected) {
+			t.Errorf("saved at %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestOutageDropsOnlySegmentsOlderThanTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Segments complete at even seconds; those of seconds 2 to 24 expire before second 39.5.
+		now := time.Now()
+		savedAt, droppedCount := publishFile(t, &outageTransport{outageStart: now.Add(time.Second), outageEnd: now.Add(39500 * time.Millisecond)}, 33)
+		if last := savedAt[len(savedAt)-1]; droppedCount != 12 || last != time.Minute {
+			t.Errorf("%d dropped and the last saved at %v, expected 12 and 1m", droppedCount, last)
+		}
+	})
+}

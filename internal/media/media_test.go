@@ -1,0 +1,154 @@
+package media_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/demo"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/media/mediatest"
+)
+
+func encodeMPEGTS(t testing.TB, seconds int, options ...string) []byte {
+	t.Helper()
+	return mediatest.RunFFmpeg(t, nil, slices.Concat(mediatest.BuildEncoderArguments(seconds, false), options, []string{"-f", "mpegts", "-"})...)
+}
+
+func cutSegments(input []byte, targetDuration time.Duration) ([]media.Segment, error) {
+	var segments []media.Segment
+	err := media.CutMPEGTS(bytes.NewReader(input), targetDuration, func(segment media.Segment) error {
+		segments = append(segments, segment)
+		return nil
+	})
+	return segments, err
+}
+
+func TestEverySegmentDecodesAlone(t *testing.T) {
+	for name, options := range map[string][]string{
+		"H.264 and AAC":     nil,
+		"H.265 and Opus":    {"-c:v", "libx265", "-x265-params", "log-level=none:open-gop=0:scenecut=0", "-c:a", "libopus"},
+		"timestamp wrap":    {"-output_ts_offset", "95440"},
+		"audio track first": {"-map", "1:a", "-map", "0:v"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			input := encodeMPEGTS(t, 7, options...)
+			segments, err := cutSegments(input, 2*time.Second)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var (
+				durations []time.Duration
+				frames    []string
+				previous  media.Timing
+			)
+			for index, segment := range segments {
+				durations = append(durations, segment.Duration.Round(100*time.Millisecond))
+				frames = append(frames, mediatest.DecodeFrames(t, segment.Body)...)
+				timing, err := media.MeasureMPEGTS(segment.Body)
+				if err != nil || (timing.Duration-segment.Duration).Abs() > 10*time.Millisecond || (index > 0 && !timing.IsContinuationOf(previous)) {
+					t.Errorf("segment %d of %v measures %+v, %v after %+v", index, segment.Duration, timing, err, previous)
+				}
+				previous = timing
+			}
+			if expected := []time.Duration{2 * time.Second, 2 * time.Second, 2 * time.Second, time.Second}; !slices.Equal(durations, expected) {
+				t.Errorf("durations = %v, expected %v", durations, expected)
+			}
+			if expected := mediatest.DecodeFrames(t, input); !slices.Equal(frames, expected) {
+				t.Errorf("the %d frames of the segments differ from the %d frames of the input", len(frames), len(expected))
+			}
+		})
+	}
+}
+
+func TestTimestampResetIsDiscontinuity(t *testing.T) {
+	input := encodeMPEGTS(t, 3)
+	segments, err := cutSegments(slices.Concat(input, input), 2*time.Second)
+	var markers []bool
+	for _, segment := range segments {
+		markers = append(markers, segment.Discontinuity)
+	}
+	if expected := []bool{false, false, true, false}; err != nil || !slices.Equal(markers, expected) {
+		t.Errorf("discontinuities = %v, %v; expected %v", markers, err, expected)
+	}
+}
+
+func TestAudioWithoutVideoIsCut(t *testing.T) {
+	if segments, err := cutSegments(encodeMPEGTS(t, 5, "-vn"), 2*time.Second); err != nil || len(segments) != 3 {
+		t.Errorf("%d segments, %v; expected 3", len(segments), err)
+	}
+}
+
+func TestUnusableInputIsRejected(t *testing.T) {
+	for expected, input := range map[string][]byte{
+		"sync byte":      []byte("FLV\x01"),
+		"EOF":            nil,
+		"expected H.264": mediatest.RunFFmpeg(t, nil, strings.Fields("-v error -f lavfi -i testsrc -t 1 -f mpegts -")...),
+		"no keyframe":    encodeMPEGTS(t, 32, "-g", "9999", "-r", "2"),
+	} {
+		if _, err := cutSegments(input, 2*time.Second); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one that contains %q", err, expected)
+		}
+	}
+}
+
+func TestMP4IsSplitAndMeasured(t *testing.T) {
+	directory := t.TempDir()
+	mediatest.RunFFmpeg(t, nil, append(mediatest.BuildEncoderArguments(6, false),
+		"-f", "hls", "-hls_time", "3", "-hls_segment_type", "fmp4", filepath.Join(directory, "index.m3u8"))...)
+	initialization, initializationErr := os.ReadFile(filepath.Join(directory, "init.mp4"))
+	fragments, fragmentsErr := os.ReadFile(filepath.Join(directory, "index1.m4s"))
+	if err := errors.Join(initializationErr, fragmentsErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range [][2][]byte{{initialization, nil}, {nil, fragments}, {initialization, fragments}} {
+		prefix, suffix, isMP4 := media.SplitMP4(slices.Concat(expected[0], expected[1]))
+		if !isMP4 || !bytes.Equal(prefix, expected[0]) || !bytes.Equal(suffix, expected[1]) {
+			t.Errorf("SplitMP4 = %d and %d bytes, %v; expected %d and %d", len(prefix), len(suffix), isMP4, len(expected[0]), len(expected[1]))
+		}
+	}
+	timing, err := media.MeasureMP4(initialization, fragments)
+	if expected := (media.Timing{Start: 3 * time.Second, Duration: 3 * time.Second}); err != nil || timing != expected {
+		t.Errorf("MeasureMP4 = %+v, %v; expected %+v", timing, err, expected)
+	}
+}
+
+func FuzzMPEGTS(f *testing.F) {
+	f.Add([]byte{0x47})
+	_ = demo.GenerateSegments(func(segment media.Segment) error {
+		f.Add(slices.Concat(segment.Body[:4*188], segment.Body[len(segment.Body)-20*188:]))
+		return io.EOF
+	})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if timing, err := media.MeasureMPEGTS(input); err == nil && timing.Duration <= 0 {
+			t.Errorf("duration = %v, expected a positive value", timing.Duration)
+		}
+		segments, _ := cutSegments(input, time.Second)
+		for _, segment := range segments {
+			if len(segment.Body)%188 != 0 || segment.Duration <= 0 {
+				t.Errorf("segment has %d bytes and duration %v", len(segment.Body), segment.Duration)
+			}
+		}
+	})
+}
+
+func FuzzMP4(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x08ftyp\x00\x00\x00\x08moov\x00\x00\x00\x08moof"))
+	f.Add(mediatest.RunFFmpeg(f, nil, strings.Fields(
+		"-v error -f lavfi -i color=size=16x16 -t 0.2 -c:v libx264 -movflags empty_moov+default_base_moof+frag_keyframe -f mp4 -")...))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		initialization, fragments, isMP4 := media.SplitMP4(input)
+		if isMP4 && !bytes.Equal(slices.Concat(initialization, fragments), input) {
+			t.Error("the two parts do not add up to the input")
+		}
+		if timing, err := media.MeasureMP4(initialization, fragments); err == nil && timing.Duration <= 0 {
+			t.Errorf("duration = %v, expected a positive value", timing.Duration)
+		}
+	})
+}
