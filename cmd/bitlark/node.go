@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/node"
+)
+
+type logFlags struct {
+	LogLevel slog.Level `help:"Lowest level to log: debug, info, warn or error." default:"info"`
+}
+
+func (f logFlags) newEnvironment() node.Environment {
+	return node.Environment{Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))}
+}
+
+// ServerCommand runs a server.
+type ServerCommand struct {
+	Settings config.Server `embed:""`
+	Log      logFlags      `embed:""`
+}
+
+// Run serves until ctx ends, or until the drain that SIGTERM starts has finished.
+func (c *ServerCommand) Run(ctx context.Context) error {
+	if err := c.Settings.CheckSettings(); err != nil {
+		return err
+	}
+	terminated, stopSignals := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stopSignals()
+	environment := c.Log.newEnvironment()
+	environment.DrainRequested = terminated.Done()
+	return node.RunServer(ctx, c.Settings, environment)
+}
+
+// DirectoryCommand runs a directory node.
+type DirectoryCommand struct {
+	Settings config.Directory `embed:""`
+	Log      logFlags         `embed:""`
+}
+
+// Run serves until ctx ends.
+func (c *DirectoryCommand) Run(ctx context.Context) error {
+	if err := c.Settings.CheckSettings(); err != nil {
+		return err
+	}
+	return node.RunDirectory(ctx, c.Settings, c.Log.newEnvironment())
+}
+
+// MetadataCommand runs an embedded etcd member.
+type MetadataCommand struct {
+	Settings config.Metadata `embed:""`
+	Log      logFlags        `embed:""`
+}
+
+// Run serves until ctx ends.
+func (c *MetadataCommand) Run(ctx context.Context) error {
+	if err := c.Settings.CheckSettings(); err != nil {
+		return err
+	}
+	return node.RunMetadata(ctx, c.Settings, c.Log.newEnvironment())
+}

@@ -1,0 +1,106 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"bitlark.example/bitlark/internal/ports"
+	"bitlark.example/bitlark/internal/subprocess"
+)
+
+const (
+	startTimeout       = 2 * time.Minute
+	stopTimeout        = 3 * time.Second
+	healthPollInterval = 25 * time.Millisecond
+)
+
+// RunCluster starts the nodes as children of executable, calls useCluster once they accept
+// requests, and stops them when it returns. It does not restart a node that exits.
+func RunCluster(ctx context.Context, executable string, options Options, useCluster func(Manifest) error) error {
+	if err := options.checkOptions(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(options.DataDir, 0o700); err != nil {
+		return fmt.Errorf("data-dir: %w", err)
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(options.DataDir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return fmt.Errorf("data-dir %q is in use by another cluster", options.DataDir)
+	} else if err != nil {
+		return fmt.Errorf("data-dir: %w", err)
+	}
+	defer lock.Close()
+	manifestPath := filepath.Join(options.DataDir, manifestName)
+	os.Remove(manifestPath) // A killed run leaves it behind.
+	defer os.Remove(manifestPath)
+	if err := checkPortIsFree(options.Port); err != nil {
+		return err
+	}
+
+	var allocator ports.Allocator
+	defer allocator.Close()
+	manifest, err := (&layout{options: options, executable: executable, allocator: &allocator}).buildManifest()
+	if err != nil {
+		return err
+	}
+	var processes []*subprocess.Process
+	defer func() { subprocess.StopProcesses(stopTimeout, processes...) }()
+	for index, node := range manifest.Nodes {
+		if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
+			return err
+		}
+		process, err := subprocess.StartProcess(node.Argv, GetLogPath(options.DataDir, node.ID))
+		if err != nil {
+			return err
+		}
+		processes = append(processes, process)
+		manifest.Nodes[index].PID = process.Pid
+	}
+	startCtx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for index, node := range manifest.Nodes {
+		if err := WaitUntilHealthy(startCtx, node.URL, processes[index]); err != nil {
+			return fmt.Errorf("start node %q (log: %s): %w", node.ID, GetLogPath(options.DataDir, node.ID), err)
+		}
+	}
+	if err := writeManifest(options.DataDir, manifest); err != nil {
+		return err
+	}
+	return useCluster(manifest)
+}
+
+func checkPortIsFree(port int) error {
+	listener, err := net.Listen("tcp", ports.FormatLoopbackAddress(port))
+	if err != nil {
+		return fmt.Errorf("port %d is not available; choose another with --port: %w", port, err)
+	}
+	return listener.Close()
+}
+
+// WaitUntilHealthy polls /healthz at baseURL until it answers 200, process exits or ctx ends.
+func WaitUntilHealthy(ctx context.Context, baseURL string, process *subprocess.Process) error {
+	client := http.Client{Timeout: time.Second}
+	for {
+		if response, err := client.Get(baseURL + "/healthz"); err == nil {
+			response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				return nil
+			}
+		}
+		select {
+		case <-process.Exited:
+			return errors.New("the process has exited")
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(healthPollInterval):
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package devcluster
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/ports"
+)
+
+// Options describes a development cluster.
+type Options struct {
+	DataDir              string   `help:"Directory for the data and logs of all nodes." default:"bitlark-data" type:"path"`
+	Port                 int      `help:"Port of the first directory node; 0 picks a free one." default:"8080"`
+	Regions              int      `help:"Number of regions." default:"3"`
+	ServersPerRegion     int      `help:"Number of servers in each region." default:"3"`
+	DirectoriesPerRegion int      `help:"Number of directory nodes in each region." default:"2"`
+	ServerCapacityMbps   float64  `help:"Egress capacity of each server in Mbit/s." default:"25000"`
+	ServerFlag           []string `help:"Extra flag for each server, as --server-flag=--name=value." sep:"none"`
+	DirectoryFlag        []string `help:"Extra flag for each directory node." sep:"none"`
+}
+
+const (
+	maxNodeCount = 1000
+	// regionSpacingDegrees puts the regions on the equator, in the order of their numbers.
+	regionSpacingDegrees = 5
+	maxRegionCount       = 180 / regionSpacingDegrees
+)
+
+func (o Options) checkOptions() error {
+	switch {
+	case o.Port < 0 || o.Port > 65535:
+		return fmt.Errorf("port is %d, expected 0 to 65535", o.Port)
+	case o.Regions < 1 || o.Regions > maxRegionCount:
+		return fmt.Errorf("regions is %d, expected 1 to %d", o.Regions, maxRegionCount)
+	case o.DirectoriesPerRegion < 1 || o.DirectoriesPerRegion > maxNodeCount/o.Regions:
+		return fmt.Errorf("directories-per-region is %d, expected 1 to %d", o.DirectoriesPerRegion, maxNodeCount/o.Regions)
+	case o.ServersPerRegion < 1 || o.ServersPerRegion > maxNodeCount/o.Regions:
+		return fmt.Errorf("servers-per-region is %d, expected 1 to %d", o.ServersPerRegion, maxNodeCount/o.Regions)
+	case o.Regions*o.ServersPerRegion < 2:
+		return errors.New("regions and servers-per-region give 1 server, but each segment is saved on 2")
+	case !(o.ServerCapacityMbps > 0):
+		return fmt.Errorf("server-capacity-mbps is %v, expected a positive number", o.ServerCapacityMbps)
+	}
+	return nil
+}
+
+// layout assigns the addresses and arguments of the nodes.
+type layout struct {
+	options    Options
+	executable string
+	allocator  *ports.Allocator
+	err        error // The first allocation failure.
+}
+
+func (l *layout) buildManifest() (Manifest, error) {
+	secretPath := filepath.Join(l.options.DataDir, "cluster-secret")
+	tokenPath := filepath.Join(l.options.DataDir, "admin-token")
+	if err := errors.Join(createSecretFile(secretPath), createSecretFile(tokenPath)); err != nil {
+		return Manifest{}, err
+	}
+	adminToken, err := config.Directory{AdminTokenFile: tokenPath}.ReadAdminToken()
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest := Manifest{AdminToken: adminToken}
+	addNode := func(role cluster.Role, id, region, address string, flags ...string) {
+		dataDirectory := filepath.Join(l.options.DataDir, id)
+		argv := []string{l.executable, string(role), "--id=" + id, "--listen=" + address, "--secret-file=" + secretPath}
+		if role != cluster.RoleDirectory {
+			argv = append(argv, "--data-dir="+dataDirectory)
+		}
+		manifest.Nodes = append(manifest.Nodes, Node{
+			ID: id, Role: role, Region: region, URL: "http://" + address, DataDir: dataDirectory, Argv: append(argv, flags...),
+		})
+	}
+
+	clientURL, peerURL := "https://"+l.allocateAddress(), "https://"+l.allocateAddress()
+	addNode(cluster.RoleMetadata, "metadata-0", formatRegion(0), l.allocateAddress(),
+		"--client-listen-url="+clientURL, "--client-url="+clientURL, "--peer-listen-url="+peerURL, "--peer-url="+peerURL)
+
+	addMember := func(role cluster.Role, regionIndex, index int, address string, flags ...string) {
+		peerAddress := l.allocateAddress()
+		addNode(role, fmt.Sprintf("%s-%d-%d", role, regionIndex, index), formatRegion(regionIndex), address, append([]string{
+			"--region=" + formatRegion(regionIndex), fmt.Sprintf("--longitude=%d", regionIndex*regionSpacingDegrees),
+			"--public-url=http://" + address, "--peer-listen=" + peerAddress, "--peer-address=" + peerAddress,
+			"--etcd-endpoints=" + clientURL,
+		}, flags...)...)
+	}
+	directoryFlags := append([]string{"--admin-token-file=" + tokenPath}, l.options.DirectoryFlag...)
+	serverFlags := append([]string{fmt.Sprintf("--capacity-mbps=%v", l.options.ServerCapacityMbps)}, l.options.ServerFlag...)
+	for regionIndex := range l.options.Regions {
+		for index := range l.options.DirectoriesPerRegion {
+			address := l.allocateAddress()
+			if len(manifest.DirectoryURLs) == 0 && l.options.Port != 0 {
+				address = ports.FormatLoopbackAddress(l.options.Port)
+			}
+			manifest.DirectoryURLs = append(manifest.DirectoryURLs, "http://"+address)
+			addMember(cluster.RoleDirectory, regionIndex, index, address, directoryFlags...)
+		}
+		for index := range l.options.ServersPerRegion {
+			addMember(cluster.RoleServer, regionIndex, index, l.allocateAddress(), serverFlags...)
+		}
+	}
+	return manifest, l.err
+}
+
+func (l *layout) allocateAddress() (address string) {
+	if l.err == nil {
+		address, l.err = l.allocator.AllocateAddress()
+	}
+	return address
+}
+
+func formatRegion(index int) string { return fmt.Sprintf("region-%d", index) }
+
+// createSecretFile writes a random secret to path, unless the file exists.
+func createSecretFile(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600)
+}

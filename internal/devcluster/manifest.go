@@ -1,0 +1,64 @@
+// Package devcluster runs a whole cluster on loopback, with one process for each node.
+package devcluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const manifestName = "cluster.json"
+
+// Manifest is the content of cluster.json.
+type Manifest struct {
+	AdminToken    string   `json:"admin_token"`
+	DirectoryURLs []string `json:"directory_urls"`
+	Nodes         []Node   `json:"nodes"`
+}
+
+// Node describes one node process.
+type Node struct {
+	ID      string       `json:"id"`
+	Role    cluster.Role `json:"role"`
+	Region  string       `json:"region"`
+	URL     string       `json:"url"`
+	PID     int          `json:"pid"`
+	DataDir string       `json:"data_dir"`
+	// Argv starts the node again.
+	Argv []string `json:"argv"`
+}
+
+// ReadManifest returns the manifest of the cluster that is running in dataDirectory.
+func ReadManifest(dataDirectory string) (Manifest, error) {
+	var manifest Manifest
+	path := filepath.Join(dataDirectory, manifestName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return manifest, err
+	}
+	if err := json.Unmarshal(content, &manifest); err != nil {
+		return manifest, fmt.Errorf("parse %q: %w", path, err)
+	}
+	return manifest, nil
+}
+
+// GetLogPath returns the file that receives the output of node id.
+func GetLogPath(dataDirectory, id string) string {
+	return filepath.Join(dataDirectory, "logs", id+".log")
+}
+
+// writeManifest publishes manifest atomically, so a reader never sees a partial file.
+func writeManifest(dataDirectory string, manifest Manifest) error {
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dataDirectory, manifestName)
+	if err := os.WriteFile(path+".tmp", content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}

@@ -1,0 +1,59 @@
+// Package node assembles the services of each role into a running node.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+// Environment holds the dependencies that the lab replaces. The zero value is the production one.
+type Environment struct {
+	// Dial opens every connection to another node and to etcd.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Listen opens the public and the internal listener.
+	Listen func(address string) (net.Listener, error)
+	// Policy is the routing policy of a directory node.
+	Policy placement.PolicyFactory
+	// FairShare is egress.Options.FairShare.
+	FairShare bool
+	// DrainRequested is closed to make a server hand over its work and then return.
+	DrainRequested <-chan struct{}
+	Logger         *slog.Logger
+	Metrics        *prometheus.Registry
+}
+
+func (e Environment) applyDefaults(id string) Environment {
+	if e.Dial == nil {
+		e.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	if e.Listen == nil {
+		e.Listen = func(address string) (net.Listener, error) {
+			var listenConfig net.ListenConfig
+			listenConfig.SetMultipathTCP(false) // MPTCP sockets reject TCP socket options.
+			return listenConfig.Listen(context.Background(), "tcp", address)
+		}
+	}
+	if e.Policy == nil {
+		e.Policy = func(self cluster.Member) placement.Policy {
+			return placement.NewPolicy(self, placement.DefaultSettings())
+		}
+	}
+	if e.Logger == nil {
+		e.Logger = slog.Default()
+	}
+	e.Logger = e.Logger.With("node", id)
+	if e.Metrics == nil {
+		e.Metrics = prometheus.NewRegistry()
+	}
+	e.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return e
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// member is what a server and a directory node have in common.
+type member struct {
+	Environment
+	self     cluster.Member
+	secrets  credentials.Secrets
+	signer   *token.Signer
+	metadata *metadata.Client
+	network  *peer.Network
+
+	publicListener net.Listener
+	publicTLS      *tls.Config
+	// services run until the node stops; an error in one stops all.
+	services []func(context.Context) error
+}
+
+// newMember opens the listeners of a node. They stay open until runServices returns or ctx ends.
+func newMember(ctx context.Context, role cluster.Role, capacityBps int64, settings config.Node, environment Environment) (*member, error) {
+	m := &member{
+		Environment: environment.applyDefaults(settings.ID),
+		self: cluster.Member{
+			ID:          cluster.NodeID(settings.ID),
+			Role:        role,
+			Region:      settings.Region,
+			Coordinates: cluster.Coordinates{Latitude: settings.Latitude, Longitude: settings.Longitude},
+			BootID:      cluster.BootID(rand.Uint64()),
+			PublicURL:   strings.TrimSuffix(settings.PublicURL, "/"),
+			PeerAddress: settings.PeerAddress,
+			CapacityBps: capacityBps,
+			Live:        true,
+		},
+	}
+	var err error
+	if m.secrets, err = settings.ReadSecrets(); err != nil {
+		return nil, err
+	}
+	if m.signer, err = token.NewSigner(m.secrets.DeriveKeys("viewer token")); err != nil {
+		return nil, err
+	}
+	if err = m.openPublicListener(ctx, settings); err != nil {
+		return nil, err
+	}
+	return m, m.connectCluster(ctx, settings)
+}
+
+func (m *member) openPublicListener(ctx context.Context, settings config.Node) (err error) {
+	if settings.TLSCertFile != "" {
+		certificate, err := credentials.LoadCertificate(settings.TLSCertFile, settings.TLSKeyFile)
+		if err != nil {
+			return fmt.Errorf("tls-cert-file: %w", err)
+		}
+		m.publicTLS = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate}
+		m.addServices(func(ctx context.Context) error {
+			certificate.ReloadFiles(ctx, m.Logger)
+			return nil
+		})
+	}
+	m.publicListener, err = openListener(ctx, m.Environment, "listen", settings.Listen)
+	return err
+}
+
+func (m *member) connectCluster(ctx context.Context, settings config.Node) error {
+	identity, err := m.secrets.NewClusterTLS()
+	if err != nil {
+		return err
+	}
+	peerListener, err := openListener(ctx, m.Environment, "peer-listen", settings.PeerListen)
+	if err != nil {
+		return err
+	}
+	m.metadata, err = metadata.NewClient(metadata.Options{
+		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: identity, Dial: m.Dial, Logger: m.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	if settings.PeerPlaintext {
+		identity = nil
+	}
+	m.network = peer.NewNetwork(peer.Options{
+		Self: m.self.ID, Roster: m.metadata, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: identity, Logger: m.Logger,
+	})
+	m.addServices(m.network.Run)
+	return nil
+}
+
+// openListener listens on the address of the setting key until ctx ends.
+func openListener(ctx context.Context, environment Environment, key, address string) (net.Listener, error) {
+	listener, err := environment.Listen(address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	return listener, nil
+}
+
+func (m *member) addServices(services ...func(context.Context) error) {
+	m.services = append(m.services, services...)
+}
+
+// runServices registers the node in etcd, and then runs its services and serves handler.
+func (m *member) runServices(ctx context.Context, handler http.Handler) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.metadata.Run(ctx) })
+	if m.metadata.WaitForRegistration(ctx) != nil {
+		return group.Wait()
+	}
+	for _, service := range m.services {
+		group.Go(func() error { return service(ctx) })
+	}
+	group.Go(func() error {
+		return httpserver.Serve(ctx, m.publicListener, handler, httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
+	})
+	m.Logger.Info("node started", "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
+	return group.Wait()
+}

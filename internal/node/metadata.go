@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/metadata/etcdserver"
+)
+
+// RunMetadata runs an embedded etcd member until ctx ends. etcd opens its own sockets, so
+// environment.Listen applies only to the listener of /healthz and /metrics.
+func RunMetadata(ctx context.Context, settings config.Metadata, environment Environment) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	environment = environment.applyDefaults(settings.ID)
+	secrets, err := settings.ReadSecrets()
+	if err != nil {
+		return err
+	}
+	listener, err := openListener(ctx, environment, "listen", settings.Listen)
+	if err != nil {
+		return err
+	}
+	etcd, err := etcdserver.StartMember(settings, secrets)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	mux := newMux(prometheus.DefaultGatherer, func() error { // etcd registers its metrics globally.
+		if etcd.Server.Leader() == 0 {
+			return errors.New("etcd has no leader")
+		}
+		return nil
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return httpserver.Serve(ctx, listener, mux, httpserver.Options{Logger: environment.Logger})
+	})
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-etcd.Err():
+			return fmt.Errorf("etcd listener failed: %w", err)
+		case <-etcd.Server.StopNotify():
+			return errors.New("etcd member has stopped")
+		}
+	})
+	return group.Wait()
+}

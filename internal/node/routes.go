@@ -1,0 +1,40 @@
+package node
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// newMux returns the routes that every node has. checkHealth decides the answer of /healthz.
+func newMux(metrics prometheus.Gatherer, checkHealth func() error) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := checkHealth(); err != nil {
+			api.WriteError(writer, err)
+			return
+		}
+		_, _ = io.WriteString(writer, "ok\n")
+	})
+	mux.HandleFunc("/", serveUnmatchedRequest)
+	return mux
+}
+
+// serveUnmatchedRequest answers CORS preflights, and every request that has no route.
+func serveUnmatchedRequest(writer http.ResponseWriter, request *http.Request) {
+	api.SetPlaybackHeaders(writer.Header())
+	if request.Method == http.MethodOptions {
+		writer.Header().Set("Access-Control-Allow-Methods", "GET, HEAD, DELETE")
+		writer.Header().Set("Access-Control-Allow-Headers", "*")
+		writer.Header().Set("Access-Control-Max-Age", "7200")
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
+	// The path is not echoed, because it may contain a stream key.
+	api.WriteError(writer, api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "no route matches this %s request", request.Method))
+}

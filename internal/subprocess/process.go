@@ -1,0 +1,61 @@
+// Package subprocess runs child processes that log to a file and do not outlive their parent.
+package subprocess
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Process is a running or exited child.
+type Process struct {
+	*os.Process
+	// Exited is closed once the child has exited.
+	Exited <-chan struct{}
+}
+
+// StartProcess runs argv in its own process group, and appends its output to logPath.
+func StartProcess(argv []string, logPath string) (*Process, error) {
+	if err := os.MkdirAll(filepath.Dir(logPath), 0o700); err != nil {
+		return nil, err
+	}
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command := exec.Command(argv[0], argv[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr = newProcessAttributes()
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start %q: %w", argv[0], err)
+	}
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait() // The log has the cause of a failure.
+		close(exited)
+	}()
+	return &Process{Process: command.Process, Exited: exited}, nil
+}
+
+// StopProcesses interrupts all processes, paused ones too, and kills those that outlast timeout.
+func StopProcesses(timeout time.Duration, processes ...*Process) {
+	var stops sync.WaitGroup
+	for _, process := range processes {
+		stops.Go(func() {
+			_ = process.Signal(os.Interrupt) // Fails only if the process has exited.
+			_ = process.Signal(syscall.SIGCONT)
+			select {
+			case <-process.Exited:
+			case <-time.After(timeout):
+				_ = process.Kill()
+				<-process.Exited
+			}
+		})
+	}
+	stops.Wait()
+}

@@ -1,0 +1,44 @@
+package testcluster
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"testing"
+)
+
+const binaryDirectoryVariable = "BITLARK_TEST_BINARY_DIRECTORY"
+
+// RunTests builds the commands, runs the tests and returns their exit code. Call it in TestMain.
+// The commands are built with the race detector if the test binary is.
+func RunTests(m *testing.M) int {
+	directory, err := os.MkdirTemp("", "bitlark-binaries-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		err = buildCommands(directory)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return m.Run()
+}
+
+// GetBinaryPath returns the path of the command name, which RunTests has built.
+func GetBinaryPath(name string) string {
+	return filepath.Join(os.Getenv(binaryDirectoryVariable), name)
+}
+
+func buildCommands(directory string) error {
+	arguments := []string{"build", "-o", directory}
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		arguments = append(arguments, "-race")
+	}
+	if output, err := exec.Command("go", append(arguments, "bitlark.example/bitlark/cmd/...")...).CombinedOutput(); err != nil {
+		return fmt.Errorf("build commands: %w\n%s", err, output)
+	}
+	return os.Setenv(binaryDirectoryVariable, directory)
+}

@@ -1,0 +1,65 @@
+package testcluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/subprocess"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// SignalNode sends signal to node id. SIGSTOP pauses it, SIGCONT resumes it, and SIGTERM drains it.
+func (c *Cluster) SignalNode(id string, signal syscall.Signal) {
+	c.t.Helper()
+	c.checkError(syscall.Kill(c.GetNode(id).PID, signal))
+}
+
+// KillNode sends SIGKILL to node id and waits for its exit.
+func (c *Cluster) KillNode(id string) {
+	c.t.Helper()
+	c.SignalNode(id, syscall.SIGKILL)
+	c.WaitForExit(id, stopTimeout)
+}
+
+// WaitForExit waits until the process of node id has exited.
+func (c *Cluster) WaitForExit(id string, timeout time.Duration) {
+	c.t.Helper()
+	pid := c.GetNode(id).PID
+	testwait.WaitUntil(c.t, timeout, func() error {
+		if syscall.Kill(pid, 0) == nil {
+			return fmt.Errorf("node %q is still running", id)
+		}
+		return nil
+	})
+}
+
+// WipeDisk deletes the data of the stopped node id.
+func (c *Cluster) WipeDisk(id string) {
+	c.t.Helper()
+	c.checkError(os.RemoveAll(c.GetNode(id).DataDir))
+}
+
+// RestartNodes starts the stopped nodes ids again, and waits until all of them are healthy.
+func (c *Cluster) RestartNodes(ids ...string) {
+	c.t.Helper()
+	processes := make([]*subprocess.Process, len(ids))
+	for index, id := range ids {
+		process, err := subprocess.StartProcess(c.GetNode(id).Argv, devcluster.GetLogPath(c.DataDirectory, id))
+		c.checkError(err)
+		processes[index] = process
+		c.mu.Lock()
+		c.restarted[id] = process
+		c.mu.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
+	defer cancel()
+	for index, id := range ids {
+		if err := devcluster.WaitUntilHealthy(ctx, c.GetNode(id).URL, processes[index]); err != nil {
+			c.t.Fatalf("restart node %q: %v", id, err)
+		}
+	}
+}
