@@ -12,6 +12,7 @@ import (
 
 // commands lists the subcommands. Each has a method Run(context.Context) error.
 type commands struct {
+	Sim simCommand `cmd:"" help:"Run a workload in virtual time."`
 }
 
 func main() {

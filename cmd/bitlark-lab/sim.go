@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/baseline"
+	"bitlark.example/bitlark/internal/lab/simulator"
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+const simProgressInterval = 30 * time.Second
+
+type simCommand struct {
+	Workload string  `arg:"" type:"existingfile" help:"Workload file."`
+	Scale    float64 `default:"1" help:"Factor for the counts of servers, streams and viewers."`
+	Seed     *uint64 `help:"Random seed. Default: the workload's."`
+	Report   string  `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
+	baseline.Flags
+	Directories int           `default:"3" help:"Directory nodes per region."`
+	Ramp        time.Duration `default:"30s" help:"Virtual time in which the initial audience joins."`
+	Settle      time.Duration `default:"20s" help:"Virtual time between the ramp and the measured period."`
+	CPUProfile  string        `type:"path" placeholder:"FILE" help:"Write a CPU profile to this file."`
+}
+
+func (c *simCommand) Run(ctx context.Context) error {
+	policy, err := c.Resolve()
+	if err != nil {
+		return err
+	}
+	scenario, err := workload.LoadScenario(c.Workload, c.Scale, c.Seed)
+	if err != nil {
+		return err
+	}
+	if c.CPUProfile != "" {
+		profile, err := os.Create(c.CPUProfile)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	result, err := simulator.Simulate(ctx, scenario, simulator.Options{
+		Policy: policy, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle,
+		ReportProgress: func(now time.Duration) {
+			if now%simProgressInterval == 0 {
+				fmt.Fprintf(os.Stderr, "virtual time %v of %v\n", now, scenario.Duration)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Print(result.FormatSummary(), simulator.FormatBreakdown(result))
+	if c.Report != "" {
+		if err := result.WriteFile(c.Report); err != nil {
+			return err
+		}
+	}
+	if result.ViolationCount > 0 {
+		return fmt.Errorf("%d promise violations", result.ViolationCount)
+	}
+	return nil
+}

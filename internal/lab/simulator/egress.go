@@ -1,0 +1,118 @@
+package simulator
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/lab/linksim"
+)
+
+const (
+	// liveStartDeadline is the latest start of a delivery, from the segment's save.
+	liveStartDeadline = 5500 * time.Millisecond
+	// freshnessLimit is the promised time from a save to its last byte at a viewer.
+	freshnessLimit = 6 * time.Second
+)
+
+// advanceQueueTime returns at on the clock of s.queue, which never runs backwards.
+func (s *server) advanceQueueTime(at time.Duration) time.Duration {
+	s.queueNow = max(s.queueNow, at-s.region.simulation.startAt)
+	return s.queueNow
+}
+
+// sendToViewers starts t when the scheduler grants it, or at once if the scheduler is off.
+func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer) {
+	if s.queue == nil {
+		s.startDelivery(at, t)
+		return
+	}
+	r, stream := s.region, t.replica.stream
+	var item *egress.Item[transfer]
+	if count := len(r.freeItems); count > 0 {
+		item, r.freeItems = r.freeItems[count-1], r.freeItems[:count-1]
+	} else {
+		item = new(egress.Item[transfer])
+	}
+	now := s.advanceQueueTime(at)
+	deadline := stream.getSaveTime(t.number) + liveStartDeadline - r.simulation.startAt
+	*item = egress.Item[transfer]{Class: class, Bytes: int(stream.segmentBytes), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
+	s.queue.Push(now, item)
+	s.startGrants(at)
+}
+
+func (s *server) startGrants(at time.Duration) {
+	now := s.advanceQueueTime(at)
+	for grant, found := s.queue.Pop(now); found; grant, found = s.queue.Pop(now) {
+		granted := grant.Item.Value
+		granted.count = int32(grant.Count)
+		if grant.Item.Count == 0 {
+			s.region.freeItems = append(s.region.freeItems, grant.Item)
+		}
+		s.startDelivery(at, granted)
+	}
+	s.hasQueued = s.queue.CountItems(egress.ClassLive)+s.queue.CountItems(egress.ClassFirst) > 0
+}
+
+// startDelivery puts t on the link. A first segment is on a new connection, so it starts after the
+// time that slow start would leave the connection idle at the link's current fair share.
+func (s *server) startDelivery(at time.Duration, t transfer) {
+	segmentBytes := t.replica.stream.segmentBytes
+	if t.slot == nil || t.slot.state != slotReceivingFirst {
+		s.link.startFlow(&s.link.viewers, at, segmentBytes, t)
+		return
+	}
+	t.slot.viewer.join.grantedAt = at
+	delay, _ := computeSlowStartDelay(t.slot.roundTrip, s.link.viewers.byteRate, segmentBytes, linksim.InitialWindowBytes)
+	s.region.scheduleCall(s.region, at+delay, func(at time.Duration) { s.link.startFlow(&s.link.viewers, at, segmentBytes, t) })
+}
+
+// startCopy sends t to other servers. Copies never wait for the scheduler.
+func (s *server) startCopy(at time.Duration, t transfer) {
+	segmentBytes := t.replica.stream.segmentBytes
+	s.link.startFlow(&s.link.copies, at, segmentBytes, t)
+	if s.queue != nil {
+		s.queue.Charge(s.advanceQueueTime(at), int(segmentBytes)*int(t.count))
+	}
+	if s.region.simulation.isMeasured(at) {
+		s.region.measurements.CopyBytes += segmentBytes * int64(t.count)
+	}
+}
+
+func (s *server) advanceStep() {
+	if s.hasQueued {
+		s.startGrants(s.region.now)
+	}
+	s.link.advanceStep(s.finishDelivery, s.finishCopy)
+}
+
+func (s *server) finishDelivery(at time.Duration, t transfer) {
+	r, stream := s.region, t.replica.stream
+	r.measurements.RecordDeliveries(at, int64(t.count), stream.segmentBytes)
+	if t.slot != nil && t.slot.state == slotReceivingFirst {
+		t.slot.finishFirstSegment(at+t.slot.roundTrip/2, t.number)
+		return
+	}
+	if r.simulation.isMeasured(at) {
+		lag := at + getClientRoundTrip(r, r)/2 - stream.getSaveTime(t.number)
+		r.measurements.SavedToDelivered.RecordDuration(lag, int64(t.count))
+		if lag > freshnessLimit {
+			r.lateDeliveryCount += int64(t.count)
+		}
+	}
+}
+
+func (s *server) finishCopy(at time.Duration, t transfer) {
+	r := s.region
+	// A copy joins the link at the start of its step, which may precede its true start.
+	at = max(at, t.replica.receivedAt)
+	sendSegment := func(subscriber *replica, destination *region) {
+		r.sendEvent(destination, event{at: at + r.getRoundTrip(destination)/2, replica: subscriber, number: t.number})
+	}
+	if t.subscriber != nil {
+		sendSegment(t.subscriber, t.subscriber.server.region)
+		return
+	}
+	for _, subscriber := range t.replica.subscribers {
+		sendSegment(subscriber.replica, subscriber.region)
+	}
+}

@@ -1,0 +1,175 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+const (
+	// A region has room while new viewers can reserve more than roomShare of its capacity.
+	roomShare    = 0.02
+	roomInterval = 100 * time.Millisecond
+)
+
+// region is one partition of the simulation. Between barriers only its own goroutine uses it, its
+// nodes, and their replicas and slots.
+type region struct {
+	simulation  *simulation
+	index       int
+	name        string
+	neighbors   []*region // The other regions, nearest first.
+	servers     []*server
+	directories []*directory
+	hasRoom     bool // Changes only at a barrier.
+
+	calendar calendar
+	now      time.Duration // The start of the current step.
+	random   *rand.Rand
+	// outboxes collects events by destination region. A barrier swaps it with sentEvents, which
+	// the destinations then empty.
+	outboxes, sentEvents [][]event
+	// arrivals are the viewers of this region that have not arrived yet, ascending by time.
+	arrivals  []*viewer
+	freeItems []*egress.Item[transfer]
+
+	measurements      *report.Measurements
+	joins             []joinRecord
+	startedJoinCount  int
+	finishedJoinCount int
+	lateDeliveryCount int64
+	controlCounts     controlCounts
+}
+
+func newRegion(s *simulation, index int) *region {
+	spec := s.scenario.Regions[index]
+	r := &region{
+		simulation: s, index: index, name: spec.Name, now: s.startAt,
+		calendar:     calendar{step: convertToStep(s.startAt), far: make(map[int64][]event)},
+		random:       rand.New(rand.NewPCG(s.scenario.Seed, 1<<33+uint64(index))),
+		outboxes:     make([][]event, len(s.scenario.Regions)),
+		sentEvents:   make([][]event, len(s.scenario.Regions)),
+		measurements: report.NewMeasurements(s.scenario),
+	}
+	newNode := func(role cluster.Role, nodeIndex int) node {
+		id := cluster.NodeID(fmt.Sprintf("%s-%s-%d", spec.Name, role, nodeIndex))
+		return node{region: r, member: cluster.Member{ID: id, Role: role, Region: spec.Name, Coordinates: spec.Coordinates}}
+	}
+	for serverIndex := range spec.ServerCount {
+		server := &server{node: newNode(cluster.RoleServer, serverIndex)}
+		server.member.CapacityBps = s.scenario.ServerCapacityBps
+		server.resetState()
+		r.servers, s.serversByID[server.member.ID] = append(r.servers, server), server
+	}
+	for directoryIndex := range s.options.DirectoryCount {
+		d := &directory{node: newNode(cluster.RoleDirectory, directoryIndex)}
+		r.directories, s.directoryByID[d.member.ID] = append(r.directories, d), d
+	}
+	return r
+}
+
+func (r *region) listMembers() []cluster.Member {
+	var members []cluster.Member
+	for _, s := range r.servers {
+		members = append(members, s.getMember())
+	}
+	for _, d := range r.directories {
+		members = append(members, d.getMember())
+	}
+	return members
+}
+
+func (r *region) startNodes() {
+	slices.SortFunc(r.arrivals, func(a, b *viewer) int {
+		return cmp.Or(cmp.Compare(a.join.arrivedAt, b.join.arrivedAt), cmp.Compare(a.id, b.id))
+	})
+	for _, d := range r.directories {
+		d.startPolicy()
+		r.repeatCall(placement.PlanInterval, d.planReplicas)
+	}
+	r.repeatCall(placement.SummaryInterval, r.sendSummary)
+	for _, s := range r.servers {
+		r.repeatCall(reportCheckInterval, s.sendReportIfDue)
+	}
+}
+
+// repeatCall calls run every interval, with a random phase.
+func (r *region) repeatCall(interval time.Duration, run func(at time.Duration)) {
+	var tick func(at time.Duration)
+	tick = func(at time.Duration) {
+		run(at)
+		r.scheduleCall(r, at+interval, tick)
+	}
+	r.scheduleCall(r, r.now+r.drawDuration(interval), tick)
+}
+
+func (r *region) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(r.random.Int64N(int64(limit)))
+}
+
+// scheduleCall calls run on the goroutine of destination.
+func (r *region) scheduleCall(destination *region, at time.Duration, run func(at time.Duration)) {
+	r.sendEvent(destination, event{at: at, run: run})
+}
+
+func (r *region) sendEvent(destination *region, e event) {
+	if destination == r {
+		r.calendar.addEvent(e)
+	} else {
+		r.outboxes[destination.index] = append(r.outboxes[destination.index], e)
+	}
+}
+
+func (r *region) getRoundTrip(other *region) time.Duration {
+	return r.simulation.roundTrips[r.index][other.index]
+}
+
+func (r *region) runUntilBarrier() {
+	for _, sender := range r.neighbors {
+		for _, e := range sender.sentEvents[r.index] {
+			r.calendar.addEvent(e)
+		}
+		sender.sentEvents[r.index] = sender.sentEvents[r.index][:0]
+	}
+	for range barrierInterval / stepDuration {
+		for len(r.arrivals) > 0 && r.arrivals[0].join.arrivedAt < r.now+stepDuration {
+			r.arrivals[0].arrive()
+			r.arrivals = r.arrivals[1:]
+		}
+		r.calendar.runStep()
+		for _, s := range r.servers {
+			s.advanceStep()
+		}
+		r.now += stepDuration
+	}
+}
+
+func (r *region) updateRoom() {
+	var freeBps int64
+	for _, s := range r.servers {
+		if s.state == nodeRunning {
+			freeBps += s.budget.GetFreeBps(placement.ViewerNew)
+		}
+	}
+	r.hasRoom = float64(freeBps) > roomShare*float64(r.simulation.scenario.ServerCapacityBps)*float64(len(r.servers))
+}
+
+// findRegionWithRoom returns the nearest region with room, or fallback if there is none.
+func (r *region) findRegionWithRoom(fallback *region) *region {
+	if r.hasRoom {
+		return r
+	}
+	for _, neighbor := range r.neighbors {
+		if neighbor.hasRoom || neighbor == fallback {
+			return neighbor
+		}
+	}
+	return fallback
+}

@@ -1,0 +1,131 @@
+package simulator
+
+import (
+	"math"
+	"time"
+
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+const noSegment = math.MinInt32
+
+// replica is one stream on one server. Other regions read only server and stream.
+type replica struct {
+	server *server
+	stream *stream
+	// newestNumber arrived at receivedAt.
+	newestNumber int32
+	// establishedCount is the number of slots that have their first segment. They receive each
+	// later segment as one batch.
+	establishedCount int32
+	receivedAt       time.Duration
+	subscribers      []subscriber
+	isRemoved        bool
+	isOrigin         bool
+	isOwner          bool
+	isDraining       bool
+	isCurrent        bool
+	isChanged        bool // In server.changedReplicas.
+	// waitingSlots wait for the first segment of the replica.
+	waitingSlots []*slot
+
+	slots         []*slot
+	admittedCount uint64
+	heldUntil     time.Duration
+	source        *server
+	depth         int
+	// fallbacks are the sources to try after source.
+	fallbacks []*server
+}
+
+func (s *server) addReplica(at time.Duration, stream *stream) *replica {
+	added := &replica{server: s, stream: stream, newestNumber: noSegment, heldUntil: at}
+	s.replicas[stream.index] = added
+	added.markChanged()
+	if s.region.simulation.isMeasured(at) {
+		s.region.controlCounts.ReplicaStartCount++
+	}
+	return added
+}
+
+func (r *replica) markChanged() {
+	if !r.isChanged {
+		r.isChanged = true
+		r.server.changedReplicas = append(r.server.changedReplicas, r)
+	}
+}
+
+func (r *replica) buildReport() placement.ReplicaReport {
+	replicaReport := placement.ReplicaReport{
+		Stream: r.stream.location.Stream, ViewerCount: len(r.slots), AdmittedCount: r.admittedCount, Depth: r.depth,
+		SubscriberCount: len(r.subscribers), Current: r.isCurrent, Draining: r.isDraining,
+	}
+	if r.source != nil {
+		replicaReport.Source = r.source.member.ID
+	}
+	return replicaReport
+}
+
+func (r *replica) setDraining(isDraining bool) {
+	if r.isDraining != isDraining {
+		r.isDraining = isDraining
+		r.markChanged()
+	}
+}
+
+func (r *replica) holdUntil(until time.Duration) {
+	r.heldUntil = max(r.heldUntil, until)
+	r.server.region.scheduleCall(r.server.region, until, r.removeIfUnused)
+}
+
+func (r *replica) removeIfUnused(at time.Duration) {
+	if !r.isRemoved && !r.isOrigin && len(r.slots) == 0 && len(r.subscribers) == 0 && at >= r.heldUntil {
+		r.removeFromServer(at)
+	}
+}
+
+func (r *replica) removeFromServer(at time.Duration) {
+	r.isRemoved = true
+	delete(r.server.replicas, r.stream.index)
+	r.markChanged()
+	r.unsubscribe(at)
+}
+
+// receiveSegment forwards segment number to the subscribers and the viewers.
+func (r *replica) receiveSegment(at time.Duration, number int32) {
+	if r.isRemoved {
+		return
+	}
+	s := r.server
+	if r.isOrigin && number > r.newestNumber && !r.continueSaves(at, number) {
+		return
+	}
+	if !r.isCurrent {
+		r.isCurrent = true
+		r.markChanged()
+	}
+	if number <= r.newestNumber {
+		return
+	}
+	r.newestNumber, r.receivedAt = number, at
+	copyCount := len(r.subscribers)
+	if r.isOwner {
+		copyCount++ // The save at the backup.
+	}
+	if copyCount > 0 {
+		s.startCopy(at, transfer{replica: r, number: number, count: int32(copyCount)})
+	}
+	if r.establishedCount > 0 {
+		s.sendToViewers(at, egress.ClassLive, transfer{replica: r, number: number, count: r.establishedCount})
+	}
+	for _, waiting := range r.waitingSlots {
+		if waiting.state == slotWaiting {
+			waiting.sendFirstSegment(at)
+		}
+	}
+	r.waitingSlots = nil
+	if r.isDraining {
+		r.moveViewers(at)
+	}
+}

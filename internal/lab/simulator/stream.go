@@ -1,0 +1,150 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/lab/workload"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+// backupRegionCount is the number of nearest regions over which backups are spread.
+const backupRegionCount = 3
+
+// stream changes only at a barrier. Segment n is saved at phase + n*workload.SegmentDuration.
+type stream struct {
+	phase        time.Duration
+	segmentBytes int64
+	// No segment is saved before savesResumeAt.
+	savesResumeAt time.Duration
+	index         int
+	location      cluster.StreamLocation
+	// owner and backup are nil before the broadcast starts.
+	owner, backup *server
+}
+
+func (s *stream) getSaveTime(number int32) time.Duration {
+	return s.phase + time.Duration(number)*workload.SegmentDuration
+}
+
+// getNewestNumber returns the last segment whose save time is not after at.
+func (s *stream) getNewestNumber(at time.Duration) int32 {
+	number := int32((at - s.phase) / workload.SegmentDuration)
+	if s.getSaveTime(number) > at {
+		number--
+	}
+	return number
+}
+
+func (s *simulation) addStreams() {
+	for index, spec := range s.scenario.Streams {
+		added := &stream{
+			index: index, phase: spec.Phase, segmentBytes: spec.GetSegmentBytes(), savesResumeAt: s.startAt,
+			location: cluster.StreamLocation{Stream: spec.Name, BitrateBps: spec.BitrateBps},
+		}
+		s.streams, s.streamsByName[spec.Name] = append(s.streams, added), added
+		start := func() { s.assignOrigins(added, s.chooseServer(s.regions[spec.HomeRegion], nil)) }
+		if spec.StartAt == 0 {
+			start()
+		} else {
+			s.addAction(spec.StartAt, start)
+		}
+		if spec.EndAt != workload.Never {
+			s.addAction(spec.EndAt, func() { s.endBroadcast(added) })
+		}
+	}
+}
+
+// chooseServer returns a random running server other than excluded, from the region nearest to
+// preferred that has one. It returns nil if there is none.
+func (s *simulation) chooseServer(preferred *region, excluded *server) *server {
+	for _, r := range append([]*region{preferred}, preferred.neighbors...) {
+		first := s.random.IntN(len(r.servers))
+		for offset := range r.servers {
+			if candidate := r.servers[(first+offset)%len(r.servers)]; candidate.state == nodeRunning && candidate != excluded {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// assignOrigins starts a new epoch on owner, with a backup in a nearby region.
+func (s *simulation) assignOrigins(target *stream, owner *server) {
+	if owner == nil {
+		return
+	}
+	backupRegion := owner.region
+	if neighbors := owner.region.neighbors; len(neighbors) > 0 {
+		backupRegion = neighbors[s.random.IntN(min(backupRegionCount, len(neighbors)))]
+	}
+	backup := s.chooseServer(backupRegion, owner)
+	if backup == nil {
+		return
+	}
+	target.owner, target.backup = owner, backup
+	location := &target.location
+	location.Owner, location.Backup, location.Live = owner.member.ID, backup.member.ID, true
+	location.Epoch++
+	for _, origin := range []*server{owner, backup} {
+		held := origin.replicas[target.index]
+		if held == nil {
+			held = origin.addReplica(s.now, target)
+		}
+		held.becomeOrigin(s.now)
+	}
+	s.updatePolicies(func(now time.Time, policy placement.Policy) { policy.SetStream(now, *location) })
+}
+
+func (r *replica) becomeOrigin(at time.Duration) {
+	if r.server == r.stream.owner && !r.isOwner {
+		r.isOwner = true
+		r.server.addCopyBps(r.stream.location.BitrateBps)
+	}
+	if r.isOrigin {
+		return
+	}
+	r.unsubscribe(at)
+	r.isOrigin, r.isCurrent, r.depth = true, true, 0
+	r.markChanged()
+	r.newestNumber, r.receivedAt = r.stream.getNewestNumber(max(at, segmentsStartAt)), at
+	r.scheduleSave(r.newestNumber + 1)
+}
+
+// scheduleSave lets an origin expose segment number. The backup learns of the commit from the owner.
+func (r *replica) scheduleSave(number int32) {
+	own := r.server.region
+	at := r.stream.getSaveTime(number) + r.stream.owner.region.getRoundTrip(own)/2
+	own.sendEvent(own, event{at: at, replica: r, number: number})
+}
+
+// continueSaves schedules the save after number, and reports whether number itself is saved.
+func (r *replica) continueSaves(at time.Duration, number int32) bool {
+	r.scheduleSave(number + 1)
+	return at >= r.stream.savesResumeAt
+}
+
+// endBroadcast removes the stream's viewers and replicas. It runs at a barrier.
+func (s *simulation) endBroadcast(ended *stream) {
+	ended.location.Live = false
+	s.updatePolicies(func(now time.Time, policy placement.Policy) { policy.SetStream(now, ended.location) })
+	for _, r := range s.regions {
+		for _, holder := range r.servers {
+			held := holder.replicas[ended.index]
+			if held == nil {
+				continue
+			}
+			copyCount := len(held.subscribers)
+			if held.isOwner {
+				copyCount++
+			}
+			holder.addCopyBps(-int64(copyCount) * ended.location.BitrateBps)
+			held.removeFromServer(s.now)
+			for _, occupied := range slices.Clone(held.slots) {
+				occupied.release(s.now)
+				occupied.viewer.finishJoin(r, workload.Never)
+			}
+		}
+	}
+}
