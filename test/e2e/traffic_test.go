@@ -1,0 +1,193 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// progressTimeout bounds the wait for traffic on a slow machine. It is not a speed target.
+const progressTimeout = 45 * time.Second
+
+// eventLog is a list that one goroutine extends while the test reads it.
+type eventLog[T any] struct {
+	mu     sync.Mutex
+	events []T
+}
+
+func (l *eventLog[T]) appendEvent(event T) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.events = append(l.events, event)
+}
+
+func (l *eventLog[T]) listEvents() []T {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.events)
+}
+
+// waitForMore waits for count events after the present ones, and returns the last event.
+func (l *eventLog[T]) waitForMore(t *testing.T, count int) T {
+	t.Helper()
+	expected := len(l.listEvents()) + count
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if actual := len(l.listEvents()); actual < expected {
+			return fmt.Errorf("%d events of type %T, expected %d", actual, *new(T), expected)
+		}
+		return nil
+	})
+	events := l.listEvents()
+	return events[len(events)-1]
+}
+
+type broadcastOptions struct {
+	// Interval is the segment duration; the default is 500 ms.
+	Interval time.Duration
+	// BitrateBps is the declared bitrate; the default is 1 Mbit/s. Bodies have 2,000 bytes.
+	BitrateBps int64
+	// URLs default to all directory nodes.
+	URLs []string
+}
+
+type acknowledgement struct {
+	Number         uint64
+	Digest         [sha256.Size]byte
+	StartedAt      time.Time
+	AcknowledgedAt time.Time
+}
+
+// testBroadcast uploads random segments in the background.
+type testBroadcast struct {
+	eventLog[acknowledgement]
+	Stream    string
+	Key       string
+	Publisher *client.Publisher
+	// Stop stops uploading without ending the broadcast; call Publisher.Close afterwards to end it.
+	Stop func()
+}
+
+// startBroadcast creates a key for stream, and returns after the first acknowledgement.
+func startBroadcast(t *testing.T, c *testcluster.Cluster, stream string, options broadcastOptions) *testBroadcast {
+	t.Helper()
+	if options.URLs == nil {
+		options.URLs = c.DirectoryURLs
+	}
+	interval := cmp.Or(options.Interval, 500*time.Millisecond)
+	broadcast := &testBroadcast{Stream: stream, Key: c.CreateKey(stream)}
+	var err error
+	broadcast.Publisher, err = client.NewPublisher(client.PublisherOptions{
+		URLs: options.URLs, Stream: stream, Key: broadcast.Key, BitrateBps: cmp.Or(options.BitrateBps, 1e6),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	broadcast.Stop = peertest.StartService(t, func(ctx context.Context) error {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for ctx.Err() == nil {
+			body, startedAt := make([]byte, 2000), time.Now()
+			rand.Read(body)
+			number, err := broadcast.Publisher.Publish(ctx, client.Segment{Body: body, Duration: interval})
+			if err == nil {
+				broadcast.appendEvent(acknowledgement{number, sha256.Sum256(body), startedAt, time.Now()})
+			} else if ctx.Err() == nil && !errors.Is(err, client.ErrSegmentDropped) {
+				return fmt.Errorf("publish %q: %w", stream, err)
+			}
+			select {
+			case <-ctx.Done():
+			case <-ticker.C:
+			}
+		}
+		return nil
+	})
+	broadcast.waitForMore(t, 1)
+	return broadcast
+}
+
+type receivedDelivery struct {
+	client.Delivery
+	ReceivedAt time.Time
+}
+
+// testViewer watches in the background until its broadcast ends.
+type testViewer struct {
+	eventLog[receivedDelivery]
+	Viewer *client.Viewer
+	// Retries are the refusals and failures that the client handled.
+	Retries eventLog[error]
+	// Stop goes silent; call Viewer.Close afterwards to leave.
+	Stop func()
+}
+
+// startViewer joins stream from region, which may be "", through urls. It does not wait.
+func startViewer(t *testing.T, urls []string, stream, region string) *testViewer {
+	t.Helper()
+	viewer := new(testViewer)
+	var err error
+	viewer.Viewer, err = client.NewViewer(client.ViewerOptions{
+		DirectoryURLs: urls, Stream: stream, Region: region,
+		OnRetry: func(cause error, _ time.Duration) { viewer.Retries.appendEvent(cause) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	viewer.Stop = peertest.StartService(t, func(ctx context.Context) error {
+		for {
+			delivery, err := viewer.Viewer.Next(ctx)
+			switch {
+			case err == nil:
+				viewer.appendEvent(receivedDelivery{delivery, time.Now()})
+			case ctx.Err() != nil, errors.Is(err, client.ErrBroadcastEnded), errors.Is(err, client.ErrClosed):
+				return nil
+			default:
+				return fmt.Errorf("watch %q: %w", stream, err)
+			}
+		}
+	})
+	return viewer
+}
+
+// checkDeliveries checks the order, markers and digests of the viewer's deliveries of broadcast.
+// It returns the number of skipped segments.
+func (v *testViewer) checkDeliveries(t *testing.T, broadcast *testBroadcast) (skippedCount uint64) {
+	t.Helper()
+	digests := make(map[uint64][sha256.Size]byte)
+	for _, saved := range broadcast.listEvents() {
+		digests[saved.Number] = saved.Digest
+	}
+	var previous uint64
+	for _, delivery := range v.listEvents() {
+		if delivery.Stream != broadcast.Stream {
+			continue
+		}
+		var expectedGap client.Gap
+		if previous != 0 && delivery.Number > previous+1 {
+			expectedGap = client.Gap{First: previous + 1, Last: delivery.Number - 1}
+		}
+		if delivery.Number <= previous || delivery.Gap != expectedGap {
+			t.Errorf("segment %d with gap %v follows segment %d", delivery.Number, delivery.Gap, previous)
+		}
+		if digest, found := digests[delivery.Number]; found && digest != delivery.Digest {
+			t.Errorf("segment %d has other bytes than its acknowledged upload", delivery.Number)
+		}
+		skippedCount += delivery.Gap.CountSegments()
+		previous = delivery.Number
+	}
+	if previous == 0 {
+		t.Errorf("viewer has no delivery of %q", broadcast.Stream)
+	}
+	return skippedCount
+}
