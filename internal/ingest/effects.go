@@ -1,0 +1,162 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/segmentlog"
+)
+
+const (
+	metadataTimeout = 3 * time.Second
+	// maxStoredSends bounds the segments that wait to be read from disk and sent.
+	maxStoredSends = 512
+	// repairSendTimeout is below the time after which the requester asks again.
+	repairSendTimeout = 2 * time.Second
+)
+
+// effects implements ownership.Effects. Its methods run while Service.mu is held.
+type effects struct {
+	ownership.Origin
+	service *Service
+}
+
+func (e effects) Send(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+	if len(payload) > 0 {
+		e.service.options.Egress.Charge(len(payload))
+	}
+	e.service.sendMessage(to, message, payload)
+}
+
+func (s *Service) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+	var messenger *peer.Messenger
+	switch message.Kind.(type) {
+	case *ingestpb.Message_Append, *ingestpb.Message_Prepare, *ingestpb.Message_Testimony:
+		messenger = s.saves
+	case *ingestpb.Message_Fetch, *ingestpb.Message_Fetched:
+		messenger = s.repairs
+	default:
+		messenger = s.control
+	}
+	if !messenger.Send(to, message, payload) {
+		s.metrics.droppedMessages.Inc()
+	}
+}
+
+func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key segmentlog.Key) {
+	s := e.service
+	if !s.storedSends.TryAcquire(1) {
+		s.metrics.droppedMessages.Inc()
+		return
+	}
+	s.tasks.Go(func() {
+		defer s.storedSends.Release(1)
+		if fetched := message.GetFetched(); fetched != nil {
+			if s.options.Egress.Acquire(s.lifetime, egress.ClassRepair, int(fetched.Segment.Size), time.Now().Add(repairSendTimeout)) != nil {
+				s.metrics.droppedMessages.Inc()
+				return
+			}
+			s.metrics.repairBytes.Add(float64(fetched.Segment.Size))
+		}
+		body, isReadable := s.readBody(key)
+		switch {
+		case !isReadable:
+		case to == s.options.Self.ID:
+			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
+		default:
+			s.sendMessage(to, message, body)
+		}
+	})
+}
+
+// readBody reads an entry from the log, and reports to the node if it is unreadable.
+func (s *Service) readBody(key segmentlog.Key) ([]byte, bool) {
+	stored, err := s.options.Log.Read(key)
+	if err == nil {
+		return stored.Body, true
+	}
+	if errors.Is(err, segmentlog.ErrCorrupt) {
+		s.options.Logger.Warn("damaged segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
+	}
+	s.useNode(func(node *ownership.Node, now time.Time) { node.HandleDamage(now, key) })
+	return nil, false
+}
+
+func (e effects) WriteEntry(entry segmentlog.Entry) {
+	s := e.service
+	s.tasks.Go(func() {
+		err := s.options.Log.Append(entry)
+		if err != nil {
+			s.options.Logger.Error("segment write failed", "stream", entry.Stream, "number", entry.Number, "error", err)
+		}
+		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleWriteResult(now, entry.Key, err) })
+	})
+}
+
+func (e effects) DeleteEntry(key segmentlog.Key) { e.service.options.Log.Delete(key) }
+
+func (e effects) ReadRecord(stream string) {
+	s := e.service
+	s.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(s.lifetime, metadataTimeout)
+		defer cancel()
+		record, err := s.options.Metadata.GetStream(ctx, stream)
+		s.metrics.countMetadataCall("read", err)
+		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
+	})
+}
+
+func (e effects) SwapRecord(record metadata.StreamRecord) {
+	s := e.service
+	s.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(s.lifetime, metadataTimeout)
+		defer cancel()
+		current, swapped, err := s.options.Metadata.SwapStream(ctx, record)
+		s.metrics.countMetadataCall("swap", err)
+		s.useNode(func(node *ownership.Node, now time.Time) {
+			node.HandleSwapResult(now, record.Stream, current, swapped, err)
+		})
+	})
+}
+
+func (e effects) ReportEpoch(record metadata.StreamRecord, reason ownership.Reason) {
+	s := e.service
+	s.metrics.epochs.WithLabelValues(string(reason)).Inc()
+	level := slog.LevelInfo
+	if reason == ownership.ReasonBroadcast || reason == ownership.ReasonRetire {
+		level = slog.LevelDebug
+	}
+	s.tasks.Go(func() {
+		s.options.Logger.Log(s.lifetime, level, "new epoch", "stream", record.Stream, "epoch", record.Epoch, "reason", reason,
+			"owner", record.Owner.ID, "backup", record.Backup.ID, "first_number", record.FirstNumber)
+	})
+}
+
+// receiver implements peer.Handler for one protocol.
+type receiver struct {
+	service     *Service
+	isHeartbeat bool
+}
+
+func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
+	message := &ingestpb.Message{}
+	if err := proto.Unmarshal(header, message); err != nil {
+		r.service.options.Logger.Warn("ingest message cannot be decoded", "peer", from, "error", err)
+		return
+	}
+	r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
+}
+
+func (r receiver) HandleDisconnect(id cluster.NodeID) {
+	r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.isHeartbeat) })
+}

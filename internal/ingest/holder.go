@@ -1,0 +1,137 @@
+package ingest
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segmentlog"
+)
+
+// queueTimeout is the longest wait of a request at its owner. It covers one takeover.
+const queueTimeout = 4 * time.Second
+
+var errStopped = errors.New("the server is shutting down")
+
+// localHolder answers from the state of this server.
+type localHolder struct{ service *Service }
+
+func (h localHolder) Submit(ctx context.Context, request *ingestpb.SubmitRequest, _ ...grpc.CallOption) (*ingestpb.SubmitResponse, error) {
+	s := h.service
+	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
+		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(newUnauthorized(request.Stream))}, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("verify the key of stream %q: %w", request.Stream, err)
+	}
+	outcomes := make(chan ownership.Outcome, 1)
+	queued := ownership.Request{
+		Stream:      request.Stream,
+		BroadcastID: request.BroadcastId,
+		End:         request.End,
+		Index:       request.Index,
+		Duration:    time.Duration(request.DurationNanos),
+		BitrateBps:  request.BitrateBps,
+		ContentType: request.ContentType,
+		Body:        request.Body,
+		Digest:      sha256.Sum256(request.Body),
+		Deadline:    time.Now().Add(queueTimeout),
+		Respond:     func(outcome ownership.Outcome) { outcomes <- outcome },
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	s.useNode(func(node *ownership.Node, now time.Time) { node.Submit(now, queued) })
+	select {
+	case outcome := <-outcomes:
+		return &ingestpb.SubmitResponse{
+			Route:      ingestpb.EncodeRoute(outcome.Record),
+			Redirected: outcome.Redirected,
+			Problem:    ingestpb.EncodeProblem(outcome.Problem),
+			Number:     outcome.Number,
+			Created:    outcome.Created,
+		}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-s.lifetime.Done():
+		return nil, errStopped
+	}
+}
+
+func (h localHolder) Describe(_ context.Context, request *ingestpb.DescribeRequest, _ ...grpc.CallOption) (*ingestpb.DescribeResponse, error) {
+	response := &ingestpb.DescribeResponse{}
+	h.service.useNode(func(node *ownership.Node, now time.Time) {
+		if request.Inspect {
+			node.Inspect(now, request.Stream)
+		}
+		response = node.DescribeStream(now, request.Stream, request.ListSegments)
+	})
+	return response, nil
+}
+
+func (h localHolder) Read(_ context.Context, request *ingestpb.ReadRequest, _ ...grpc.CallOption) (*ingestpb.ReadResponse, error) {
+	return h.service.attachBody(request, h.service.lookUpSegment(request)), nil
+}
+
+func (s *Service) lookUpSegment(request *ingestpb.ReadRequest) *ingestpb.ReadResponse {
+	response := &ingestpb.ReadResponse{}
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		response = node.LookUpSegment(now, request.Stream, request.Number)
+	})
+	return response
+}
+
+// attachBody reads the segment that response describes, if any. A damaged one becomes unknown.
+func (s *Service) attachBody(request *ingestpb.ReadRequest, response *ingestpb.ReadResponse) *ingestpb.ReadResponse {
+	if response.Segment == nil {
+		return response
+	}
+	body, isReadable := s.readBody(segmentlog.Key{Stream: request.Stream, Epoch: response.Segment.Epoch, Number: request.Number})
+	if !isReadable {
+		return &ingestpb.ReadResponse{Route: response.Route}
+	}
+	response.Body = body
+	return response
+}
+
+// holderServer serves localHolder to other servers.
+type holderServer struct {
+	ingestpb.UnimplementedHolderServer
+	service *Service
+}
+
+func (h holderServer) Submit(ctx context.Context, request *ingestpb.SubmitRequest) (*ingestpb.SubmitResponse, error) {
+	return localHolder{h.service}.Submit(ctx, request)
+}
+
+func (h holderServer) Describe(ctx context.Context, request *ingestpb.DescribeRequest) (*ingestpb.DescribeResponse, error) {
+	return localHolder{h.service}.Describe(ctx, request)
+}
+
+func (h holderServer) Read(ctx context.Context, request *ingestpb.ReadRequest) (*ingestpb.ReadResponse, error) {
+	s := h.service
+	response := s.lookUpSegment(request)
+	switch size := int(response.Segment.GetSize()); {
+	case size == 0:
+	case request.LowPriority:
+		if err := s.options.Egress.Acquire(ctx, egress.ClassWindow, size, time.Now().Add(readTimeout)); err != nil {
+			return nil, err
+		}
+	default:
+		s.options.Egress.Charge(size)
+	}
+	return s.attachBody(request, response), nil
+}
+
+func newUnauthorized(stream string) *api.Problem {
+	return api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the key is not the current key of stream %q", stream)
+}

@@ -1,0 +1,182 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	bodyTimeout = 30 * time.Second
+	// keyCheckTimeout limits the check before the body is read. The owner always checks the key.
+	keyCheckTimeout = 500 * time.Millisecond
+	// maxWindowFetches bounds the segments that window fetches keep in memory.
+	maxWindowFetches = 256
+)
+
+// RegisterRoutes adds the publish and window routes to mux.
+func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
+		api.RouteUpload:       s.serveUpload,
+		api.RouteEndBroadcast: s.serveEndBroadcast,
+		api.RouteSegment:      s.serveSegment,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := serve(writer, request); err != nil {
+				api.WriteError(writer, err)
+			}
+		})
+	}
+}
+
+func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request) error {
+	upload, err := parseUpload(request)
+	if err != nil {
+		return err
+	}
+	validated, err := s.newUploadRequest(upload)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), keyCheckTimeout)
+	defer cancel()
+	if errors.Is(s.options.Metadata.VerifyKey(ctx, validated.Stream, upload.Key), metadata.ErrInvalidKey) {
+		return newUnauthorized(validated.Stream)
+	}
+	if upload.Body, err = ReadBody(writer, request, s.options.MaxSegmentBytes); err != nil {
+		return err
+	}
+	result, err := s.UploadSegment(request.Context(), upload)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	if result.Created {
+		writer.WriteHeader(http.StatusCreated)
+	}
+	// A write error means that the client has left.
+	_ = json.NewEncoder(writer).Encode(api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs})
+	return nil
+}
+
+func parseUpload(request *http.Request) (Upload, error) {
+	upload := Upload{
+		Stream:      request.PathValue("stream"),
+		Key:         api.GetBearerToken(request.Header),
+		BroadcastID: request.PathValue("broadcast"),
+		ContentType: request.Header.Get("Content-Type"),
+	}
+	var err error
+	if upload.Index, err = parsePathNumber(request, "index"); err != nil {
+		return Upload{}, err
+	}
+	if text := request.Header.Get(api.HeaderDuration); text != "" {
+		seconds, err := strconv.ParseFloat(text, 64)
+		if isInRange := seconds >= minSegmentDuration.Seconds() && seconds <= maxSegmentDuration.Seconds(); err != nil || !isInRange {
+			return Upload{}, api.NewInvalidRequest("%s is %.40q, expected %v to %v seconds",
+				api.HeaderDuration, text, minSegmentDuration.Seconds(), maxSegmentDuration.Seconds())
+		}
+		upload.Duration = time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
+	}
+	upload.BitrateBps, err = ParseBitrate(request.Header)
+	return upload, err
+}
+
+func parsePathNumber(request *http.Request, name string) (uint64, error) {
+	number, err := strconv.ParseUint(request.PathValue(name), 10, 63)
+	if err != nil {
+		return 0, api.NewInvalidRequest("%s is %.40q, expected an integer from 0 to 2^63-1", name, request.PathValue(name))
+	}
+	return number, nil
+}
+
+// ParseBitrate returns the Bitlark-Bitrate header in bit/s, or 0 if it is absent. Its error is an
+// *api.Problem.
+func ParseBitrate(header http.Header) (int64, error) {
+	text := header.Get(api.HeaderBitrate)
+	if text == "" {
+		return 0, nil
+	}
+	bitrateBps, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || bitrateBps <= 0 {
+		return 0, api.NewInvalidRequest("%s is %.40q, expected a positive integer", api.HeaderBitrate, text)
+	}
+	return bitrateBps, nil
+}
+
+// ReadBody reads a whole request body of at most maxBytes within 30 s. Its error is an *api.Problem.
+func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
+	if request.ContentLength > int64(maxBytes) {
+		return nil, newTooLarge(maxBytes)
+	}
+	// The calls fail only for a closed connection, which the read reports, or a test recorder.
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
+	_, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newTooLarge(maxBytes)
+	} else if err != nil {
+		return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", body.Len(), err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return body.Bytes(), nil
+}
+
+func (s *Service) serveEndBroadcast(writer http.ResponseWriter, request *http.Request) error {
+	err := s.EndBroadcast(request.Context(), request.PathValue("stream"), api.GetBearerToken(request.Header), request.PathValue("broadcast"))
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request) error {
+	header := writer.Header()
+	api.SetPlaybackHeaders(header)
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return err
+	}
+	number, err := parsePathNumber(request, "number")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Second)
+	defer cancel()
+	if s.windowFetches.Acquire(ctx, 1) != nil {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server is serving %d window fetches", maxWindowFetches)
+	}
+	defer s.windowFetches.Release(1)
+
+	saved, err := s.readSegment(request.Context(), &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
+	switch {
+	case errors.Is(err, segment.ErrNotSaved):
+		return api.NewProblem(http.StatusNotFound, api.ProblemSegmentNotSaved, "segment %d of stream %q is not saved yet", number, stream)
+	case errors.Is(err, segment.ErrExpired):
+		return api.NewProblem(http.StatusGone, api.ProblemSegmentExpired, "segment %d of stream %q has expired or was never used", number, stream)
+	case err != nil:
+		return err
+	}
+	api.SetSegmentHeaders(header, saved.Info)
+	header.Set("Cache-Control", "public, max-age=300, immutable")
+	header.Set(api.HeaderServer, string(s.options.Self.ID))
+	err = s.options.Egress.WriteBody(request.Context(), writer, egress.ClassWindow, saved.Body, time.Now().Add(readTimeout))
+	if !errors.Is(err, egress.ErrLinkBusy) {
+		return nil // Any other error means that the response has begun and the client has left.
+	}
+	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest} {
+		header.Del(name)
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server's link is busy with live deliveries")
+}

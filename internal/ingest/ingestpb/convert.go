@@ -1,0 +1,78 @@
+// Package ingestpb defines the messages that servers exchange for ingest.
+package ingestpb
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// EncodeSegment returns the wire form of record.
+func EncodeSegment(record metadata.SegmentRecord) *Segment {
+	return &Segment{
+		Epoch:              record.Epoch,
+		Number:             record.Number,
+		PreviousNumber:     record.PreviousNumber,
+		Discontinuity:      record.Discontinuity,
+		DiscontinuityCount: record.DiscontinuityCount,
+		DurationNanos:      int64(record.Duration),
+		ContentType:        record.ContentType,
+		Size:               int64(record.Size),
+		Digest:             record.Digest[:],
+		BroadcastId:        record.BroadcastID,
+		Index:              record.Index,
+	}
+}
+
+// DecodeSegment is the inverse of EncodeSegment. A nil message gives a record with Number 0.
+func DecodeSegment(message *Segment) metadata.SegmentRecord {
+	record := metadata.SegmentRecord{
+		Info: segment.Info{
+			Number:             message.GetNumber(),
+			PreviousNumber:     message.GetPreviousNumber(),
+			Discontinuity:      message.GetDiscontinuity(),
+			DiscontinuityCount: message.GetDiscontinuityCount(),
+			Duration:           time.Duration(message.GetDurationNanos()),
+			ContentType:        message.GetContentType(),
+			Size:               int(message.GetSize()),
+		},
+		Epoch:       message.GetEpoch(),
+		BroadcastID: message.GetBroadcastId(),
+		Index:       message.GetIndex(),
+	}
+	copy(record.Digest[:], message.GetDigest())
+	return record
+}
+
+// EncodeRoute returns the servers that record names.
+func EncodeRoute(record metadata.StreamRecord) *Route {
+	route := &Route{Epoch: record.Epoch}
+	if !record.Retired {
+		route.Owner, route.Backup = string(record.Owner.ID), string(record.Backup.ID)
+		for _, id := range record.FormerHolders {
+			route.FormerHolders = append(route.FormerHolders, string(id))
+		}
+	}
+	return route
+}
+
+// EncodeProblem returns the wire form of problem, or nil for nil.
+func EncodeProblem(problem *api.Problem) *Problem {
+	if problem == nil {
+		return nil
+	}
+	return &Problem{
+		Status:          int32(problem.Status),
+		Type:            string(problem.Type),
+		Detail:          problem.Detail,
+		RetryAfterNanos: int64(problem.RetryAfter),
+	}
+}
+
+// DecodeProblem is the inverse of EncodeProblem for a message that is not nil.
+func DecodeProblem(message *Problem) *api.Problem {
+	return api.NewProblem(int(message.Status), api.ProblemType(message.Type), "%s", message.Detail).
+		WithRetryAfter(time.Duration(message.RetryAfterNanos))
+}

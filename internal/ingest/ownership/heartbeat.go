@@ -1,0 +1,181 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+)
+
+// peer is a server that this server pings: a partner in some stream, or a voter.
+type peer struct {
+	nextPingAt time.Time
+	lastPingAt time.Time
+	// answeredPingAt is the send time of the newest answered ping.
+	answeredPingAt time.Time
+	roundTrip      decayingMax
+	disconnected   bool
+}
+
+func (n *Node) openPeer(id cluster.NodeID) *peer {
+	if n.peers[id] == nil {
+		n.peers[id] = &peer{}
+	}
+	return n.peers[id]
+}
+
+// isSuspected reports whether server id has recently left pings unanswered.
+func (n *Node) isSuspected(id cluster.NodeID) bool {
+	p := n.peers[id]
+	return p != nil && (p.disconnected || (!p.answeredPingAt.IsZero() && p.lastPingAt.Sub(p.answeredPingAt) >= silenceTimeout))
+}
+
+// getSilenceTimeout returns the timeout for partner id, damped by recent round trips to it and by
+// recent stalls of this process.
+func (n *Node) getSilenceTimeout(id cluster.NodeID) time.Duration {
+	return silenceTimeout + min(n.openPeer(id).roundTrip.getValue(n.now)+n.stall.getValue(n.now), maxDamping)
+}
+
+// sendPings sends one ping for all streams that this server shares with a partner.
+func (n *Node) sendPings() {
+	pings := make(map[cluster.NodeID]*ingestpb.Ping)
+	openPing := func(id cluster.NodeID) *ingestpb.Ping {
+		if pings[id] == nil && !n.now.Before(n.openPeer(id).nextPingAt) {
+			pings[id] = &ingestpb.Ping{BootId: uint64(n.self.BootID), SentNanos: int64(n.now.Sub(n.startedAt))}
+		}
+		return pings[id]
+	}
+	for _, s := range n.streams {
+		if s.role == roleNone {
+			continue
+		}
+		if ping := openPing(s.getPartner().ID); ping != nil {
+			ping.Streams = append(ping.Streams, &ingestpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+		}
+	}
+	for _, voter := range n.listVotersToPoll() {
+		for _, id := range voter {
+			openPing(id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(pings)) {
+		p := n.peers[id]
+		if n.now.Sub(p.lastPingAt) > silenceTimeout {
+			p.answeredPingAt = time.Time{}
+		}
+		// Half a tick keeps timer jitter from postponing the ping by a whole tick.
+		p.lastPingAt, p.nextPingAt = n.now, n.now.Add(pingInterval-TickInterval/2)
+		n.sendMessage(id, &ingestpb.Message{Kind: &ingestpb.Message_Ping{Ping: pings[id]}}, nil)
+	}
+	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool { return n.now.Sub(p.lastPingAt) > idleStateLifetime })
+}
+
+func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
+	pong := &ingestpb.Pong{PingBootId: ping.BootId, PingSentNanos: ping.SentNanos, BootId: uint64(n.self.BootID)}
+	for _, asked := range ping.Streams {
+		s := n.openStream(asked.Stream)
+		status := &ingestpb.StreamStatus{Stream: asked.Stream, Epoch: asked.Epoch}
+		switch {
+		case asked.Epoch > s.record.Epoch:
+			s.scheduleRead(TickInterval) // The activation is late or lost.
+		case asked.Epoch < s.record.Epoch:
+			status.State = ingestpb.EpochState_EPOCH_STATE_SUPERSEDED
+		case s.isOpen():
+			status.State = ingestpb.EpochState_EPOCH_STATE_OPEN
+			status.SavedNumber, status.ExpiredThrough, status.Verified = s.tail.Number, s.window.expiredThrough, s.isVerified()
+		case s.role != roleNone:
+			status.State = ingestpb.EpochState_EPOCH_STATE_SEALED
+		}
+		pong.Streams = append(pong.Streams, status)
+	}
+	n.sendMessage(from, &ingestpb.Message{Kind: &ingestpb.Message_Pong{Pong: pong}}, nil)
+}
+
+func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
+	if cluster.BootID(pong.PingBootId) != n.self.BootID {
+		return
+	}
+	sentAt := n.startedAt.Add(time.Duration(pong.PingSentNanos))
+	p := n.openPeer(from)
+	p.answeredPingAt, p.disconnected = getLater(p.answeredPingAt, sentAt), false
+	p.roundTrip.observeDelay(n.now, n.now.Sub(sentAt))
+	for _, status := range pong.Streams {
+		s := n.streamsByName[status.Stream]
+		if s == nil || s.role == roleNone || s.record.Epoch != status.Epoch {
+			continue
+		}
+		if cluster.BootID(pong.BootId) != s.getPartner().BootID {
+			s.partnerRestarted = true
+		} else {
+			s.handleStatus(status, sentAt)
+		}
+		s.advanceState()
+	}
+}
+
+func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
+	now := s.node.now
+	switch status.State {
+	case ingestpb.EpochState_EPOCH_STATE_OPEN:
+		// A round trip above the lifetime of a confirmation is as useless as silence.
+		if now.Sub(sentAt) <= confirmationLifetime {
+			s.silentSince = now
+		}
+		s.confirmedAt = getLater(s.confirmedAt, sentAt)
+		if status.Verified {
+			s.partnerVerifiedAt = getLater(s.partnerVerifiedAt, sentAt)
+		}
+		if s.role == roleBackup {
+			s.expireThrough(status.ExpiredThrough)
+		} else if s.pending != nil && s.pending.Number == status.SavedNumber {
+			s.commitPending()
+		}
+		s.publishProof(sentAt)
+	case ingestpb.EpochState_EPOCH_STATE_SEALED:
+		if !s.partnerSealed {
+			s.partnerSealed, s.silentSince = true, now.Add(partnerGrace)
+		}
+	case ingestpb.EpochState_EPOCH_STATE_SUPERSEDED:
+		s.requestRead()
+	}
+}
+
+// HandleDisconnect reports that messages to and from server id may be lost. A closed heartbeat
+// connection shortens the timeout of id, because a crashed process closes its connections.
+func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bool) {
+	n.beginEvent(now)
+	p := n.peers[id]
+	if p == nil || (isHeartbeat && p.disconnected) {
+		return
+	}
+	if isHeartbeat {
+		p.disconnected, p.nextPingAt = true, now
+	}
+	for _, s := range n.streams {
+		switch {
+		case s.role == roleNone || s.getPartner().ID != id:
+		case isHeartbeat:
+			s.silentSince = getEarlier(s.silentSince, now.Add(reconnectGrace-silenceTimeout))
+		case s.pending != nil:
+			s.pending.retryAt = getEarlier(s.pending.retryAt, now.Add(reconnectGrace))
+		}
+	}
+}
+
+// hasPartnerFailed reports whether the partner of a holder must be replaced.
+func (s *stream) hasPartnerFailed() bool {
+	now := s.node.now
+	return s.partnerRestarted || s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
+}
+
+func (s *stream) isAppendOverdue() bool {
+	return s.role == roleOwner && s.pending != nil && s.pending.replicating && s.node.now.After(s.pending.timeoutAt)
+}
+
+// retainSegment restarts the retention of number on both holders.
+func (s *stream) retainSegment(number uint64) {
+	s.window.extendRetention(s.node.now, number)
+	s.sendMessage(s.record.Backup.ID, &ingestpb.Message{Kind: &ingestpb.Message_Retain{Retain: &ingestpb.Retain{Number: number}}}, nil)
+}

@@ -1,0 +1,204 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segmentlog"
+)
+
+// Membership is the non-blocking view of the metadata store.
+type Membership interface {
+	cluster.RosterSource
+	// GetLastContact returns the last time at which the metadata store was provably reachable.
+	GetLastContact() time.Time
+}
+
+// Options configures a Node.
+type Options struct {
+	Self       metadata.Holder
+	Membership Membership
+	Effects    Effects
+	Random     *rand.Rand
+	// Entries are the contents of the segment log at process start, ascending by key.
+	Entries []segmentlog.Entry
+}
+
+// Node is the ingest state of one server process. It is not safe for concurrent use. The now
+// parameters of its methods come from one monotonic clock and never decrease.
+type Node struct {
+	self       metadata.Holder
+	membership Membership
+	effects    Effects
+	random     *rand.Rand
+
+	startedAt time.Time
+	now       time.Time
+	// stall is the longest recent time during which this process did not run.
+	stall decayingMax
+
+	streamsByName map[string]*stream
+	streams       []*stream // Ascending by name.
+	peers         map[cluster.NodeID]*peer
+	loopback      []envelope // Messages to this server, handled at the end of each event.
+	fetchCount    int        // Repair fetches in flight.
+
+	draining  bool
+	disk      diskHealth
+	isolation isolation
+}
+
+type envelope struct {
+	message *ingestpb.Message
+	payload []byte
+}
+
+// NewNode returns a Node that has no role in any existing epoch.
+func NewNode(now time.Time, options Options) (*Node, error) {
+	n := &Node{
+		self:          options.Self,
+		membership:    options.Membership,
+		effects:       options.Effects,
+		random:        options.Random,
+		startedAt:     now,
+		now:           now,
+		streamsByName: make(map[string]*stream),
+		peers:         make(map[cluster.NodeID]*peer),
+		disk:          diskHealth{writes: make(map[segmentlog.Key]time.Time)},
+		isolation:     isolation{contactAt: now},
+	}
+	for _, stored := range options.Entries {
+		var header ingestpb.StoredSegment
+		if err := proto.Unmarshal(stored.Metadata, &header); err != nil {
+			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
+		}
+		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved)
+	}
+	return n, nil
+}
+
+// Tick runs the timers.
+func (n *Node) Tick(now time.Time) {
+	n.beginEvent(now)
+	n.disk.checkWrites(now)
+	for _, s := range n.streams {
+		s.advanceState()
+	}
+	n.streams = slices.DeleteFunc(n.streams, func(s *stream) bool {
+		idle := s.isIdle()
+		if idle {
+			delete(n.streamsByName, s.name)
+		}
+		return idle
+	})
+	n.sendPings()
+	n.endEvent(nil)
+}
+
+// StartDrain makes the server hand over every stream and refuse new ones.
+func (n *Node) StartDrain() { n.draining = true }
+
+// HandleMessage processes a message. The Node keeps payload.
+func (n *Node) HandleMessage(now time.Time, from cluster.NodeID, message *ingestpb.Message, payload []byte) {
+	n.beginEvent(now)
+	n.endEvent(n.dispatchMessage(from, message, payload))
+}
+
+// dispatchMessage returns the stream that must advance, if any.
+func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, payload []byte) *stream {
+	switch kind := message.Kind.(type) {
+	case *ingestpb.Message_Ping:
+		n.handlePing(from, kind.Ping)
+		return nil
+	case *ingestpb.Message_Pong:
+		n.handlePong(from, kind.Pong)
+		return nil
+	}
+	s := n.openStream(message.Stream)
+	switch kind := message.Kind.(type) {
+	case *ingestpb.Message_Append:
+		s.handleAppend(ingestpb.DecodeSegment(kind.Append.Segment), payload)
+	case *ingestpb.Message_AppendAck:
+		s.handleAppendAck(kind.AppendAck)
+	case *ingestpb.Message_Retain:
+		s.window.extendRetention(n.now, kind.Retain.Number)
+	case *ingestpb.Message_Prepare:
+		s.handlePrepare(from, kind.Prepare, payload)
+	case *ingestpb.Message_Prepared:
+		s.handlePrepared(from, kind.Prepared)
+	case *ingestpb.Message_Activate:
+		s.handleActivate(kind.Activate)
+	case *ingestpb.Message_Testify:
+		s.handleTestify(from, kind.Testify)
+	case *ingestpb.Message_Testimony:
+		s.handleTestimony(from, kind.Testimony, payload)
+	case *ingestpb.Message_Fetch:
+		s.handleFetch(from, kind.Fetch)
+	case *ingestpb.Message_Fetched:
+		s.handleFetched(from, kind.Fetched, payload)
+	}
+	return s
+}
+
+// beginEvent sets the time. A stall of this process does not count as the silence of others.
+func (n *Node) beginEvent(now time.Time) {
+	gap := now.Sub(n.now)
+	n.now = now
+	if gap > stallThreshold {
+		stall := gap - TickInterval
+		n.stall.observeDelay(now, stall)
+		for _, s := range n.streams {
+			s.discountStall(stall)
+		}
+	}
+	n.checkIsolation()
+}
+
+// endEvent advances s, if it is not nil, and handles the messages that this server sent to itself.
+func (n *Node) endEvent(s *stream) {
+	for {
+		if s != nil {
+			s.advanceState()
+		}
+		if len(n.loopback) == 0 {
+			n.loopback = nil
+			return
+		}
+		next := n.loopback[0]
+		n.loopback = n.loopback[1:]
+		s = n.dispatchMessage(n.self.ID, next.message, next.payload)
+	}
+}
+
+func (n *Node) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+	if to == n.self.ID {
+		n.loopback = append(n.loopback, envelope{message, payload})
+		return
+	}
+	n.effects.Send(to, message, payload)
+}
+
+// openStream returns the state of a stream, and creates it if necessary.
+func (n *Node) openStream(name string) *stream {
+	s := n.streamsByName[name]
+	if s == nil {
+		s = newStream(n, name)
+		n.streamsByName[name] = s
+		index, _ := slices.BinarySearchFunc(n.streams, name, func(other *stream, name string) int {
+			return cmp.Compare(other.name, name)
+		})
+		n.streams = slices.Insert(n.streams, index, s)
+	}
+	return s
+}
+
+// canHold reports whether this server may be an owner or a backup.
+func (n *Node) canHold() bool { return !n.draining && n.disk.isHealthy(n.now) }

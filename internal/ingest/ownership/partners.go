@@ -1,0 +1,88 @@
+package ownership
+
+import (
+	"net"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	// The backups of one owner are partnerCount servers in the nearest partnerRegionCount regions.
+	partnerCount       = 6
+	partnerRegionCount = 3
+	// fallbackCount is the number of candidates in each further group.
+	fallbackCount = 3
+)
+
+// rankBackups returns the candidates for the backup of a stream, best first: the owner's partners
+// in the nearest regions, then servers in farther regions, then servers in the owner's region,
+// then servers whose lease has expired.
+func rankBackups(roster *cluster.Roster, ownerID cluster.NodeID, stream string) []cluster.NodeID {
+	owner, _ := roster.GetMember(ownerID)
+	isAllowed := newHostFilter(roster, owner)
+	isLive := func(member cluster.Member) bool { return member.Live && isAllowed(member) }
+	neighbors := roster.ListMembers(cluster.RoleServer, owner.Region)
+	position := max(slices.IndexFunc(neighbors, func(member cluster.Member) bool { return member.ID == ownerID }), 0)
+	// Owners map proportionally onto the ring of a region, so its servers get even load.
+	selectServers := func(region string, count int, isEligible func(cluster.Member) bool) []cluster.NodeID {
+		members := roster.ListMembers(cluster.RoleServer, region)
+		start := position * len(members) / max(len(neighbors), 1)
+		var ids []cluster.NodeID
+		for offset := 0; offset < len(members) && len(ids) < count; offset++ {
+			if member := members[(start+offset)%len(members)]; isEligible(member) {
+				ids = append(ids, member.ID)
+			}
+		}
+		return ids
+	}
+
+	var groups [][]cluster.NodeID
+	for _, region := range roster.ListNearestRegions(owner.Region) {
+		if servers := selectServers(region, partnerCount, isLive); len(servers) > 0 {
+			groups = append(groups, servers)
+		}
+	}
+	near := groups[:min(len(groups), partnerRegionCount)]
+	var ranking []cluster.NodeID
+	for depth := range partnerCount { // Consecutive candidates are in different regions.
+		for _, servers := range near {
+			if depth < len(servers) && len(ranking) < partnerCount {
+				ranking = append(ranking, servers[depth])
+			}
+		}
+	}
+	ranking = rotateByStream(ranking, stream)
+	for _, servers := range groups[len(near):min(len(groups), len(near)+fallbackCount)] {
+		ranking = append(ranking, servers[0])
+	}
+	ranking = append(ranking, rotateByStream(selectServers(owner.Region, partnerCount, isLive), stream)...)
+	return append(ranking, selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
+		return !member.Live && isAllowed(member)
+	})...)
+}
+
+func rotateByStream(ids []cluster.NodeID, stream string) []cluster.NodeID {
+	if len(ids) == 0 {
+		return nil
+	}
+	first := xxh3.HashString(stream) % uint64(len(ids))
+	return slices.Concat(ids[first:], ids[:first])
+}
+
+// newHostFilter returns a predicate for the servers that may be the backup of owner. If the
+// cluster has servers on another host, those on the owner's host may not.
+func newHostFilter(roster *cluster.Roster, owner cluster.Member) func(cluster.Member) bool {
+	isOnOtherHost := func(member cluster.Member) bool { return !member.Draining && getHost(member) != getHost(owner) }
+	if slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), isOnOtherHost) {
+		return isOnOtherHost
+	}
+	return func(member cluster.Member) bool { return !member.Draining && member.ID != owner.ID }
+}
+
+func getHost(member cluster.Member) string {
+	host, _, _ := net.SplitHostPort(member.PeerAddress) // A malformed address gives one shared host.
+	return host
+}

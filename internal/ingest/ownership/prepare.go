@@ -1,0 +1,172 @@
+package ownership
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// candidate is a server that was asked to hold the next epoch.
+type candidate struct {
+	holder  metadata.Holder
+	stateID uint64
+	// askedTail and storedTail are the zero key if the request or the reply had no tail.
+	askedTail    entryKey
+	storedTail   entryKey
+	firstAskedAt time.Time
+	lastAskedAt  time.Time
+	preparedAt   time.Time
+	refused      bool
+}
+
+// owedPrepare is a Prepare that is answered once its tail is durable.
+type owedPrepare struct {
+	coordinator cluster.NodeID
+	tail        entryKey
+}
+
+// selectCandidate returns the best server of ranking that is prepared and stores tail, or nil. It
+// asks the servers one by one, and moves on to the next if one refuses or is slow.
+func (s *stream) selectCandidate(ranking []cluster.NodeID, tail *unsavedSegment) *candidate {
+	now := s.node.now
+	var tailKey entryKey
+	if tail != nil {
+		tailKey = tail.getKey()
+	}
+	for _, id := range ranking {
+		c := s.transition.openCandidate(id)
+		if now.Sub(c.preparedAt) <= preparedLifetime && (tail == nil || c.storedTail == tailKey) {
+			return c
+		}
+		isNewQuestion := c.firstAskedAt.IsZero() || c.askedTail != tailKey || c.preparedAt.After(c.lastAskedAt.Add(-1))
+		if isNewQuestion && !c.refused {
+			c.firstAskedAt = now
+		}
+		// A server that did not answer an empty Prepare is not sent a body.
+		mayAsk := tail == nil || !c.preparedAt.IsZero() || c.lastAskedAt.IsZero()
+		if (isNewQuestion && !c.refused && mayAsk) || now.Sub(c.lastAskedAt) >= prepareRetryInterval {
+			c.askedTail, c.lastAskedAt = tailKey, now
+			s.sendPrepare(id, tail)
+		}
+		hedgeDelay := prepareHedgeDelay
+		if tail != nil || (s.role != roleNone && id == s.getPartner().ID) {
+			hedgeDelay = prepareCopyDelay
+		}
+		if !c.refused && now.Sub(c.firstAskedAt) < hedgeDelay {
+			return nil
+		}
+	}
+	return nil
+}
+
+func (s *stream) sendPrepare(to cluster.NodeID, tail *unsavedSegment) {
+	prepare := &ingestpb.Prepare{}
+	var body []byte
+	if tail != nil {
+		prepare.Tail, body = ingestpb.EncodeSegment(tail.SegmentRecord), tail.body
+		prepare.TailAgeNanos = int64(s.node.now.Sub(tail.replicatingAt))
+	}
+	s.sendMessage(to, &ingestpb.Message{Kind: &ingestpb.Message_Prepare{Prepare: prepare}}, body)
+}
+
+func (s *stream) handlePrepare(from cluster.NodeID, prepare *ingestpb.Prepare, body []byte) {
+	now := s.node.now
+	s.keepUntil = now.Add(idleStateLifetime)
+	var tailKey entryKey
+	if prepare.Tail != nil && s.node.canHold() {
+		tail := newEntry(now, ingestpb.DecodeSegment(prepare.Tail), false)
+		tail.savedAt = now.Add(-time.Duration(prepare.TailAgeNanos))
+		tailKey = tail.getKey()
+		s.storeEntry(tail, body)
+	}
+	if owed := (owedPrepare{from, tailKey}); !slices.Contains(s.owedPrepares, owed) {
+		s.owedPrepares = append(s.owedPrepares, owed)
+	}
+}
+
+func (s *stream) answerPrepares() {
+	s.owedPrepares = slices.DeleteFunc(s.owedPrepares, func(owed owedPrepare) bool {
+		stored := s.window.entries[owed.tail]
+		if stored != nil && !stored.durable {
+			return false
+		}
+		isTailLost := stored == nil && owed.tail.number > s.window.expiredThrough
+		prepared := &ingestpb.Prepared{
+			Refused:    !s.node.canHold() || isTailLost,
+			BootId:     uint64(s.node.self.BootID),
+			StateId:    s.stateID,
+			TailEpoch:  owed.tail.epoch,
+			TailNumber: owed.tail.number,
+		}
+		if !prepared.Refused && owed.coordinator != s.node.self.ID {
+			s.preparedAt = s.node.now
+			s.scheduleRead(recordRecheckDelay) // The coordinator may die right after its swap.
+		}
+		s.sendMessage(owed.coordinator, &ingestpb.Message{Kind: &ingestpb.Message_Prepared{Prepared: prepared}}, nil)
+		return true
+	})
+}
+
+func (s *stream) handlePrepared(from cluster.NodeID, prepared *ingestpb.Prepared) {
+	if r := s.recovery; r != nil && r.testimonies[from] == nil && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
+		r.silentSince = s.node.now // Its testimony will follow.
+	}
+	if s.transition == nil {
+		return
+	}
+	c := s.transition.openCandidate(from)
+	c.refused = prepared.Refused
+	if c.refused {
+		c.preparedAt = time.Time{}
+		return
+	}
+	tail := entryKey{prepared.TailEpoch, prepared.TailNumber}
+	if tail != (entryKey{}) || prepared.StateId != c.stateID {
+		c.storedTail = tail
+	}
+	c.holder.BootID, c.stateID, c.preparedAt = cluster.BootID(prepared.BootId), prepared.StateId, s.node.now
+}
+
+// announceEpoch sends a swapped record to the candidates and to the previous holders.
+func (s *stream) announceEpoch(record metadata.StreamRecord, attempt *swapAttempt) {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		panic(fmt.Sprintf("encode record of stream %q: %v", s.name, err))
+	}
+	informed := []cluster.NodeID{"", s.node.self.ID}
+	inform := func(id cluster.NodeID, activate *ingestpb.Activate) {
+		if !slices.Contains(informed, id) {
+			informed = append(informed, id)
+			s.sendActivate(id, activate)
+		}
+	}
+	for _, c := range attempt.prepared {
+		inform(c.holder.ID, &ingestpb.Activate{StateId: c.stateID, Revision: record.Revision, RecordJson: encoded})
+	}
+	if !attempt.previous.Retired {
+		inform(attempt.previous.Owner.ID, &ingestpb.Activate{Revision: record.Revision})
+		inform(attempt.previous.Backup.ID, &ingestpb.Activate{Revision: record.Revision})
+	}
+}
+
+func (s *stream) sendActivate(to cluster.NodeID, activate *ingestpb.Activate) {
+	s.sendMessage(to, &ingestpb.Message{Kind: &ingestpb.Message_Activate{Activate: activate}}, nil)
+}
+
+func (s *stream) handleActivate(activate *ingestpb.Activate) {
+	if activate.Revision <= s.record.Revision {
+		return
+	}
+	var record metadata.StreamRecord
+	if activate.StateId != s.stateID || json.Unmarshal(activate.RecordJson, &record) != nil {
+		s.requestRead()
+		return
+	}
+	record.Revision = activate.Revision
+	s.adoptRecord(record, s.preparedAt)
+}

@@ -1,0 +1,131 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// ClassifyNumber returns what record proves about number: segment.ErrExpired, segment.ErrNotSaved
+// or, if only a holder can tell, nil. ErrNotSaved holds only as long as record is current.
+func ClassifyNumber(record metadata.StreamRecord, number uint64) error {
+	if number == 0 || number <= record.ExpiredThrough {
+		return segment.ErrExpired
+	}
+	if number < record.FirstNumber {
+		if _, found := record.FindRange(number); !found {
+			return segment.ErrExpired
+		}
+	} else if record.BroadcastID == "" || number > record.Ceiling {
+		return segment.ErrNotSaved
+	}
+	return nil
+}
+
+// LookUpSegment returns what this server knows about a number. The response has no body.
+func (n *Node) LookUpSegment(now time.Time, name string, number uint64) *ingestpb.ReadResponse {
+	n.beginEvent(now)
+	s := n.streamsByName[name]
+	if s == nil {
+		return &ingestpb.ReadResponse{}
+	}
+	response := &ingestpb.ReadResponse{Route: ingestpb.EncodeRoute(s.record)}
+	stored := s.window.byNumber[number]
+	_, isInRange := s.record.FindRange(number)
+	switch {
+	case stored != nil:
+		response.Status = ingestpb.ReadStatus_READ_STATUS_STORED
+		response.Segment, response.AgeNanos = ingestpb.EncodeSegment(stored.SegmentRecord), int64(now.Sub(stored.savedAt))
+	case s.role == roleNone:
+	case number <= s.window.expiredThrough && s.isCurrent(), number < s.record.FirstNumber && !isInRange:
+		response.Status = ingestpb.ReadStatus_READ_STATUS_EXPIRED
+	case number >= s.getNextNumber() && s.isOpen() && s.isTrusted():
+		response.Status = ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL
+	}
+	return response
+}
+
+// isCurrent reports whether the partner has recently confirmed the epoch.
+func (s *stream) isCurrent() bool {
+	return s.isOpen() && s.node.now.Sub(s.confirmedAt) <= confirmationLifetime
+}
+
+// DescribeStream returns the route and the state of repair, and with listSegments also the served
+// segments in ascending order.
+func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *ingestpb.DescribeResponse {
+	n.beginEvent(now)
+	s := n.streamsByName[name]
+	if s == nil {
+		return &ingestpb.DescribeResponse{}
+	}
+	response := &ingestpb.DescribeResponse{Route: ingestpb.EncodeRoute(s.record), Current: s.isCurrent()}
+	if s.role != roleNone {
+		response.MissingCount = int64(len(s.listMissing()))
+	}
+	if listSegments {
+		for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
+			response.Segments = append(response.Segments, ingestpb.EncodeSegment(s.window.byNumber[number].SegmentRecord))
+		}
+	}
+	return response
+}
+
+// GetRecord returns the record of a stream that this server holds or has just read.
+func (n *Node) GetRecord(now time.Time, name string) (metadata.StreamRecord, bool) {
+	s := n.streamsByName[name]
+	if s == nil || (s.role == roleNone && now.Sub(s.access.answeredAt) > recordLifetime) {
+		return metadata.StreamRecord{}, false
+	}
+	return s.record, true
+}
+
+// ListStreams returns the streams that this server holds or stores segments of, ascending.
+func (n *Node) ListStreams() []string {
+	var names []string
+	for _, s := range n.streams {
+		if s.role != roleNone || len(s.window.entries) > 0 {
+			names = append(names, s.name)
+		}
+	}
+	return names
+}
+
+// Summary counts the state of a Node.
+type Summary struct {
+	// StateCount includes the streams that the server does not hold.
+	StateCount    int
+	OwnedCount    int
+	BackedUpCount int
+	EntryCount    int
+	// UnrepairedCount is the number of segments that the server lacks, or holds while its partner
+	// has failed.
+	UnrepairedCount int
+	// CopyBps is the sum of the declared bitrates that the server sends to backups.
+	CopyBps int64
+}
+
+// GetSummary returns the current counts.
+func (n *Node) GetSummary() Summary {
+	summary := Summary{StateCount: len(n.streams)}
+	for _, s := range n.streams {
+		summary.EntryCount += len(s.window.entries)
+		summary.UnrepairedCount += len(s.repair.queue) + len(s.repair.fetches)
+		if s.role != roleNone && s.hasPartnerFailed() {
+			summary.UnrepairedCount += len(s.window.byNumber)
+		}
+		switch s.role {
+		case roleOwner:
+			summary.OwnedCount++
+			if s.record.Live {
+				summary.CopyBps += s.record.BitrateBps
+			}
+		case roleBackup:
+			summary.BackedUpCount++
+		}
+	}
+	return summary
+}

@@ -1,0 +1,152 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+const (
+	// A reservation of numbers lasts about reservedTime, and is renewed when half of it is used.
+	reservedTime     = time.Hour
+	minReservedCount = 2000
+	maxReservedCount = 100_000
+)
+
+// recordAccess tracks the reads and swaps of one stream record. At most one of each is in flight.
+type recordAccess struct {
+	known bool
+	// verifiedAt is a time at which stream.record, or an earlier version of it, was current.
+	verifiedAt time.Time
+	// answeredAt is the completion time of the newest successful read or swap.
+	answeredAt time.Time
+	retryAt    time.Time
+
+	readNeeded    bool
+	reading       bool
+	readStartedAt time.Time
+	// recheckAt schedules a read, unless it is zero.
+	recheckAt time.Time
+
+	swap *swapAttempt
+}
+
+type swapAttempt struct {
+	startedAt time.Time
+	// reason is reasonNone for a change of the ceiling.
+	reason   Reason
+	previous metadata.StreamRecord
+	prepared []*candidate
+}
+
+func (s *stream) requestRead() { s.access.readNeeded = true }
+
+// scheduleRead requests a read after delay, unless one is scheduled already.
+func (s *stream) scheduleRead(delay time.Duration) {
+	if s.access.recheckAt.IsZero() {
+		s.access.recheckAt = s.node.now.Add(delay)
+	}
+}
+
+// ensureRecentRecord reports whether the metadata store has answered within recordLifetime, and
+// otherwise requests a read.
+func (s *stream) ensureRecentRecord() bool {
+	if s.node.now.Sub(s.access.answeredAt) <= recordLifetime {
+		return true
+	}
+	if !s.access.reading && s.access.swap == nil {
+		s.requestRead()
+	}
+	return false
+}
+
+func (s *stream) advanceRead() {
+	now, access := s.node.now, &s.access
+	if s.role == roleNone && len(s.window.entries) > len(s.window.byNumber) {
+		s.scheduleRead(unsavedRecheckDelay) // Only the record can tell whether an entry is an orphan.
+	}
+	if !access.recheckAt.IsZero() && !now.Before(access.recheckAt) {
+		access.recheckAt, access.readNeeded = time.Time{}, true
+	}
+	if s.role != roleNone && !s.isVerified() && !access.reading {
+		access.readNeeded = true
+	}
+	if access.readNeeded && !access.reading && !now.Before(access.retryAt) {
+		access.readNeeded, access.reading, access.readStartedAt = false, true, now
+		s.node.effects.ReadRecord(s.name)
+	}
+}
+
+// HandleReadResult completes Effects.ReadRecord.
+func (n *Node) HandleReadResult(now time.Time, name string, record metadata.StreamRecord, err error) {
+	n.beginEvent(now)
+	s := n.streamsByName[name]
+	s.access.reading = false
+	if err != nil {
+		s.handleMetadataError()
+	} else {
+		s.handleMetadataAnswer(record, s.access.readStartedAt)
+	}
+	n.endEvent(s)
+}
+
+func (s *stream) startSwap(record metadata.StreamRecord, reason Reason, prepared []*candidate) {
+	s.access.swap = &swapAttempt{startedAt: s.node.now, reason: reason, previous: s.record, prepared: prepared}
+	s.node.effects.SwapRecord(record)
+}
+
+func (s *stream) canSwap() bool { return s.access.swap == nil && !s.node.now.Before(s.access.retryAt) }
+
+// HandleSwapResult completes Effects.SwapRecord. An error means that the outcome is unknown.
+func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.StreamRecord, swapped bool, err error) {
+	n.beginEvent(now)
+	s := n.streamsByName[name]
+	attempt := s.access.swap
+	s.access.swap = nil
+	if err != nil {
+		s.handleMetadataError()
+	} else {
+		if swapped && attempt.reason != reasonNone {
+			n.effects.ReportEpoch(current, attempt.reason)
+			s.announceEpoch(current, attempt)
+		}
+		s.handleMetadataAnswer(current, attempt.startedAt)
+	}
+	n.endEvent(s)
+}
+
+func (s *stream) handleMetadataAnswer(record metadata.StreamRecord, startedAt time.Time) {
+	s.access.answeredAt = s.node.now
+	s.node.isolation.contactAt = getLater(s.node.isolation.contactAt, startedAt)
+	s.adoptRecord(record, startedAt)
+}
+
+func (s *stream) handleMetadataError() {
+	jitter := time.Duration(s.node.random.Int64N(int64(metadataRetryDelay)))
+	s.access.retryAt = s.node.now.Add(metadataRetryDelay + jitter)
+	s.access.answeredAt = time.Time{}
+	s.requestRead()
+	if s.recovery != nil {
+		s.recovery.silentSince = s.node.now // This server may be the one that is cut off.
+	}
+}
+
+// extendCeiling reserves numbers long before the owner needs them.
+func (s *stream) extendCeiling() {
+	if s.role != roleOwner || !s.isOpen() || !s.record.Live || s.transition != nil || !s.canSwap() {
+		return
+	}
+	next, count := s.getNextNumber(), countReservedNumbers(s.tail.Duration)
+	if next+count/2 > s.record.Ceiling && s.tail.Epoch == s.record.Epoch {
+		extended := s.record
+		extended.Ceiling = next + count
+		s.startSwap(extended, reasonNone, nil)
+	}
+}
+
+func countReservedNumbers(segmentDuration time.Duration) uint64 {
+	if segmentDuration <= 0 {
+		return minReservedCount
+	}
+	return min(max(uint64(reservedTime/segmentDuration), minReservedCount), maxReservedCount)
+}

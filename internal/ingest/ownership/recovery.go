@@ -1,0 +1,160 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// inspectionTime is how long one call of Node.Inspect keeps a recovery going while a holder answers.
+const inspectionTime = 3 * time.Second
+
+// recovery is the attempt of a server without a role to close an epoch whose holders have both
+// restarted or gone silent. A holder that has not restarted takes over by itself.
+type recovery struct {
+	// testimonies holds the answers of restarted holders.
+	testimonies map[cluster.NodeID]*testimony
+	// silentSince is the last sign of a holder that has not restarted.
+	silentSince time.Time
+	nextAskAt   time.Time
+	answered    bool // A holder that has not restarted has answered.
+}
+
+type testimony struct {
+	hasEntries bool
+	newest     *unsavedSegment // Nil if the holder stores no entry of the epoch.
+}
+
+// Inspect makes this server check that the stream has a running holder, and otherwise recover it.
+func (n *Node) Inspect(now time.Time, name string) {
+	n.beginEvent(now)
+	s := n.openStream(name)
+	if s.role == roleNone {
+		s.inspectUntil, s.keepUntil = now.Add(inspectionTime), now.Add(idleStateLifetime)
+		s.ensureRecentRecord()
+	}
+	n.endEvent(s)
+}
+
+func (s *stream) advanceRecovery() {
+	now, self := s.node.now, s.node.self.ID
+	isRestartedHolder := s.record.Owner.ID == self || s.record.Backup.ID == self
+	// An inspection that finds only silence lasts until the jump is due.
+	isUnanswered := s.recovery != nil && !s.recovery.answered && now.Before(s.inspectUntil.Add(2*jumpDelay))
+	if s.role != roleNone || !s.access.known || s.isVacant() || (!isRestartedHolder && !isUnanswered && now.After(s.inspectUntil)) {
+		s.recovery = nil
+		return
+	}
+	if s.recovery == nil {
+		s.recovery = &recovery{testimonies: make(map[cluster.NodeID]*testimony), silentSince: now}
+	}
+	if now.Before(s.recovery.nextAskAt) {
+		return
+	}
+	s.recovery.nextAskAt = now.Add(testifyInterval)
+	s.scheduleRead(recordRecheckDelay)
+	for _, holder := range []metadata.Holder{s.record.Owner, s.record.Backup} {
+		if s.recovery.testimonies[holder.ID] == nil {
+			testify := &ingestpb.Testify{Epoch: s.record.Epoch, HolderBootId: uint64(holder.BootID)}
+			s.sendMessage(holder.ID, &ingestpb.Message{Kind: &ingestpb.Message_Testify{Testify: testify}}, nil)
+		}
+	}
+}
+
+func (s *stream) handleTestify(from cluster.NodeID, testify *ingestpb.Testify) {
+	answer := &ingestpb.Testimony{Epoch: testify.Epoch, Restarted: cluster.BootID(testify.HolderBootId) != s.node.self.BootID}
+	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_Testimony{Testimony: answer}}
+	if testify.Epoch > s.record.Epoch {
+		s.requestRead()
+	}
+	var newest *entry
+	if answer.Restarted {
+		for _, e := range s.window.entries {
+			answer.HasEntries = answer.HasEntries || e.restored
+			if e.durable && e.Epoch == testify.Epoch && (newest == nil || e.Number > newest.Number) {
+				newest = e
+			}
+		}
+	}
+	if newest == nil {
+		s.sendMessage(from, message, nil)
+		return
+	}
+	answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord)
+	s.node.effects.SendStored(from, message, s.getLogKey(newest.getKey()))
+}
+
+func (s *stream) handleTestimony(from cluster.NodeID, answer *ingestpb.Testimony, body []byte) {
+	r := s.recovery
+	if r == nil || answer.Epoch != s.record.Epoch {
+		return
+	}
+	if !answer.Restarted {
+		r.silentSince, r.answered = s.node.now, true
+		return
+	}
+	r.testimonies[from] = &testimony{hasEntries: answer.HasEntries}
+	if answer.Newest != nil {
+		r.testimonies[from].newest = &unsavedSegment{
+			SegmentRecord: ingestpb.DecodeSegment(answer.Newest),
+			body:          body,
+			replicatingAt: s.node.now.Add(-segment.WindowDuration),
+		}
+	}
+}
+
+// findRecoveryReason returns reasonNone while the epoch must not be closed.
+func (s *stream) findRecoveryReason() Reason {
+	owner, backup := s.recovery.testimonies[s.record.Owner.ID], s.recovery.testimonies[s.record.Backup.ID]
+	switch {
+	case owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries):
+		return ReasonRestart
+	case owner != nil && backup != nil:
+		return ReasonJump
+	case s.node.now.Sub(s.recovery.silentSince) < jumpDelay:
+		return reasonNone
+	case owner != nil || backup != nil: // One restart is enough to stop all saves and proofs.
+		return ReasonJump
+	}
+	roster := s.node.membership.GetRoster()
+	if IsRunning(roster, s.record.Owner) || IsRunning(roster, s.record.Backup) {
+		return reasonNone
+	}
+	return ReasonJump
+}
+
+// IsRunning reports whether the process that holder names has a lease in roster.
+func IsRunning(roster *cluster.Roster, holder metadata.Holder) bool {
+	member, found := roster.GetMember(holder.ID)
+	return found && member.Live && member.BootID == holder.BootID
+}
+
+func (r *recovery) findLongestTail() *unsavedSegment {
+	var longest *unsavedSegment
+	for _, answer := range r.testimonies {
+		if answer.newest != nil && (longest == nil || answer.newest.Number > longest.Number) {
+			longest = answer.newest
+		}
+	}
+	return longest
+}
+
+// announceJump tells the former holders of an unresolved range to read the record. They may
+// still be running, and no seal has stopped them.
+func (s *stream) announceJump() {
+	if s.role != roleOwner || s.node.now.Before(s.nextAnnounceAt) {
+		return
+	}
+	s.nextAnnounceAt = s.node.now.Add(testifyInterval)
+	for _, closed := range s.record.Ranges {
+		if closed.Unresolved && closed.Last > s.window.expiredThrough {
+			for _, id := range s.record.FormerHolders {
+				s.sendActivate(id, &ingestpb.Activate{Revision: s.record.Revision})
+			}
+			return
+		}
+	}
+}

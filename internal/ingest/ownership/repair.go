@@ -1,0 +1,141 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+const (
+	maxFetchesPerStream = 16
+	maxFetchesPerNode   = 64
+)
+
+// repair makes a holder fetch the segments of the window that it lacks, newest first.
+type repair struct {
+	// outdated is true if queue must be computed again.
+	outdated bool
+	queue    []entryKey
+	fetches  []fetch
+	// sourceIndex selects the partner or a former holder. It advances when the source fails.
+	sourceIndex  int
+	failureCount int // Consecutive failures.
+	pausedUntil  time.Time
+}
+
+type fetch struct {
+	key       entryKey
+	source    cluster.NodeID
+	startedAt time.Time
+}
+
+// listMissing returns the saved segments of the window that this holder cannot serve, ascending.
+func (s *stream) listMissing() []entryKey {
+	open := metadata.EpochRange{Epoch: s.record.Epoch, First: s.record.FirstNumber, Last: s.tail.Number}
+	var missing []entryKey
+	for _, r := range append(slices.Clone(s.record.Ranges), open) {
+		for number := max(r.First, s.window.expiredThrough+1); number <= r.Last && !r.Unresolved; number++ {
+			if s.window.byNumber[number] == nil {
+				missing = append(missing, entryKey{r.Epoch, number})
+			}
+		}
+	}
+	return missing
+}
+
+func (s *stream) getRepairSource() cluster.NodeID {
+	if index := s.repair.sourceIndex % (1 + len(s.record.FormerHolders)); index > 0 {
+		return s.record.FormerHolders[index-1]
+	}
+	return s.getPartner().ID
+}
+
+func (s *stream) advanceRepair() {
+	n, r := s.node, &s.repair
+	for len(r.fetches) > 0 && n.now.Sub(r.fetches[0].startedAt) > fetchTimeout {
+		s.finishFetch(0, false)
+	}
+	if s.role == roleNone {
+		r.queue = nil
+		return
+	}
+	if r.outdated {
+		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
+		slices.Reverse(r.queue)
+	}
+	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && n.fetchCount < maxFetchesPerNode &&
+		!n.now.Before(r.pausedUntil) && n.canHold() {
+		key := r.queue[0]
+		r.queue = r.queue[1:]
+		if key.number <= s.window.expiredThrough || s.window.entries[key] != nil || r.findFetch(key.number) >= 0 {
+			continue
+		}
+		source := s.getRepairSource()
+		r.fetches = append(r.fetches, fetch{key, source, n.now})
+		n.fetchCount++
+		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: &ingestpb.Fetch{Epoch: key.epoch, Number: key.number}}}, nil)
+	}
+}
+
+func (r *repair) findFetch(number uint64) int {
+	return slices.IndexFunc(r.fetches, func(f fetch) bool { return f.key.number == number })
+}
+
+func (s *stream) finishFetch(index int, succeeded bool) {
+	r := &s.repair
+	finished := r.fetches[index]
+	r.fetches = slices.Delete(r.fetches, index, index+1)
+	s.node.fetchCount--
+	if succeeded {
+		r.failureCount = 0
+		return
+	}
+	r.queue = append(r.queue, finished.key)
+	if finished.source == s.getRepairSource() {
+		r.sourceIndex++
+		if r.failureCount++; r.failureCount > len(s.record.FormerHolders) {
+			r.failureCount, r.pausedUntil = 0, s.node.now.Add(repairRetryDelay)
+		}
+	}
+}
+
+// handleFetch sends an entry even if this server does not know it to be saved. The requester
+// knows, and the key determines the content.
+func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
+	now, key := s.node.now, entryKey{request.Epoch, request.Number}
+	answer := &ingestpb.Fetched{Number: request.Number}
+	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_Fetched{Fetched: answer}}
+	if !s.window.isDurable(key) {
+		s.sendMessage(from, message, nil)
+		return
+	}
+	stored := s.window.entries[key]
+	answer.Segment = ingestpb.EncodeSegment(stored.SegmentRecord)
+	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(retention)
+	if stored.saved {
+		answer.RemainingNanos = int64(stored.expiresAt.Sub(now))
+	}
+	s.node.effects.SendStored(from, message, s.getLogKey(key))
+}
+
+func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, body []byte) {
+	index := s.repair.findFetch(answer.Number)
+	if index < 0 {
+		return
+	}
+	requested := s.repair.fetches[index]
+	fetched := newEntry(s.node.now, ingestpb.DecodeSegment(answer.Segment), true)
+	if fetched.getKey() != requested.key {
+		if from == requested.source {
+			s.finishFetch(index, false)
+		}
+		return
+	}
+	s.finishFetch(index, true)
+	fetched.savedAt = requested.startedAt.Add(-time.Duration(answer.AgeNanos))
+	fetched.expiresAt = s.node.now.Add(time.Duration(answer.RemainingNanos))
+	s.storeEntry(fetched, body)
+}

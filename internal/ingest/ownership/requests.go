@@ -1,0 +1,225 @@
+package ownership
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	maxQueuedRequests = 32
+	// maxWindowEntries bounds the index of one stream. It allows about 100 segments a second.
+	maxWindowEntries = 32_000
+	// A broadcast may exceed its declared bitrate by rateTolerance, and send maxBacklog at once.
+	rateTolerance = 1.25
+	maxBacklog    = 15 * time.Second
+)
+
+// Request is a validated and authenticated upload, or the end of a broadcast.
+type Request struct {
+	Stream      string
+	BroadcastID string
+	// End ends the broadcast. The fields from Index to Digest are then unused.
+	End         bool
+	Index       uint64
+	Duration    time.Duration
+	BitrateBps  int64
+	ContentType string
+	Body        []byte
+	Digest      segment.Digest
+	// Deadline is the time after which the request is answered with an unknown outcome.
+	Deadline time.Time
+	// Respond is called exactly once. It must not block or call the Node.
+	Respond func(Outcome)
+}
+
+// Outcome is the answer to a Request.
+type Outcome struct {
+	// Record is the newest record that the server knows.
+	Record metadata.StreamRecord
+	// Redirected is true if the request must go to Record.Owner instead.
+	Redirected bool
+	Problem    *api.Problem
+	Number     uint64
+	// Created is true if this request, and no earlier attempt, saved the segment.
+	Created bool
+}
+
+type queuedRequest struct {
+	Request
+	// assigned is the entry that this request created, if any.
+	assigned entryKey
+}
+
+// Submit queues request. Concurrent uploads of one broadcast are saved in the order of Index.
+func (n *Node) Submit(now time.Time, request Request) {
+	n.beginEvent(now)
+	s := n.openStream(request.Stream)
+	if len(s.requests) >= maxQueuedRequests {
+		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, len(s.requests))})
+		return
+	}
+	position := slices.IndexFunc(s.requests, func(queued *queuedRequest) bool {
+		return !request.End && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
+			queued.assigned == entryKey{}
+	})
+	if position < 0 {
+		position = len(s.requests)
+	}
+	s.requests = slices.Insert(s.requests, position, &queuedRequest{Request: request})
+	if !request.End && request.BroadcastID == s.record.BroadcastID {
+		s.lastUploadAt = now
+	}
+	n.endEvent(s)
+}
+
+func (s *stream) advanceRequests() {
+	s.requests = slices.DeleteFunc(s.requests, func(request *queuedRequest) bool {
+		expired := s.node.now.After(request.Deadline)
+		if expired {
+			request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has no working pair of servers yet", s.name)})
+		}
+		return expired
+	})
+	for len(s.requests) > 0 {
+		request := s.requests[0]
+		outcome := s.processRequest(request)
+		if outcome == nil {
+			return
+		}
+		s.requests = slices.Delete(s.requests, 0, 1)
+		outcome.Record = s.record
+		request.Respond(*outcome)
+	}
+}
+
+// processRequest returns the outcome of the first queued request, or nil if it must wait.
+func (s *stream) processRequest(request *queuedRequest) *Outcome {
+	switch {
+	case s.role == roleNone && !s.ensureRecentRecord():
+		return nil
+	case s.role == roleNone && s.record.Owner.ID == s.node.self.ID && !s.isVacant():
+		return nil // This server has restarted, and the next epoch is on its way.
+	case s.role != roleOwner && !s.isVacant():
+		return &Outcome{Redirected: true}
+	case request.End:
+		if request.BroadcastID != s.record.BroadcastID {
+			return &Outcome{}
+		}
+		return nil
+	}
+	if outcome := s.matchRetry(request); outcome != nil {
+		return outcome
+	}
+	if s.pending != nil || s.sealReason != reasonNone {
+		return nil
+	}
+	if problem := s.checkUpload(&request.Request); problem != nil {
+		return &Outcome{Problem: problem}
+	}
+	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() {
+		s.paidUntil = s.chargeUpload(&request.Request)
+		s.startSave(&request.Request)
+		request.assigned = s.pending.getKey()
+	}
+	return nil
+}
+
+// matchRetry returns the outcome of an upload whose index is saved and in the window.
+func (s *stream) matchRetry(request *queuedRequest) *Outcome {
+	saved := s.tail
+	if stored := s.window.byUpload[uploadKey{request.BroadcastID, request.Index}]; stored != nil {
+		saved = stored.SegmentRecord
+	}
+	if saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.Number <= s.window.expiredThrough {
+		return nil
+	}
+	if saved.Digest != request.Digest {
+		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
+			"index %d of broadcast %q is saved with other bytes", request.Index, request.BroadcastID)}
+	}
+	created := request.assigned == entryKey{saved.Epoch, saved.Number}
+	if !created { // This may be the first acknowledgement that reaches the broadcaster.
+		s.retainSegment(saved.Number)
+	}
+	return &Outcome{Number: saved.Number, Created: created}
+}
+
+// checkUpload returns the reason why a new upload must not be saved, or nil.
+func (s *stream) checkUpload(request *Request) *api.Problem {
+	now := s.node.now
+	switch {
+	case hasEnded(s.record, request.BroadcastID):
+		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
+	case request.BroadcastID != s.record.BroadcastID:
+		duration := DefaultDuration
+		if s.tail.BroadcastID == s.record.BroadcastID {
+			duration = s.tail.Duration
+		}
+		if wait := s.lastUploadAt.Add(2 * duration).Sub(now); s.record.BroadcastID != "" && wait > 0 {
+			return api.NewProblem(http.StatusConflict, api.ProblemStreamBusy,
+				"another broadcast has uploaded to stream %q within %v", s.name, 2*duration).WithRetryAfter(wait)
+		}
+	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index:
+		if len(s.listMissing()) > 0 {
+			return newUnavailable("the window of stream %q is being repaired", s.name)
+		}
+		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
+			"index %d of broadcast %q was passed over or has expired; the last index is %d", request.Index, request.BroadcastID, s.tail.Index)
+	}
+	if excess := s.chargeUpload(request).Sub(now) - maxBacklog - request.Duration; excess > 0 {
+		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
+			"a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), s.getBitrate(request)).WithRetryAfter(excess)
+	}
+	if len(s.window.entries) >= maxWindowEntries {
+		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
+			"the window of stream %q has reached its limit of %d segments", s.name, maxWindowEntries).WithRetryAfter(time.Second)
+	}
+	return nil
+}
+
+// getBitrate returns the bitrate that the first upload of request's broadcast declared.
+func (s *stream) getBitrate(request *Request) int64 {
+	if request.BroadcastID == s.record.BroadcastID {
+		return s.record.BitrateBps
+	}
+	return request.BitrateBps
+}
+
+// chargeUpload returns the value of s.paidUntil that includes request.
+func (s *stream) chargeUpload(request *Request) time.Time {
+	paidUntil := s.node.now
+	if request.BroadcastID == s.record.BroadcastID {
+		paidUntil = getLater(paidUntil, s.paidUntil)
+	}
+	seconds := float64(8*len(request.Body)) / (rateTolerance * float64(s.getBitrate(request)))
+	return paidUntil.Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// findBroadcastChange returns the request that starts or ends a broadcast, or nil. The timeout of
+// a broadcast appears as a request to end it.
+func (s *stream) findBroadcastChange() *Request {
+	if (s.role != roleOwner && !s.isVacant()) || s.pending != nil {
+		return nil
+	}
+	if len(s.requests) == 0 {
+		if s.record.Live && s.node.now.Sub(s.lastUploadAt) >= broadcastTimeout {
+			return &Request{End: true}
+		}
+		return nil
+	}
+	request := &s.requests[0].Request
+	isCurrent := request.BroadcastID == s.record.BroadcastID
+	if (request.End && isCurrent) || (!request.End && !isCurrent && s.checkUpload(request) == nil) {
+		return request
+	}
+	return nil
+}
+
+func newUnavailable(format string, arguments ...any) *api.Problem {
+	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, format, arguments...)
+}

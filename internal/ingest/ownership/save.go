@@ -1,0 +1,135 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// unsavedSegment is a numbered segment that is not known to be durable on two servers.
+type unsavedSegment struct {
+	metadata.SegmentRecord
+	body []byte
+	// replicating is true once the owner has sent the segment to the backup. From then on it may
+	// be exposed at any time, so a takeover must keep it.
+	replicating bool
+	// replicatingAt is a lower bound of the segment's first exposure.
+	replicatingAt time.Time
+	retryAt       time.Time
+	retryDelay    time.Duration
+	timeoutAt     time.Time
+}
+
+func (u *unsavedSegment) getKey() entryKey { return entryKey{u.Epoch, u.Number} }
+
+func (s *stream) getNextNumber() uint64 { return max(s.tail.Number+1, s.record.FirstNumber) }
+
+// startSave assigns the next number to request and writes it to the owner's disk.
+func (s *stream) startSave(request *Request) {
+	number := s.getNextNumber()
+	continues := s.tail.BroadcastID == request.BroadcastID && s.tail.Index+1 == request.Index && s.tail.Number+1 == number
+	record := metadata.SegmentRecord{
+		Info: segment.Info{
+			Number:             number,
+			PreviousNumber:     s.tail.Number,
+			Discontinuity:      !continues && number > 1,
+			DiscontinuityCount: s.tail.DiscontinuityCount,
+			Duration:           request.Duration,
+			ContentType:        request.ContentType,
+			Size:               len(request.Body),
+			Digest:             request.Digest,
+		},
+		Epoch:       s.record.Epoch,
+		BroadcastID: request.BroadcastID,
+		Index:       request.Index,
+	}
+	if record.Discontinuity {
+		record.DiscontinuityCount++
+	}
+	s.pending = &unsavedSegment{SegmentRecord: record, body: request.Body}
+	s.storeEntry(newEntry(s.node.now, record, false), request.Body)
+}
+
+// advanceSave continues with the pending segment once it is durable on this server.
+func (s *stream) advanceSave() {
+	now, pending := s.node.now, s.pending
+	if pending == nil || !s.window.isDurable(pending.getKey()) {
+		return
+	}
+	if s.role == roleBackup {
+		s.commitPending()
+		s.sendAppendAck()
+		return
+	}
+	if !s.isOpen() || now.Before(pending.retryAt) {
+		return
+	}
+	if !pending.replicating {
+		pending.replicating, pending.replicatingAt, pending.timeoutAt = true, now, now.Add(appendTimeout)
+	}
+	pending.retryDelay = min(max(2*pending.retryDelay, appendRetryInterval), appendTimeout)
+	pending.retryAt = now.Add(pending.retryDelay)
+	message := &ingestpb.Append{Segment: ingestpb.EncodeSegment(pending.SegmentRecord)}
+	s.sendMessage(s.record.Backup.ID, &ingestpb.Message{Kind: &ingestpb.Message_Append{Append: message}}, pending.body)
+}
+
+func (s *stream) handleAppend(record metadata.SegmentRecord, body []byte) {
+	now := s.node.now
+	received := &unsavedSegment{SegmentRecord: record, body: body, replicating: true, replicatingAt: now}
+	switch {
+	case record.Epoch > s.record.Epoch:
+		s.earlyAppend = received
+	case record.Epoch < s.record.Epoch || s.role != roleBackup:
+	case record.Number <= s.tail.Number:
+		s.sendAppendAck()
+	case s.isOpen() && s.pending == nil && record.Number == s.getNextNumber():
+		s.pending, s.lastUploadAt = received, now
+		s.storeEntry(newEntry(now, record, true), body)
+	}
+}
+
+func (s *stream) sendAppendAck() {
+	message := &ingestpb.AppendAck{Epoch: s.record.Epoch, Number: s.tail.Number}
+	s.sendMessage(s.record.Owner.ID, &ingestpb.Message{Kind: &ingestpb.Message_AppendAck{AppendAck: message}}, nil)
+}
+
+func (s *stream) handleAppendAck(ack *ingestpb.AppendAck) {
+	pending := s.pending
+	if s.role != roleOwner || pending == nil || pending.getKey() != (entryKey{ack.Epoch, ack.Number}) {
+		return
+	}
+	s.commitPending()
+	// The backup accepted the append while its epoch was open, which confirms it like a pong.
+	s.publishProof(pending.replicatingAt)
+}
+
+// commitPending exposes the pending segment, which is durable on both holders.
+func (s *stream) commitPending() {
+	saved := s.pending
+	s.pending, s.tail = nil, saved.SegmentRecord
+	s.window.markSaved(s.node.now, saved.getKey())
+	s.publishSegment(saved)
+}
+
+func (s *stream) publishSegment(saved *unsavedSegment) {
+	s.node.effects.PublishSegment(s.record.GetLocation(),
+		&segment.Segment{Info: saved.Info, SavedAt: saved.replicatingAt, Body: saved.body})
+}
+
+// publishProof states that s.tail was the newest segment at validAt. The caller knows that the
+// partner had not sealed the epoch at validAt.
+func (s *stream) publishProof(validAt time.Time) {
+	if !s.isOpen() || !s.isTrusted() {
+		return
+	}
+	// After a jump the newest saved number is unknown until this epoch saves a segment.
+	if ranges := s.record.Ranges; s.record.Live && len(ranges) > 0 {
+		if last := ranges[len(ranges)-1]; last.Unresolved && s.tail.Number < last.Last {
+			return
+		}
+	}
+	s.node.effects.PublishProof(s.record.GetLocation(),
+		segment.Proof{NewestNumber: s.tail.Number, Ended: !s.record.Live, ValidAt: validAt})
+}

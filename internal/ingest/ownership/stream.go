@@ -1,0 +1,198 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+type role int
+
+const (
+	roleNone role = iota
+	roleOwner
+	roleBackup
+)
+
+// stream is what one server knows about one stream. It is level-triggered: handlers record facts,
+// and advanceState starts whatever the facts require.
+//
+// A stream with a role is never discarded, so its memory is complete testimony about its epoch.
+type stream struct {
+	node *Node
+	name string
+	// stateID distinguishes this state from earlier, discarded states of the same stream.
+	stateID   uint64
+	keepUntil time.Time
+
+	record metadata.StreamRecord // The newest known.
+	access recordAccess
+	epochState
+
+	window window
+	repair repair
+
+	requests     []*queuedRequest
+	lastUploadAt time.Time
+	// paidUntil is the time at which the declared bitrate has paid for all accepted bytes.
+	paidUntil time.Time
+
+	// earlyAppend overtook the activation of its epoch.
+	earlyAppend    *unsavedSegment
+	preparedAt     time.Time
+	owedPrepares   []owedPrepare
+	inspectUntil   time.Time
+	nextAnnounceAt time.Time
+}
+
+// epochState is reset by each new epoch.
+type epochState struct {
+	role role
+	// sealReason is set once this server has stopped all saves and confirmations of the epoch.
+	sealReason Reason
+	// tail is the newest saved segment.
+	tail metadata.SegmentRecord
+	// pending is the only segment that is being saved.
+	pending *unsavedSegment
+
+	// silentSince starts the partner's timeout. A grace period moves it into the future.
+	silentSince      time.Time
+	partnerRestarted bool
+	partnerSealed    bool
+	// confirmedAt is the send time of the newest ping that found the epoch open on the partner.
+	confirmedAt time.Time
+	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
+	partnerVerifiedAt time.Time
+
+	transition *transition
+	recovery   *recovery
+}
+
+func newStream(node *Node, name string) *stream {
+	return &stream{
+		node:      node,
+		name:      name,
+		stateID:   node.random.Uint64() | 1,
+		keepUntil: node.now.Add(idleStateLifetime),
+		window:    newWindow(),
+	}
+}
+
+func (s *stream) advanceState() {
+	s.advanceSave()
+	s.advanceRequests()
+	s.answerPrepares()
+	if s.role != roleBackup { // A backup follows its owner, which knows of every acknowledgement.
+		s.expireThrough(s.window.findDueNumber(s.node.now))
+	}
+	s.advanceRecovery()
+	s.advanceTransition()
+	s.extendCeiling()
+	s.announceJump()
+	s.advanceRepair()
+	s.advanceRead()
+}
+
+// isIdle reports whether the state may be discarded.
+func (s *stream) isIdle() bool {
+	return s.role == roleNone && s.node.now.After(s.keepUntil) && len(s.window.entries) == 0 &&
+		len(s.requests) == 0 && s.transition == nil && s.recovery == nil &&
+		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
+}
+
+// isOpen reports whether this server is a holder and has not sealed the epoch.
+func (s *stream) isOpen() bool { return s.role != roleNone && s.sealReason == reasonNone }
+
+// isVacant reports whether the record is known and names no holders.
+func (s *stream) isVacant() bool {
+	return s.access.known && (s.record.Revision == 0 || s.record.Retired)
+}
+
+func (s *stream) getPartner() metadata.Holder {
+	if s.role == roleOwner {
+		return s.record.Backup
+	}
+	return s.record.Owner
+}
+
+func (s *stream) sealEpoch(reason Reason) {
+	if s.isOpen() {
+		s.sealReason = reason
+	}
+}
+
+func (s *stream) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+	message.Stream = s.name
+	s.node.sendMessage(to, message, payload)
+}
+
+// discountStall moves the timeouts that measure the silence of other servers.
+func (s *stream) discountStall(stall time.Duration) {
+	s.silentSince = s.silentSince.Add(stall)
+	s.lastUploadAt = getEarlier(s.lastUploadAt.Add(stall), s.node.now)
+	if s.pending != nil && s.pending.replicating {
+		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
+	}
+	if s.recovery != nil {
+		s.recovery.silentSince = s.recovery.silentSince.Add(stall)
+	}
+}
+
+// adoptRecord installs a record that was current at verifiedAt or later, during the lifetime of
+// this state. An older record could return this server to an epoch that it has forgotten.
+func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time) {
+	if s.access.known && record.Revision < s.record.Revision {
+		return
+	}
+	s.access.verifiedAt = getLater(s.access.verifiedAt, verifiedAt)
+	previous, wasKnown := s.record, s.access.known
+	s.record, s.access.known = record, true
+	if !wasKnown || record.Epoch != previous.Epoch {
+		s.enterEpoch(previous)
+	}
+}
+
+func (s *stream) enterEpoch(previous metadata.StreamRecord) {
+	now, record := s.node.now, s.record
+	previousRole, pending := s.role, s.pending
+	s.epochState = epochState{tail: record.Tail, silentSince: now.Add(partnerGrace)}
+	switch {
+	case record.Retired:
+	case record.Owner == s.node.self:
+		s.role = roleOwner
+	case record.Backup == s.node.self:
+		s.role = roleBackup
+	}
+
+	if record.FirstNumber > s.window.expiredThrough+1 {
+		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(retention)})
+	}
+	s.expireThrough(record.ExpiredThrough)
+	for _, e := range s.window.entries {
+		s.reconcileEntry(e)
+	}
+	s.repair.outdated = true
+	s.access.recheckAt = time.Time{}
+
+	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
+		s.lastUploadAt, s.paidUntil = now, now
+	}
+	s.lastUploadAt = getLater(s.lastUploadAt, now.Add(resumeGrace-broadcastTimeout))
+
+	if s.role == roleNone {
+		if previousRole != roleNone {
+			s.node.effects.WithdrawOrigin(s.name)
+		}
+		return
+	}
+	if pending != nil && pending.SegmentRecord == record.Tail {
+		s.publishSegment(pending)
+	}
+	s.node.openPeer(s.getPartner().ID).nextPingAt = now
+	if early := s.earlyAppend; early != nil {
+		s.earlyAppend = nil
+		s.handleAppend(early.SegmentRecord, early.body)
+	}
+}

@@ -1,0 +1,103 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// TickInterval is the expected time between calls of Node.Tick.
+const TickInterval = 100 * time.Millisecond
+
+// DefaultDuration is the duration of a segment whose upload declares none.
+const DefaultDuration = 2 * time.Second
+
+// All times are measured on the monotonic clock of one process. None of them fences a save.
+const (
+	pingInterval = 500 * time.Millisecond
+	// silenceTimeout is the silence of a partner that starts a takeover, before damping.
+	silenceTimeout = time.Second
+	// maxDamping limits what recent delays add to silenceTimeout.
+	maxDamping = 2 * time.Second
+	// dampingDecayRatio is the elapsed time that lowers the damping by one unit of time.
+	dampingDecayRatio = 10
+	// stallThreshold is the gap between two events that shows that this process did not run.
+	stallThreshold = 3 * TickInterval
+	// partnerGrace is the extra silence allowed to a partner that is changing the epoch.
+	partnerGrace = time.Second
+	// reconnectGrace is the silence allowed to a partner whose connection has closed.
+	reconnectGrace = 300 * time.Millisecond
+	// confirmationLifetime is how long a pong shows that an epoch is current.
+	confirmationLifetime = 3 * time.Second
+
+	appendRetryInterval = 1500 * time.Millisecond
+	// appendTimeout is the wait for an acknowledgement that replaces a responsive backup.
+	appendTimeout = 10 * time.Second
+	// writeTimeout is the duration of one disk write that makes a server hand its streams over.
+	writeTimeout = 5 * time.Second
+	// A server that failed a write refuses new epochs for a time that doubles with each relapse.
+	minDiskBackoff = 5 * time.Second
+	maxDiskBackoff = time.Minute
+
+	// recordLifetime is how long a read of a record shows that the metadata store is reachable.
+	recordLifetime       = time.Second
+	metadataRetryDelay   = 250 * time.Millisecond
+	recordRecheckDelay   = 3 * time.Second
+	unsavedRecheckDelay  = 30 * time.Second
+	idleStateLifetime    = 10 * time.Second
+	prepareHedgeDelay    = 400 * time.Millisecond
+	prepareCopyDelay     = 1500 * time.Millisecond
+	prepareRetryInterval = 2 * time.Second
+	preparedLifetime     = 5 * time.Second
+
+	testifyInterval = time.Second
+	// voterPollDelay is the time without the metadata store after which a server pings voters.
+	voterPollDelay = 4 * time.Second
+	// isolationTimeout is the time without the metadata store and without a majority of voters
+	// after which a server no longer vouches for its epochs.
+	isolationTimeout = 7 * time.Second
+	// jumpDelay is the silence of a holder after which its epoch may be closed without a seal.
+	// It covers isolationTimeout and confirmationLifetime.
+	jumpDelay = isolationTimeout + confirmationLifetime
+
+	// broadcastTimeout ends a broadcast that has stopped uploading.
+	broadcastTimeout = 90 * time.Second
+	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders.
+	resumeGrace = 30 * time.Second
+	// retention exceeds the window by the time that an acknowledgement may take to reach a client.
+	retention = segment.WindowDuration + 15*time.Second
+
+	fetchTimeout     = 3 * time.Second
+	repairRetryDelay = 2 * time.Second
+)
+
+// decayingMax is the maximum of recent delays. It falls linearly with time.
+type decayingMax struct {
+	value      time.Duration
+	observedAt time.Time
+}
+
+func (d *decayingMax) getValue(now time.Time) time.Duration {
+	return max(d.value-now.Sub(d.observedAt)/dampingDecayRatio, 0)
+}
+
+// observeDelay ignores a delay above twice maxDamping, which is an outage and not load.
+func (d *decayingMax) observeDelay(now time.Time, delay time.Duration) {
+	if delay <= 2*maxDamping && delay > d.getValue(now) {
+		d.value, d.observedAt = min(delay, maxDamping), now
+	}
+}
+
+func getLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func getEarlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,244 @@
+package ownership
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+const (
+	maxEndedBroadcasts = 32
+	maxFormerHolders   = 8
+)
+
+// transition is the attempt of this server, the coordinator, to start the next epoch.
+type transition struct {
+	candidates []*candidate
+	// backupRankings caches rankBackups by owner, for roster.
+	roster         *cluster.Roster
+	backupRankings map[cluster.NodeID][]cluster.NodeID
+}
+
+func (t *transition) openCandidate(id cluster.NodeID) *candidate {
+	index := slices.IndexFunc(t.candidates, func(c *candidate) bool { return c.holder.ID == id })
+	if index < 0 {
+		index = len(t.candidates)
+		t.candidates = append(t.candidates, &candidate{holder: metadata.Holder{ID: id}})
+	}
+	return t.candidates[index]
+}
+
+// findReason returns why this server must start a new epoch, or reasonNone.
+func (s *stream) findReason() Reason {
+	switch {
+	case s.role == roleOwner && !s.record.Live && len(s.requests) == 0 && s.window.expiredThrough+1 >= s.record.FirstNumber:
+		return ReasonRetire
+	case s.sealReason != reasonNone && s.sealReason != ReasonRetire:
+		return s.sealReason
+	case s.recovery != nil:
+		return s.findRecoveryReason()
+	case s.role != roleNone && s.hasPartnerFailed():
+		return ReasonFailover
+	case s.role != roleNone && !s.node.canHold():
+		return ReasonHandover
+	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil:
+		return ReasonBroadcast
+	}
+	return reasonNone
+}
+
+// advanceTransition runs the steps of a takeover in their safe order: seal, copy the tail to both
+// new holders, swap the record. enterEpoch then exposes the tail.
+//
+// A seal cannot be undone, so it waits until the metadata store and two servers have answered. A
+// server that is cut off therefore seals nothing, and neither does a false suspicion while the
+// metadata store is down.
+func (s *stream) advanceTransition() {
+	reason := s.findReason()
+	if reason == reasonNone {
+		s.transition = nil
+		return
+	}
+	if s.transition == nil {
+		s.transition = &transition{}
+		s.ensureRecentRecord()
+	}
+	if s.access.swap != nil {
+		return
+	}
+	if reason == ReasonRetire {
+		if s.ensureRecentRecord() && s.canSwap() {
+			s.sealEpoch(reason)
+			s.startSwap(s.buildRetiredRecord(), reason, nil)
+		}
+		return
+	}
+	if s.sealReason == reasonNone {
+		if owner, _ := s.selectHolders(nil); owner == nil {
+			s.scheduleRead(recordRecheckDelay)
+			return
+		}
+		if !s.ensureRecentRecord() {
+			return
+		}
+		s.sealEpoch(reason)
+	}
+	tail := s.getUnsavedTail()
+	owner, backup := s.selectHolders(tail)
+	if owner == nil {
+		s.scheduleRead(recordRecheckDelay)
+	} else if s.canSwap() {
+		prepared := slices.DeleteFunc(slices.Clone(s.transition.candidates), func(c *candidate) bool { return c.stateID == 0 })
+		s.startSwap(s.buildRecord(reason, tail, owner.holder, backup.holder), reason, prepared)
+	}
+}
+
+// getUnsavedTail returns the segment that the old epoch may have exposed but that is not known to
+// be on two servers, or nil.
+func (s *stream) getUnsavedTail() *unsavedSegment {
+	if s.recovery != nil {
+		return s.recovery.findLongestTail()
+	}
+	if s.pending != nil && s.pending.replicating {
+		return s.pending
+	}
+	return nil
+}
+
+// selectHolders returns two prepared servers that store tail, or nil and nil.
+func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) {
+	n, t := s.node, s.transition
+	if roster := n.membership.GetRoster(); roster != t.roster {
+		t.roster, t.backupRankings = roster, make(map[cluster.NodeID][]cluster.NodeID)
+	}
+	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID {
+		if t.backupRankings[ownerID] == nil {
+			t.backupRankings[ownerID] = rankBackups(t.roster, ownerID, s.name)
+		}
+		return t.backupRankings[ownerID]
+	}
+	preferred := s.listPreferredHolders()
+	owners := append(slices.Clone(preferred), n.self.ID)
+	if !n.canHold() {
+		owners = append(owners, getRanking(n.self.ID)...)
+	}
+	if owner = s.selectCandidate(owners, tail); owner == nil {
+		return nil, nil
+	}
+
+	ownerMember, _ := t.roster.GetMember(owner.holder.ID)
+	isAllowed := newHostFilter(t.roster, ownerMember)
+	backups := slices.DeleteFunc(preferred, func(id cluster.NodeID) bool {
+		member, found := t.roster.GetMember(id)
+		return !found || !isAllowed(member)
+	})
+	var suspected []cluster.NodeID
+	for _, id := range getRanking(owner.holder.ID) {
+		switch {
+		case slices.Contains(backups, id):
+		case n.isSuspected(id) || (s.role != roleNone && id == s.getPartner().ID):
+			suspected = append(suspected, id)
+		default:
+			backups = append(backups, id)
+		}
+	}
+	if backup = s.selectCandidate(append(backups, suspected...), tail); backup == nil {
+		return nil, nil
+	}
+	return owner, backup
+}
+
+// listPreferredHolders returns the responsive servers that probably store the window.
+func (s *stream) listPreferredHolders() []cluster.NodeID {
+	var ids []cluster.NodeID
+	if s.recovery != nil {
+		for _, id := range []cluster.NodeID{s.record.Owner.ID, s.record.Backup.ID} {
+			if s.recovery.testimonies[id] != nil {
+				ids = append(ids, id)
+			}
+		}
+	} else if s.role != roleNone {
+		ids = append(ids, s.node.self.ID)
+		if !s.hasPartnerFailed() || (s.partnerRestarted && !s.node.isSuspected(s.getPartner().ID)) {
+			ids = append(ids, s.getPartner().ID)
+		}
+	}
+	return ids
+}
+
+// buildRecord closes the current epoch at its tail and opens the next one.
+func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, backup metadata.Holder) metadata.StreamRecord {
+	previous := s.record
+	next := previous
+	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
+	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
+	if unsaved != nil {
+		next.Tail = unsaved.SegmentRecord
+	}
+	next.FirstNumber = max(previous.FirstNumber, next.Tail.Number+1)
+	next.Ranges = slices.Clone(previous.Ranges)
+	if next.Tail.Number > previous.Tail.Number {
+		next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: previous.FirstNumber, Last: next.Tail.Number})
+	}
+	// Disks may be rolled back, so only a seal in memory proves that higher numbers are unused.
+	if s.recovery != nil && previous.BroadcastID != "" {
+		if reason == ReasonJump {
+			next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: next.FirstNumber, Last: previous.Ceiling, Unresolved: true})
+			endBroadcast(&next) // Its retries can no longer be recognized.
+		}
+		next.FirstNumber = previous.Ceiling + 1
+	}
+
+	duration := next.Tail.Duration
+	if change := s.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
+		endBroadcast(&next)
+		if next.Live = !change.End; next.Live {
+			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, change.BitrateBps, change.Duration
+		}
+	}
+	if next.BroadcastID != "" {
+		next.Ceiling = max(next.Ceiling, next.FirstNumber+countReservedNumbers(duration))
+	}
+
+	next.ExpiredThrough = min(max(previous.ExpiredThrough, s.window.expiredThrough), next.FirstNumber-1)
+	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
+	next.FormerHolders = listFormerHolders(previous, next)
+	return next
+}
+
+func (s *stream) buildRetiredRecord() metadata.StreamRecord {
+	retired := s.record
+	retired.Epoch++
+	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
+	retired.Ranges, retired.FormerHolders = nil, nil
+	return retired
+}
+
+func listFormerHolders(previous, next metadata.StreamRecord) []cluster.NodeID {
+	if len(next.Ranges) == 0 {
+		return nil
+	}
+	var ids []cluster.NodeID
+	for _, id := range append([]cluster.NodeID{previous.Owner.ID, previous.Backup.ID}, previous.FormerHolders...) {
+		if id != next.Owner.ID && id != next.Backup.ID && !slices.Contains(ids, id) && len(ids) < maxFormerHolders {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// endBroadcast tombstones the current broadcast of record, if it has one.
+func endBroadcast(record *metadata.StreamRecord) {
+	if record.BroadcastID != "" {
+		kept := record.EndedBroadcasts[max(len(record.EndedBroadcasts)+1-maxEndedBroadcasts, 0):]
+		record.EndedBroadcasts = append(slices.Clone(kept), xxh3.HashString(record.BroadcastID))
+		record.BroadcastID = ""
+	}
+}
+
+func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
+	return slices.Contains(record.EndedBroadcasts, xxh3.HashString(broadcastID))
+}

@@ -1,0 +1,191 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// entryKey determines the content of an entry, because one process assigns all numbers of an
+// epoch and never assigns one twice.
+type entryKey struct{ epoch, number uint64 }
+
+type uploadKey struct {
+	broadcastID string
+	index       uint64
+}
+
+// entry is a segment in the log of this server.
+type entry struct {
+	metadata.SegmentRecord
+	durable bool
+	// saved is true once the entry is known to be the content of its number. Otherwise the entry
+	// may be an orphan. Only entries that are both durable and saved are served.
+	saved bool
+	// restored is true if the entry was in the log at process start.
+	restored  bool
+	savedAt   time.Time // Lower bound.
+	expiresAt time.Time // Applies only to a saved entry.
+}
+
+func newEntry(now time.Time, record metadata.SegmentRecord, saved bool) *entry {
+	return &entry{SegmentRecord: record, saved: saved, savedAt: now, expiresAt: now.Add(retention)}
+}
+
+func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.Number} }
+
+// expiryMark states that all numbers up to number expire at expiresAt at the latest. It lets
+// numbers expire that this server does not store.
+type expiryMark struct {
+	number    uint64
+	expiresAt time.Time
+}
+
+// window indexes the entries of one stream. Numbers expire in ascending order.
+type window struct {
+	entries        map[entryKey]*entry
+	byNumber       map[uint64]*entry // Served entries.
+	byUpload       map[uploadKey]*entry
+	marks          []expiryMark
+	expiredThrough uint64
+	nextExpiryAt   time.Time
+}
+
+func newWindow() window {
+	return window{
+		entries:  make(map[entryKey]*entry),
+		byNumber: make(map[uint64]*entry),
+		byUpload: make(map[uploadKey]*entry),
+	}
+}
+
+// addEntry returns false if the window has an entry with the same key.
+func (w *window) addEntry(added *entry) bool {
+	if w.entries[added.getKey()] != nil {
+		return false
+	}
+	w.entries[added.getKey()] = added
+	w.indexEntry(added)
+	return true
+}
+
+func (w *window) isDurable(key entryKey) bool {
+	return w.entries[key] != nil && w.entries[key].durable
+}
+
+func (w *window) markDurable(e *entry) {
+	e.durable = true
+	w.indexEntry(e)
+}
+
+// markSaved starts the retention of the entry with key, if there is one.
+func (w *window) markSaved(now time.Time, key entryKey) {
+	if e := w.entries[key]; e != nil && !e.saved {
+		e.saved, e.expiresAt = true, now.Add(retention)
+		w.indexEntry(e)
+	}
+}
+
+func (w *window) indexEntry(e *entry) {
+	if e.durable && e.saved {
+		w.byNumber[e.Number] = e
+		w.byUpload[uploadKey{e.BroadcastID, e.Index}] = e
+	}
+}
+
+func (w *window) removeEntry(e *entry) {
+	delete(w.entries, e.getKey())
+	if w.byNumber[e.Number] == e {
+		delete(w.byNumber, e.Number)
+		delete(w.byUpload, uploadKey{e.BroadcastID, e.Index})
+	}
+}
+
+// extendRetention restarts the retention of number and of all later numbers. Repeated calls keep
+// an entry for at most twice the retention.
+func (w *window) extendRetention(now time.Time, number uint64) {
+	expiresAt := now.Add(retention)
+	if e := w.byNumber[number]; e != nil {
+		expiresAt = getEarlier(expiresAt, e.savedAt.Add(2*retention))
+	}
+	for _, e := range w.byNumber {
+		if e.Number >= number {
+			e.expiresAt = getLater(e.expiresAt, expiresAt)
+		}
+	}
+	for index, mark := range w.marks {
+		if mark.number >= number {
+			w.marks[index].expiresAt = getLater(mark.expiresAt, expiresAt)
+		}
+	}
+}
+
+// findDueNumber returns the highest number whose retention has ended. It scans once a second.
+func (w *window) findDueNumber(now time.Time) uint64 {
+	due := w.expiredThrough
+	if now.Before(w.nextExpiryAt) {
+		return due
+	}
+	w.nextExpiryAt = now.Add(time.Second)
+	for _, e := range w.byNumber {
+		if now.After(e.expiresAt) {
+			due = max(due, e.Number)
+		}
+	}
+	for _, mark := range w.marks {
+		if now.After(mark.expiresAt) {
+			due = max(due, mark.number)
+		}
+	}
+	return due
+}
+
+// restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
+// clock may have been stepped, so its retention starts again.
+func (s *stream) restoreEntry(record metadata.SegmentRecord, saved bool) {
+	restored := newEntry(s.node.now, record, saved)
+	restored.durable, restored.restored = true, true
+	restored.savedAt = s.node.now.Add(-segment.WindowDuration)
+	s.window.addEntry(restored)
+	// An owner assigns a number only after the previous one is saved.
+	s.window.markSaved(s.node.now, entryKey{record.Epoch, record.Number - 1})
+	s.requestRead()
+}
+
+// expireThrough deletes all entries up to number.
+func (s *stream) expireThrough(number uint64) {
+	w := &s.window
+	if number <= w.expiredThrough {
+		return
+	}
+	w.expiredThrough = number
+	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.number <= number })
+	for _, e := range w.entries {
+		if e.durable && e.Number <= number {
+			s.deleteEntry(e)
+		}
+	}
+}
+
+// reconcileEntry deletes e if it has expired or is an orphan, and marks it as saved if the record
+// has closed its number in its epoch.
+func (s *stream) reconcileEntry(e *entry) {
+	closedRange, found := s.record.FindRange(e.Number)
+	switch {
+	case e.Number <= s.window.expiredThrough:
+	case found && closedRange.Epoch == e.Epoch:
+		if !closedRange.Unresolved {
+			s.window.markSaved(s.node.now, e.getKey())
+		}
+		return
+	case e.Epoch < s.record.Epoch:
+	case e.Epoch > s.record.Epoch && e.restored: // The entry is from another metadata store.
+	default:
+		return
+	}
+	if e.durable {
+		s.deleteEntry(e)
+	}
+}

@@ -1,0 +1,191 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// readTimeout covers one takeover.
+	readTimeout = 4 * time.Second
+	// readHedgeDelay is the silence of one holder after which the next is asked too.
+	readHedgeDelay = 400 * time.Millisecond
+	readRetryDelay = 200 * time.Millisecond
+	// maxRecordLookups bounds the load that unauthenticated fetches put on the metadata store.
+	maxRecordLookups    = 8
+	recordLookupTimeout = time.Second
+)
+
+// ReadSegment returns a segment of the window, from whichever server stores it. Its error is
+// segment.ErrNotSaved or segment.ErrExpired only if that is certain.
+func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
+	return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number})
+}
+
+// readAnswer is the answer of one server or, with an empty server, of the metadata store.
+type readAnswer struct {
+	server   string
+	askedAt  time.Time
+	response *ingestpb.ReadResponse // Nil if the server did not answer.
+	verdict  error                  // What the record proves about the number.
+}
+
+// readSegment asks one server after another without cancelling the slow ones. When all have been
+// asked, it reads the record and starts again.
+func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest) (*segment.Segment, error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+
+	answers := make(chan readAnswer)
+	inFlight, asked := make(map[string]bool), make(map[string]bool)
+	aboveTailEpochs := make(map[string]uint64)
+	route, round := s.findRoute(ctx, request.Stream), 0
+	for {
+		servers := append(s.listReadSources(route), "")
+		if index := slices.IndexFunc(servers, func(id string) bool { return !asked[id] && !inFlight[id] }); index >= 0 {
+			server, isRetry := servers[index], round > 0
+			asked[server], inFlight[server] = true, true
+			calls.Go(func() {
+				select {
+				case answers <- s.askForSegment(ctx, server, request, isRetry):
+				case <-ctx.Done():
+				}
+			})
+		}
+
+		var answer readAnswer
+		select {
+		case answer = <-answers:
+		case <-time.After(readHedgeDelay):
+			continue
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no server of stream %q could tell about segment %d: %w", request.Stream, request.Number, ctx.Err())
+		}
+		delete(inFlight, answer.server)
+		route = s.routes.mergeRoute(request.Stream, answer.response.GetRoute())
+		if answer.verdict != nil {
+			return nil, answer.verdict
+		}
+		if answer.server == "" {
+			round++
+			clear(asked)
+		}
+		switch response := answer.response; response.GetStatus() {
+		case ingestpb.ReadStatus_READ_STATUS_STORED:
+			savedAt := answer.askedAt.Add(-time.Duration(response.AgeNanos))
+			return &segment.Segment{Info: ingestpb.DecodeSegment(response.Segment).Info, SavedAt: savedAt, Body: response.Body}, nil
+		case ingestpb.ReadStatus_READ_STATUS_EXPIRED:
+			return nil, segment.ErrExpired
+		case ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
+			// A later epoch needs a seal on one holder, so the word of both proves that there is none.
+			own := response.Route
+			aboveTailEpochs[answer.server] = own.Epoch
+			if aboveTailEpochs[own.Owner] == own.Epoch && aboveTailEpochs[own.Backup] == own.Epoch {
+				return nil, segment.ErrNotSaved
+			}
+		}
+	}
+}
+
+func (s *Service) askForSegment(ctx context.Context, server string, request *ingestpb.ReadRequest, isRetry bool) readAnswer {
+	answer := readAnswer{server: server, askedAt: time.Now()}
+	if server != "" {
+		answer.response, _ = callHolder(ctx, s.holders, server, holder.Read, request) // An error means no answer.
+		return answer
+	}
+	if isRetry && !waitFor(ctx, readRetryDelay) {
+		return answer
+	}
+	record, err := s.lookUpRecord(ctx, request.Stream)
+	if err != nil {
+		s.locateRoute(ctx, request.Stream)
+		return answer
+	}
+	answer.verdict = ownership.ClassifyNumber(record, request.Number)
+	if answer.verdict == nil && isRetry {
+		s.inspectStream(request.Stream)
+	}
+	return answer
+}
+
+// lookUpRecord reads the record of stream and caches its route.
+func (s *Service) lookUpRecord(ctx context.Context, stream string) (metadata.StreamRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordLookupTimeout)
+	defer cancel()
+	if err := s.recordLookups.Acquire(ctx, 1); err != nil {
+		return metadata.StreamRecord{}, err
+	}
+	defer s.recordLookups.Release(1)
+	record, err := s.options.Metadata.GetStream(ctx, stream)
+	s.metrics.countMetadataCall("lookup", err)
+	if err == nil {
+		s.routes.mergeRoute(stream, ingestpb.EncodeRoute(record))
+	}
+	return record, err
+}
+
+// listReadSources returns the holders of route, the nearer one first, and then its former holders.
+func (s *Service) listReadSources(route *ingestpb.Route) []string {
+	if route.GetOwner() == "" {
+		return nil
+	}
+	roster := s.options.Metadata.GetRoster()
+	getDistance := func(id string) float64 {
+		member, _ := roster.GetMember(cluster.NodeID(id))
+		if member.ID == s.options.Self.ID {
+			return -1
+		}
+		return cluster.ComputeDistance(s.options.Self.Coordinates, member.Coordinates)
+	}
+	holders := []string{route.Owner, route.Backup}
+	if getDistance(route.Backup) < getDistance(route.Owner) {
+		slices.Reverse(holders)
+	}
+	return append(holders, route.FormerHolders...)
+}
+
+// ListWindow returns the segments of the window in ascending order, across broadcasts. During a
+// repair the list may have holes. It returns cluster.ErrStreamUnknown if there is no window.
+func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
+		var best *ingestpb.DescribeResponse
+		sources := s.listReadSources(route)
+		for _, id := range sources[:min(len(sources), 2)] {
+			described := s.describeStream(ctx, id, &ingestpb.DescribeRequest{Stream: stream, ListSegments: true})
+			if described.GetCurrent() && (best == nil || described.MissingCount < best.MissingCount) {
+				best = described
+			}
+			if best != nil && best.MissingCount == 0 {
+				break
+			}
+		}
+		if best != nil {
+			infos := make([]segment.Info, len(best.Segments))
+			for index, described := range best.Segments {
+				infos[index] = ingestpb.DecodeSegment(described).Info
+			}
+			return infos, nil
+		}
+		record, err := s.lookUpRecord(ctx, stream)
+		if err == nil && (record.Revision == 0 || record.Retired) {
+			return nil, cluster.ErrStreamUnknown
+		}
+		if !waitFor(ctx, readRetryDelay) {
+			return nil, fmt.Errorf("no holder of stream %q is current: %w", stream, errors.Join(err, ctx.Err()))
+		}
+	}
+}

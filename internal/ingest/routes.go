@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+)
+
+const (
+	// routesPerGeneration is half of the limit of the route cache.
+	routesPerGeneration = 4096
+	locateTimeout       = 700 * time.Millisecond
+)
+
+// routeCache remembers the holders of recently used streams. A route is only a hint: a server that
+// is no longer a holder answers with a newer one.
+type routeCache struct {
+	mu                sync.Mutex // Guards the fields below.
+	current, previous map[string]*ingestpb.Route
+}
+
+func newRouteCache() *routeCache {
+	return &routeCache{current: make(map[string]*ingestpb.Route)}
+}
+
+// mergeRoute returns the newer of route, which may be nil, and the cached route of stream.
+func (c *routeCache) mergeRoute(stream string, route *ingestpb.Route) *ingestpb.Route {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cached := c.current[stream]
+	if cached == nil {
+		cached = c.previous[stream]
+	}
+	if route.GetEpoch() == 0 || route.Epoch < cached.GetEpoch() ||
+		(route.Epoch == cached.GetEpoch() && len(route.FormerHolders) < len(cached.FormerHolders)) {
+		route = cached
+	}
+	if route == nil {
+		return nil
+	}
+	if len(c.current) >= routesPerGeneration {
+		c.previous, c.current = c.current, make(map[string]*ingestpb.Route)
+	}
+	c.current[stream] = route
+	return route
+}
+
+// getKnownRoute returns the newest route that this server knows without I/O, or nil.
+func (s *Service) getKnownRoute(stream string) *ingestpb.Route {
+	var route *ingestpb.Route
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		if record, found := node.GetRecord(now, stream); found {
+			route = ingestpb.EncodeRoute(record)
+		}
+	})
+	return s.routes.mergeRoute(stream, route)
+}
+
+// locateRoute asks a directory node, and returns the newest known route or nil.
+func (s *Service) locateRoute(ctx context.Context, stream string) *ingestpb.Route {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	if location, _, err := s.options.Locator.LocateStream(ctx, stream); err == nil {
+		s.routes.mergeRoute(stream, &ingestpb.Route{Epoch: location.Epoch, Owner: string(location.Owner), Backup: string(location.Backup)})
+	}
+	return s.getKnownRoute(stream)
+}
+
+// findRoute returns the known route of stream if it has holders, and otherwise asks a directory node.
+func (s *Service) findRoute(ctx context.Context, stream string) *ingestpb.Route {
+	if route := s.getKnownRoute(stream); route.GetOwner() != "" {
+		return route
+	}
+	return s.locateRoute(ctx, stream)
+}
+
+// inspectStream makes this server read the record, and recover the stream if no holder runs.
+func (s *Service) inspectStream(stream string) {
+	s.useNode(func(node *ownership.Node, now time.Time) { node.Inspect(now, stream) })
+}
+
+// describeStream asks server id about a stream. It returns nil if the server does not answer.
+func (s *Service) describeStream(ctx context.Context, id string, request *ingestpb.DescribeRequest) *ingestpb.DescribeResponse {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	response, err := callHolder(ctx, s.holders, id, holder.Describe, request)
+	if err != nil {
+		return nil
+	}
+	s.routes.mergeRoute(request.Stream, response.Route)
+	return response
+}

@@ -1,0 +1,175 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/segmentlog"
+)
+
+// Metadata is the part of metadata.Client that ingest uses.
+type Metadata interface {
+	ownership.Membership
+	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
+	SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error)
+	ListStreams(ctx context.Context) ([]metadata.StreamRecord, error)
+	VerifyKey(ctx context.Context, stream, key string) error
+}
+
+// Locator finds the holders of a stream without the metadata store.
+type Locator interface {
+	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
+}
+
+// Egress schedules the outgoing payload of the server.
+type Egress interface {
+	Charge(bytes int)
+	Acquire(ctx context.Context, class egress.Class, bytes int, deadline time.Time) error
+	WriteBody(ctx context.Context, writer http.ResponseWriter, class egress.Class, body []byte, deadline time.Time) error
+}
+
+// Options configures a Service. All fields are required.
+type Options struct {
+	Self            cluster.Member
+	Network         *peer.Network
+	Metadata        Metadata
+	Log             *segmentlog.Log
+	Origin          ownership.Origin
+	Egress          Egress
+	Locator         Locator
+	MaxSegmentBytes int
+	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
+	MaxBitrateBps int64
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Service drives the ownership state machine of one server with real I/O.
+type Service struct {
+	options Options
+	metrics *metrics
+	routes  *routeCache
+	holders *holderPool
+
+	// Heartbeats, saves and repair use separate connections, so that none waits for another.
+	control, saves, repairs *peer.Messenger
+	rpcServer               *grpc.Server
+	rpcListener             net.Listener
+
+	storedSends   *semaphore.Weighted
+	windowFetches *semaphore.Weighted
+	recordLookups *semaphore.Weighted
+
+	lifetime    context.Context // Ends when Run stops.
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup // The I/O that the node has started.
+
+	mu   sync.Mutex // Guards node, and orders tasks.Go before tasks.Wait.
+	node *ownership.Node
+}
+
+// New indexes the segments of options.Log. The caller must call Run.
+func New(options Options) (*Service, error) {
+	s := &Service{
+		options:       options,
+		routes:        newRouteCache(),
+		storedSends:   semaphore.NewWeighted(maxStoredSends),
+		windowFetches: semaphore.NewWeighted(maxWindowFetches),
+		recordLookups: semaphore.NewWeighted(maxRecordLookups),
+	}
+	node, err := ownership.NewNode(time.Now(), ownership.Options{
+		Self:       metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},
+		Membership: options.Metadata,
+		Effects:    effects{options.Origin, s},
+		Random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Entries:    options.Log.List(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("restore the window: %w", err)
+	}
+	s.node = node
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
+	s.saves = peer.NewMessenger(options.Network, "ingest-save", receiver{s, false})
+	s.repairs = peer.NewMessenger(options.Network, "ingest-repair", receiver{s, false})
+	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
+	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
+	ingestpb.RegisterHolderServer(s.rpcServer, holderServer{service: s})
+	s.metrics = newMetrics(options.Metrics, s.getSummary)
+	return s, nil
+}
+
+// Run serves other servers and runs the timers until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, messenger := range []*peer.Messenger{s.control, s.saves, s.repairs} {
+		group.Go(func() error { return messenger.Run(ctx) })
+	}
+	group.Go(func() error {
+		if err := s.rpcServer.Serve(s.rpcListener); ctx.Err() == nil {
+			return fmt.Errorf("serve protocol %q: %w", holderProtocol, err)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		s.recoverAbandonedStreams(ctx)
+		return nil
+	})
+	for waitFor(ctx, ownership.TickInterval) {
+		s.useNode(func(node *ownership.Node, now time.Time) { node.Tick(now) })
+	}
+
+	s.mu.Lock()
+	s.endLifetime()
+	s.mu.Unlock()
+	s.rpcServer.Stop()
+	s.holders.closeConnections()
+	s.tasks.Wait()
+	return group.Wait()
+}
+
+// GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
+func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps }
+
+func (s *Service) getSummary() (summary ownership.Summary) {
+	s.useNode(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })
+	return summary
+}
+
+// useNode calls use with exclusive access to the node, unless Run has stopped.
+func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lifetime.Err() == nil {
+		use(s.node, time.Now())
+	}
+}
+
+// waitFor returns true after delay, or false once ctx has ended.
+func waitFor(ctx context.Context, delay time.Duration) bool {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,65 @@
+package ingest
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+)
+
+const (
+	maxBroadcastIDBytes = 128
+	maxContentTypeBytes = 128
+	minSegmentDuration  = time.Millisecond
+	maxSegmentDuration  = time.Minute
+	defaultContentType  = "application/octet-stream"
+)
+
+// newSubmitRequest validates the fields that uploads and the end of a broadcast share.
+func newSubmitRequest(stream, key, broadcastID string) (*ingestpb.SubmitRequest, error) {
+	stream, err := api.ParseStreamName(stream)
+	if err != nil {
+		return nil, api.NewInvalidRequest("%v", err)
+	}
+	if key == "" {
+		return nil, newUnauthorized(stream)
+	}
+	if broadcastID == "" || !isPrintable(broadcastID, maxBroadcastIDBytes) {
+		return nil, api.NewInvalidRequest("broadcast ID has %d bytes, expected 1 to %d printable ASCII characters", len(broadcastID), maxBroadcastIDBytes)
+	}
+	return &ingestpb.SubmitRequest{Stream: stream, Key: []byte(key), BroadcastId: broadcastID}, nil
+}
+
+// newUploadRequest validates all of upload except its body, and applies the defaults.
+func (s *Service) newUploadRequest(upload Upload) (*ingestpb.SubmitRequest, error) {
+	request, err := newSubmitRequest(upload.Stream, upload.Key, upload.BroadcastID)
+	if err != nil {
+		return nil, err
+	}
+	duration := cmp.Or(upload.Duration, ownership.DefaultDuration)
+	if duration < minSegmentDuration || duration > maxSegmentDuration {
+		return nil, api.NewInvalidRequest("segment duration is %v, expected %v to %v", duration, minSegmentDuration, maxSegmentDuration)
+	}
+	if upload.BitrateBps < 0 || upload.BitrateBps > s.options.MaxBitrateBps {
+		return nil, api.NewInvalidRequest("declared bitrate is %d bit/s, expected 1 to %d", upload.BitrateBps, s.options.MaxBitrateBps)
+	}
+	if !isPrintable(upload.ContentType, maxContentTypeBytes) {
+		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters", len(upload.ContentType), maxContentTypeBytes)
+	}
+	request.Index, request.DurationNanos = upload.Index, int64(duration)
+	request.BitrateBps = cmp.Or(upload.BitrateBps, s.options.MaxBitrateBps)
+	request.ContentType = cmp.Or(upload.ContentType, defaultContentType)
+	return request, nil
+}
+
+func isPrintable(text string, maxBytes int) bool {
+	return len(text) <= maxBytes && !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' })
+}
+
+func newTooLarge(maxBytes int) *api.Problem {
+	return api.NewProblem(http.StatusRequestEntityTooLarge, api.ProblemTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
+}
