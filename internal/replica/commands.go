@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// reportedCurrentAge is the proof age up to which a report says Current. A healthy replica on
+// the most distant path stays below 1.1 s.
+const reportedCurrentAge = 1500 * time.Millisecond
+
+// PublishSegment exposes a segment that is durable on the owner and the backup. It makes this
+// server an origin of the stream, unless a newer epoch than that of location is known.
+func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Segment) {
+	r, now := h.lockReplica(location.Stream), time.Now()
+	defer r.mu.Unlock()
+	r.becomeOrigin(location, now)
+	r.addSegment(saved, now)
+}
+
+// PublishProof exposes a freshness proof of the owner and backup pair, with the same effect on
+// the role as PublishSegment. If the named segment was not published, it is read from the Window.
+func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof) {
+	r, now := h.lockReplica(location.Stream), time.Now()
+	defer r.mu.Unlock()
+	r.becomeOrigin(location, now)
+	r.addProof(proof, now)
+}
+
+// WithdrawOrigin states that this server is no longer the owner or the backup of stream. A
+// replica that is still in use continues from another source.
+func (h *Hub) WithdrawOrigin(stream string) {
+	h.updateReplica(stream, func(r *Replica) { r.leaveOrigin(time.Now()) })
+}
+
+// HoldReplica starts a replica if there is none, and keeps it for at least duration. A replica
+// that has a source keeps it.
+func (h *Hub) HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration) {
+	r, now := h.lockReplica(location.Stream), time.Now()
+	defer r.mu.Unlock()
+	r.heldUntil = getLaterTime(r.heldUntil, now.Add(duration))
+	r.applyDirectoryAnswer(location, sources, now)
+}
+
+// SetSources replaces the sources of the replica of stream, in order of preference, and moves it
+// to the first one that has not failed recently.
+func (h *Hub) SetSources(stream string, sources []cluster.NodeID) {
+	h.updateReplica(stream, func(r *Replica) {
+		r.upstream.listedSources = slices.Clone(sources)
+		if len(sources) > 0 {
+			r.selectSource(time.Now())
+		}
+	})
+}
+
+// SetDraining marks the replica of stream as draining, or removes the mark. Marking ends its
+// hold and, except on an origin, sends its subscribers to other sources.
+func (h *Hub) SetDraining(stream string, draining bool) {
+	h.updateReplica(stream, func(r *Replica) {
+		r.draining.Store(draining)
+		if draining {
+			r.heldUntil, r.lingersUntil = time.Time{}, time.Time{}
+			r.rejectUnservedSubscribers()
+		}
+	})
+}
+
+// ListReplicas returns the state of every replica that is in use, without viewer counts. Only an
+// origin has Depth 0.
+func (h *Hub) ListReplicas() []placement.ReplicaReport {
+	var reports []placement.ReplicaReport
+	now := time.Now()
+	h.visitReplicas(func(r *Replica) {
+		if !r.isStarted() || !r.isOrigin && !r.isInUse(now) {
+			return
+		}
+		depth := len(r.upstream.ancestors)
+		if depth == 0 && !r.isOrigin {
+			depth = maxDepth
+		}
+		reports = append(reports, placement.ReplicaReport{
+			Stream:          r.stream,
+			Source:          r.upstream.source,
+			Depth:           depth,
+			SubscriberCount: len(r.subscribers),
+			Current:         len(r.segments) > 0 && now.Sub(r.proof.ValidAt) <= reportedCurrentAge,
+			Draining:        r.IsDraining(),
+		})
+	})
+	return reports
+}
+
+// GetCopyBps returns the sum of the declared bitrates of all subscriptions by other servers.
+func (h *Hub) GetCopyBps() int64 { return h.copyBps.Load() }

@@ -1,0 +1,169 @@
+// Package replica copies live streams between servers and proves that each copy is fresh.
+// docs/replication.md describes the protocol.
+//
+// Lock order: Replica.mu, then link.mu or Hub.taskMu. No code holds the locks of two replicas.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	controlProtocol = "replica-control"
+	segmentProtocol = "replica-segments"
+	// tickInterval is the resolution of every timeout of a replica.
+	tickInterval = 100 * time.Millisecond
+	// pauseThreshold is the interval between two ticks that indicates a pause of this process.
+	pauseThreshold = 500 * time.Millisecond
+)
+
+// Locator finds a stream and the servers to copy it from.
+type Locator interface {
+	// LocateStream returns the sources in order of preference, or cluster.ErrStreamUnknown.
+	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
+}
+
+// Window reads saved segments from the owner or the backup.
+type Window interface {
+	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
+}
+
+// Options configures a Hub.
+type Options struct {
+	Self    cluster.NodeID
+	Network *peer.Network
+	Roster  cluster.RosterSource
+	Locator Locator
+	Window  Window
+	// ChargeEgress is called with the payload size of each segment sent to another server. It
+	// must not block or call the Hub.
+	ChargeEgress func(bytes int)
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// Hub holds the replicas of one server. Only Run, Acquire and Replica.FetchSegment block.
+type Hub struct {
+	options          Options
+	metrics          metrics
+	clock            clock
+	controlMessenger *peer.Messenger
+	segmentMessenger *peer.Messenger
+
+	replicas sync.Map // Stream name to *Replica.
+	links    sync.Map // cluster.NodeID to *link.
+	copyBps  atomic.Int64
+
+	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
+	tasks       sync.WaitGroup
+	lifetime    context.Context // Ends when Run stops.
+	endLifetime context.CancelFunc
+}
+
+// New returns a Hub. The caller must call Run.
+func New(options Options) *Hub {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	h := &Hub{
+		options: options,
+		metrics: newMetrics(options.Metrics),
+		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now()},
+	}
+	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
+	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
+	h.segmentMessenger = peer.NewMessenger(options.Network, segmentProtocol, segmentHandler{h})
+	return h
+}
+
+// Run returns after ctx ends and the goroutines of the Hub have exited.
+func (h *Hub) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.controlMessenger.Run(ctx) })
+	group.Go(func() error { return h.segmentMessenger.Run(ctx) })
+	h.runTicks(ctx)
+	h.taskMu.Lock()
+	h.endLifetime()
+	h.taskMu.Unlock()
+	h.tasks.Wait()
+	return group.Wait()
+}
+
+func (h *Hub) runTicks(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	previousTickAt := time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		wasPaused := now.Sub(previousTickAt) > pauseThreshold
+		previousTickAt = now
+		h.visitReplicas(func(r *Replica) {
+			if wasPaused {
+				// The messages of the source are still in the socket, so its silence proves nothing.
+				r.upstream.heardAt, r.upstream.progressAt = now, now
+			}
+			r.handleTick(now)
+		})
+	}
+}
+
+// startTask runs task in a goroutine that Run joins. It does nothing after Run has stopped, so
+// whoever waits for a task also waits for h.lifetime.
+func (h *Hub) startTask(timeout time.Duration, task func(ctx context.Context)) {
+	h.taskMu.Lock()
+	defer h.taskMu.Unlock()
+	if h.lifetime.Err() == nil {
+		h.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(h.lifetime, timeout)
+			defer cancel()
+			task(ctx)
+		})
+	}
+}
+
+// lockReplica returns the replica of stream with its lock held, creating it if necessary.
+func (h *Hub) lockReplica(stream string) *Replica {
+	for {
+		value, found := h.replicas.Load(stream)
+		if !found {
+			if value, found = h.replicas.LoadOrStore(stream, newReplica(h, stream)); !found {
+				h.metrics.replicas.Inc()
+			}
+		}
+		r := value.(*Replica)
+		r.mu.Lock()
+		if !r.removed {
+			return r
+		}
+		r.mu.Unlock()
+	}
+}
+
+// updateReplica calls update with the lock held if stream has a replica, and reports whether it has.
+func (h *Hub) updateReplica(stream string, update func(r *Replica)) bool {
+	value, found := h.replicas.Load(stream)
+	return found && value.(*Replica).applyUpdate(update)
+}
+
+// visitReplicas calls visit for each replica with its lock held.
+func (h *Hub) visitReplicas(visit func(r *Replica)) {
+	for _, value := range h.replicas.Range {
+		value.(*Replica).applyUpdate(visit)
+	}
+}

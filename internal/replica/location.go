@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	locateTimeout  = 2 * time.Second
+	locateInterval = time.Second
+)
+
+// locateCall is one call of the Locator, shared by all callers that need it meanwhile.
+type locateCall struct {
+	done chan struct{}
+	err  error // Valid after done is closed.
+}
+
+func (r *Replica) startLocate(now time.Time) *locateCall {
+	if r.locateCall != nil {
+		return r.locateCall
+	}
+	call := &locateCall{done: make(chan struct{})}
+	r.locateCall, r.locatedAt = call, now
+	r.hub.metrics.locates.Inc()
+	r.hub.startTask(locateTimeout, func(ctx context.Context) {
+		defer close(call.done)
+		location, sources, err := r.hub.options.Locator.LocateStream(ctx, r.stream)
+		call.err = err
+		r.applyUpdate(func(r *Replica) {
+			r.locateCall = nil
+			if err == nil {
+				r.applyDirectoryAnswer(location, sources, time.Now())
+			}
+		})
+	})
+	return call
+}
+
+// applyDirectoryAnswer starts the replica if necessary. The answer can be older or newer than
+// the state of the replica.
+func (r *Replica) applyDirectoryAnswer(location cluster.StreamLocation, sources []cluster.NodeID, now time.Time) {
+	if len(sources) > 0 {
+		r.upstream.listedSources = slices.Clone(sources)
+	}
+	r.learnLocation(location, now)
+	if r.proof.Ended && !r.isOrigin && location.Epoch >= r.location.Epoch {
+		// If the directory says live, only a proof from after this instant can confirm the end.
+		if !location.Live {
+			r.reportedLiveAt = time.Time{}
+		} else if r.hasEnded() {
+			r.reportedLiveAt = now
+		}
+		r.publishSnapshot(false)
+	}
+	if r.upstream.source == "" {
+		r.selectSource(now)
+	}
+}
+
+// learnLocation adopts location if it is the first one or has a newer epoch.
+func (r *Replica) learnLocation(location cluster.StreamLocation, now time.Time) {
+	if r.isStarted() && location.Epoch <= r.location.Epoch {
+		return
+	}
+	r.setLocation(location, now)
+	if self := r.hub.options.Self; location.Owner != self && location.Backup != self {
+		r.leaveOrigin(now)
+	}
+}
+
+// setLocation adopts location unless its epoch is older, and reports whether r has it now.
+func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bool {
+	if location.Epoch < r.location.Epoch {
+		return false
+	}
+	if !r.isStarted() {
+		// Acquire returns on this signal, so the snapshot must have the location first.
+		defer close(r.started)
+	} else if location == r.location {
+		return true
+	}
+	r.location = location
+	r.updateCopyBps()
+	r.publishSnapshot(true)
+	r.sendStatus(now, true, true)
+	return true
+}
+
+func (r *Replica) becomeOrigin(location cluster.StreamLocation, now time.Time) {
+	if !r.setLocation(location, now) {
+		return
+	}
+	r.publishedAt = now
+	if !r.isOrigin {
+		r.isOrigin, r.reportedLiveAt = true, time.Time{}
+		r.setSource("", now)
+		r.publishSnapshot(false)
+	}
+}
+
+func (r *Replica) leaveOrigin(now time.Time) {
+	if !r.isOrigin {
+		return
+	}
+	r.isOrigin = false
+	r.rejectUnservedSubscribers()
+	if r.isInUse(now) {
+		r.selectSource(now)
+	}
+}

@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// lingerDuration keeps a replica after its last reference, for a viewer that reconnects.
+	lingerDuration = 3 * time.Second
+	// originTimeout ends the origin role if nothing is published, which frees the last segment.
+	originTimeout = segment.WindowDuration + time.Minute
+)
+
+var errHubStopped = errors.New("replica hub has stopped")
+
+// Snapshot is an immutable state of a replica.
+type Snapshot struct {
+	Location cluster.StreamLocation
+	// Segments are the recent segments in ascending order. It is empty before the first arrives,
+	// and can omit a segment between two others; FetchSegment returns that one.
+	Segments []*segment.Segment
+	// Ended is true if the broadcast has ended and Segments ends with its last segment.
+	Ended bool
+	// Changed is closed on a new newest segment, on a change of Ended or Location, and on a proof
+	// that follows none or an outdated one. It is not closed on each proof.
+	Changed <-chan struct{}
+}
+
+// Replica is the copy of one stream on this server. It exists while it is an origin or has
+// references, subscribers or a hold. Its unexported methods require mu, unless stated.
+type Replica struct {
+	hub     *Hub
+	stream  string
+	started chan struct{} // Closed when the location is first known.
+
+	// Written with mu held, and read without it.
+	snapshot  atomic.Pointer[Snapshot]
+	currentAt atomic.Pointer[time.Time]
+	draining  atomic.Bool
+
+	mu       sync.Mutex // Guards the fields below.
+	changed  chan struct{}
+	location cluster.StreamLocation
+	removed  bool
+
+	isOrigin       bool
+	publishedAt    time.Time
+	referenceCount int
+	heldUntil      time.Time
+	lingersUntil   time.Time
+
+	segments []retainedSegment // Ascending by number.
+	// proof is the best proof whose segment has arrived, and pendingProofs wait for theirs.
+	proof         segment.Proof
+	pendingProofs []segment.Proof
+	// reportedLiveAt is when a directory called the stream live although proof says Ended.
+	reportedLiveAt time.Time
+
+	upstream     upstream
+	locateCall   *locateCall
+	locatedAt    time.Time
+	subscribers  map[cluster.NodeID]*subscriber
+	statusSentAt time.Time
+	copyBps      int64 // This replica's share of Hub.copyBps.
+	fetches      map[uint64]*fetch
+}
+
+func newReplica(hub *Hub, stream string) *Replica {
+	r := &Replica{
+		hub:         hub,
+		stream:      stream,
+		started:     make(chan struct{}),
+		changed:     make(chan struct{}),
+		subscribers: make(map[cluster.NodeID]*subscriber),
+		fetches:     make(map[uint64]*fetch),
+	}
+	r.currentAt.Store(&time.Time{})
+	r.publishSnapshot(false)
+	return r
+}
+
+// Acquire returns a reference to the replica of stream, starting it through the Locator if there
+// is none. It does not wait for a segment. The caller calls Release once.
+func (h *Hub) Acquire(ctx context.Context, stream string) (*Replica, error) {
+	r := h.lockReplica(stream)
+	r.referenceCount++
+	// A new broadcast may have begun since an end, possibly on other servers.
+	if r.isStarted() && !r.GetSnapshot().Ended {
+		r.mu.Unlock()
+		return r, nil
+	}
+	started := r.started
+	if r.isStarted() {
+		started = nil
+	}
+	call := r.startLocate(time.Now())
+	r.mu.Unlock()
+
+	var err error
+	select {
+	case <-started:
+	case <-call.done:
+		err = call.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-h.lifetime.Done():
+		err = errHubStopped
+	}
+	if !r.isStarted() {
+		r.Release()
+		return nil, fmt.Errorf("locate stream %q: %w", stream, err)
+	}
+	return r, nil
+}
+
+// Release ends a reference from Acquire.
+func (r *Replica) Release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.referenceCount == 0 {
+		panic(fmt.Sprintf("replica of stream %q was released without a reference", r.stream))
+	}
+	r.referenceCount--
+	if r.referenceCount == 0 && r.isStarted() && !r.IsDraining() {
+		r.lingersUntil = time.Now().Add(lingerDuration)
+	}
+}
+
+// GetSnapshot returns the newest state. It takes no lock.
+func (r *Replica) GetSnapshot() *Snapshot { return r.snapshot.Load() }
+
+// GetCurrentAt returns the newest instant at which no saved segment was above the newest one in
+// the Snapshot, or the zero Time if there is no proof yet. Call it before GetSnapshot.
+func (r *Replica) GetCurrentAt() time.Time { return *r.currentAt.Load() }
+
+// IsDraining reports whether the viewers of the replica should move to other servers.
+func (r *Replica) IsDraining() bool { return r.draining.Load() }
+
+// applyUpdate calls update with the lock held, and returns false instead if r has been removed.
+func (r *Replica) applyUpdate(update func(r *Replica)) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.removed {
+		return false
+	}
+	update(r)
+	return true
+}
+
+// isStarted is false while a subscription or an Acquire waits for the location. It needs no lock.
+func (r *Replica) isStarted() bool {
+	select {
+	case <-r.started:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *Replica) isInUse(now time.Time) bool {
+	return r.referenceCount > 0 || len(r.subscribers) > 0 || now.Before(r.heldUntil)
+}
+
+func (r *Replica) handleTick(now time.Time) {
+	if r.isOrigin && now.Sub(r.publishedAt) > originTimeout {
+		r.leaveOrigin(now)
+	}
+	if !r.isStarted() {
+		r.rejectWaitingSubscribers(now)
+	}
+	if !r.isOrigin && !r.isInUse(now) && !now.Before(r.lingersUntil) {
+		r.removeFromHub(now)
+		return
+	}
+	if !r.isStarted() {
+		return
+	}
+	if r.expireSegments(now) {
+		r.publishSnapshot(false)
+	}
+	r.sendHeartbeat(now)
+	r.checkUpstream(now)
+}
+
+func (r *Replica) removeFromHub(now time.Time) {
+	r.setSource("", now)
+	r.removed = true
+	r.hub.replicas.Delete(r.stream)
+	r.hub.metrics.replicas.Dec()
+	r.segments = nil
+	r.publishSnapshot(false)
+}
+
+// publishSnapshot stores the state for lock-free readers. It closes Changed if notify is true or
+// Ended has changed.
+func (r *Replica) publishSnapshot(notify bool) {
+	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
+	for index, retained := range r.segments {
+		next.Segments[index] = retained.Segment
+	}
+	if previous := r.GetSnapshot(); previous != nil && (notify || previous.Ended != next.Ended) {
+		defer close(r.changed)
+		r.changed = make(chan struct{})
+	}
+	next.Changed = r.changed
+	r.snapshot.Store(next)
+	// A reader that sees this proof must also see the segment that it names.
+	validAt := r.proof.ValidAt
+	r.currentAt.Store(&validAt)
+}
+
+func getLaterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
