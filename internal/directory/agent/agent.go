@@ -1,0 +1,153 @@
+// Package agent is a server's side of the directory: it reports load and replicas, executes
+// commands, and asks where streams are and where viewers should go.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/directory/directorypb"
+	"bitlark.example/bitlark/internal/directory/wire"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+const (
+	// hedgeDelay is the wait for one directory node before the next is asked as well.
+	hedgeDelay = 60 * time.Millisecond
+	// callTimeout bounds one question to all directory nodes.
+	callTimeout = time.Second
+	// fallbackRegionCount is the number of other regions that are asked after the server's own.
+	fallbackRegionCount = 2
+)
+
+// Metadata is the part of metadata.Client that an Agent uses.
+type Metadata interface {
+	cluster.RosterSource
+	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
+}
+
+// Options configures an Agent.
+type Options struct {
+	Self     cluster.Member
+	Network  *peer.Network
+	Metadata Metadata
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Agent connects one server to the directory nodes.
+type Agent struct {
+	options       Options
+	pool          *wire.Pool
+	order         atomic.Pointer[callOrder]
+	fallbackCount prometheus.Counter
+}
+
+// callOrder is the order in which directory nodes are asked under one roster. It is immutable.
+type callOrder struct {
+	roster      *cluster.Roster
+	directories []cluster.Member
+}
+
+// New returns an Agent. It sends reports while Run is active.
+func New(options Options) *Agent {
+	return &Agent{
+		options: options,
+		pool:    wire.NewPool(options.Network),
+		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_agent_locate_fallbacks_total",
+			Help: "Streams located in etcd because no directory node answered.",
+		}),
+	}
+}
+
+// LocateStream returns the location of stream and the servers to pull it from, best first. Its
+// error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
+func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
+	request := &directorypb.LocateRequest{Stream: stream, Server: string(a.options.Self.ID)}
+	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.LocateResponse, error) {
+		return client.LocateStream(ctx, request)
+	})
+	if err == nil {
+		if response.Location == nil {
+			return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+		}
+		return wire.DecodeLocation(response.Location), wire.ConvertIDs[cluster.NodeID](response.Sources), nil
+	}
+	a.fallbackCount.Inc()
+	record, readError := a.options.Metadata.GetStream(ctx, stream)
+	if readError != nil {
+		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", stream, errors.Join(err, readError))
+	}
+	if record.Revision == 0 || record.Retired {
+		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+	}
+	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
+}
+
+// RouteViewer returns the node to which a viewer should be redirected. For a refusal the target's
+// ID is "" and retryAfter is the hint.
+func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
+	message := &directorypb.RouteRequest{
+		Stream:         request.Stream,
+		Region:         request.Region,
+		Kind:           uint32(request.Kind),
+		ViewerId:       request.ViewerID,
+		ExcludedServer: string(request.ExcludedServer),
+	}
+	if message.Region == "" {
+		message.Region = a.options.Self.Region
+	}
+	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
+		return client.RouteViewer(ctx, message)
+	})
+	if err != nil {
+		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, err)
+	}
+	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(response.Target))
+	return target, time.Duration(response.RetryNanoseconds), nil
+}
+
+// callDirectory asks the directory nodes in order. A node of the server's region that answers
+// moves to the front, so a paused node delays only one call.
+func callDirectory[Response any](ctx context.Context, a *Agent, call func(context.Context, directorypb.DirectoryClient) (*Response, error)) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	order := a.getCallOrder()
+	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, hedgeDelay, call)
+	index := slices.IndexFunc(order.directories, func(member cluster.Member) bool { return member.ID == responder })
+	if index > 0 && order.directories[index].Region == a.options.Self.Region {
+		directories := slices.Clone(order.directories)
+		directories[0], directories[index] = directories[index], directories[0]
+		a.order.CompareAndSwap(order, &callOrder{order.roster, directories})
+	}
+	return response, err
+}
+
+func (a *Agent) getCallOrder() *callOrder {
+	self, roster := a.options.Self, a.options.Metadata.GetRoster()
+	if order := a.order.Load(); order != nil && order.roster == roster {
+		return order
+	}
+	directories := wire.RankMembers(string(self.ID), roster.ListMembers(cluster.RoleDirectory, self.Region))
+	limit := len(directories) + fallbackRegionCount
+	for _, region := range roster.ListNearestRegions(self.Region) {
+		if members := roster.ListMembers(cluster.RoleDirectory, region); len(members) > 0 && len(directories) < limit {
+			directories = append(directories, wire.RankMembers(string(self.ID), members)[0])
+		}
+	}
+	order := &callOrder{roster, directories}
+	a.order.Store(order)
+	return order
+}

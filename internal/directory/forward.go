@@ -1,0 +1,218 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/directory/wire"
+	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// HTTPProtocol is the peer protocol on which each server serves its public routes.
+const HTTPProtocol = "http"
+
+const (
+	maxForwardAttempts = 3
+	// maxForwardedRequests bounds the concurrent forwarded requests, and so their buffers.
+	maxForwardedRequests = 4096
+	// bodyTimeout bounds the transfer of a response body to the client.
+	bodyTimeout = 30 * time.Second
+	// attemptTimeout bounds the wait for one server's response headers.
+	attemptTimeout = 20 * time.Second
+	// keyCheckTimeout bounds the early check of a stream key. The server decides if it times out.
+	keyCheckTimeout    = 300 * time.Millisecond
+	healthPollInterval = 100 * time.Millisecond
+)
+
+// forwarder passes requests that only a server can answer to a healthy server.
+type forwarder struct {
+	*Service
+	transport *http.Transport
+	slots     chan struct{}
+}
+
+func newForwarder(service *Service) *forwarder {
+	return &forwarder{
+		Service: service,
+		slots:   make(chan struct{}, maxForwardedRequests),
+		transport: &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				server, _, err := net.SplitHostPort(address)
+				if err != nil {
+					return nil, err
+				}
+				return service.options.Network.Dial(ctx, cluster.NodeID(server), HTTPProtocol)
+			},
+			MaxIdleConnsPerHost: 8,
+			IdleConnTimeout:     30 * time.Second,
+			DisableCompression:  true,
+		},
+	}
+}
+
+// handlePlayback forwards a window fetch or a leave, which any server can answer.
+func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Request) {
+	writeError := func(writer http.ResponseWriter, err error) {
+		api.SetPlaybackHeaders(writer.Header())
+		api.WriteError(writer, err)
+	}
+	f.forwardRequest(writer, request, writeError, func(string) ([]byte, error) { return nil, nil })
+}
+
+// handleUpload outlives its client, because ffmpeg closes its socket right after the body.
+func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Request) {
+	// ReverseProxy would watch the client's connection if the context could not be canceled.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+	defer cancel()
+	f.forwardRequest(writer, request.WithContext(ctx), api.WriteError, func(stream string) ([]byte, error) {
+		if err := f.checkKey(ctx, request, stream); err != nil {
+			return nil, err
+		}
+		return ingest.ReadBody(writer, request, f.options.MaxSegmentBytes)
+	})
+}
+
+// checkKey spares the node from buffering the bodies of unauthorized clients.
+func (f *forwarder) checkKey(ctx context.Context, request *http.Request, stream string) error {
+	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+	defer cancel()
+	key := cmp.Or(request.PathValue("key"), api.GetBearerToken(request.Header))
+	if key == "" || errors.Is(f.options.Metadata.VerifyKey(ctx, stream, key), metadata.ErrInvalidKey) {
+		return api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the key of stream %q is missing or invalid", stream)
+	}
+	return nil
+}
+
+// forwardRequest buffers the body that readBody returns, so that it can try another server.
+func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Request,
+	writeError func(http.ResponseWriter, error), readBody func(stream string) ([]byte, error),
+) {
+	select {
+	case f.slots <- struct{}{}:
+		defer func() { <-f.slots }()
+	default:
+		writeError(writer, fmt.Errorf("directory node is already forwarding %d requests", maxForwardedRequests))
+		return
+	}
+	stream, err := api.GetStreamName(request)
+	var body []byte
+	if err == nil {
+		body, err = readBody(stream)
+	}
+	if err == nil {
+		err = waitForClose(request.Context(), f.reported)
+	}
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	proxy := httputil.ReverseProxy{
+		Rewrite:   func(proxied *httputil.ProxyRequest) { proxied.Out.Header.Del("Expect") },
+		Transport: &failoverTransport{f, f.listServers(stream), body},
+		ModifyResponse: func(*http.Response) error {
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.
+			return nil
+		},
+		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) { writeError(writer, err) },
+		ErrorLog:     slog.NewLogLogger(f.options.Logger.Handler(), slog.LevelDebug),
+	}
+	proxy.ServeHTTP(writer, request)
+}
+
+// listServers returns the servers to try, in an order that is stable for one stream:
+// the owner if it is in this region, the region's other healthy servers, and those of other regions.
+// The owner of another region is left to a server, which can take over if the owner has failed.
+func (f *forwarder) listServers(stream string) []cluster.NodeID {
+	var servers []cluster.NodeID
+	addServer := func(server cluster.NodeID) {
+		if len(servers) < maxForwardAttempts && !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	if location := f.findLocation(stream); location != nil && f.isHealthy(location.Owner) {
+		addServer(location.Owner)
+	}
+	roster, ownRegion := f.options.Metadata.GetRoster(), f.options.Self.Region
+	for _, member := range wire.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)) {
+		if len(servers) == maxForwardAttempts {
+			return servers
+		}
+		if !member.Draining && f.isHealthy(member.ID) {
+			addServer(member.ID)
+		}
+	}
+	for _, region := range roster.ListNearestRegions(ownRegion) {
+		if members := wire.RankMembers(stream, roster.ListMembers(cluster.RoleServer, region)); len(members) > 0 && members[0].Live {
+			addServer(members[0].ID)
+		}
+	}
+	return servers
+}
+
+// isHealthy is false for every server of another region.
+func (s *Service) isHealthy(server cluster.NodeID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.sessions[server]
+	return current != nil && current.isReporting(time.Now())
+}
+
+// failoverTransport sends one request to servers in order until one responds. Every forwarded
+// request is idempotent, so an attempt with an unknown outcome can be repeated.
+type failoverTransport struct {
+	*forwarder
+	servers []cluster.NodeID
+	body    []byte
+}
+
+func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	err := errors.New("no server is reachable")
+	for _, server := range t.servers {
+		var response *http.Response
+		if response, err = t.sendAttempt(request, server); err == nil || request.Context().Err() != nil {
+			return response, err
+		}
+		t.metrics.failedForwardCount.Inc()
+		err = fmt.Errorf("forward to server %q: %w", server, err)
+	}
+	return nil, err
+}
+
+// sendAttempt gives up as soon as a healthy server stops reporting.
+func (t *failoverTransport) sendAttempt(request *http.Request, server cluster.NodeID) (*http.Response, error) {
+	ctx, abort := context.WithCancelCause(request.Context()) // It ends with the request's context.
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
+	wasHealthy, deadline := t.isHealthy(server), time.Now().Add(attemptTimeout)
+	monitor.Go(func() {
+		for timing.SleepFor(monitorContext, healthPollInterval) {
+			if wasHealthy && !t.isHealthy(server) || time.Now().After(deadline) {
+				abort(errors.New("server does not respond"))
+			}
+		}
+	})
+	attempt := request.Clone(ctx)
+	attempt.URL.Scheme, attempt.URL.Host = "http", string(server)
+	attempt.ContentLength, attempt.TransferEncoding, attempt.Body = int64(len(t.body)), nil, nil
+	if len(t.body) > 0 {
+		attempt.Body = io.NopCloser(bytes.NewReader(t.body))
+	}
+	return t.transport.RoundTrip(attempt)
+}

@@ -1,0 +1,145 @@
+package directory
+
+import (
+	"errors"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	routeHLSRewind = "GET /hls/{stream}/rewind.m3u8"
+	// queryForwarded marks a redirect from one directory node to another.
+	queryForwarded = "forwarded"
+	// Stock HLS players do not retry a refusal, so their lookup is repeated for hlsHoldTime.
+	hlsHoldTime      = 8 * time.Second
+	hlsRetryInterval = time.Second
+)
+
+// handleLookup redirects a viewer. For a live stream it makes no network call, and takes a lock
+// only when it adds a replica.
+func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request) {
+	location, err := s.resolveLookup(request)
+	s.writeLookup(writer, location, err)
+}
+
+func (s *Service) handleHLSLookup(writer http.ResponseWriter, request *http.Request) {
+	deadline := time.Now().Add(hlsHoldTime)
+	for {
+		location, err := s.resolveLookup(request)
+		problem, _ := errors.AsType[*api.Problem](err)
+		if problem == nil || problem.Type != api.ProblemNoCapacity || time.Until(deadline) < hlsRetryInterval ||
+			!timing.SleepFor(request.Context(), hlsRetryInterval) {
+			s.writeLookup(writer, location, err)
+			return
+		}
+	}
+}
+
+func (s *Service) writeLookup(writer http.ResponseWriter, location string, err error) {
+	header := writer.Header()
+	api.SetPlaybackHeaders(header)
+	if err != nil {
+		s.metrics.recordLookupError(err)
+		api.WriteError(writer, err)
+		return
+	}
+	header["Location"] = []string{location}
+	header["Cache-Control"] = []string{"no-store"}
+	writer.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+// resolveLookup returns the URL at which the viewer continues.
+func (s *Service) resolveLookup(request *http.Request) (string, error) {
+	route, query, err := s.parseLookup(request)
+	if err != nil {
+		return "", err
+	}
+	if err := waitForClose(request.Context(), s.warm); err != nil {
+		return "", err
+	}
+	if err := s.checkRoutable(request.Context(), route.Stream, route.Kind == placement.ViewerDisplaced || query.Has(api.QueryAfter)); err != nil {
+		return "", err
+	}
+	decision := s.routeViewer(time.Now(), route)
+	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
+	if !found {
+		return "", api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
+			"no server has capacity for a viewer of stream %q", route.Stream).WithRetryAfter(decision.RetryAfter)
+	}
+	rawQuery := request.URL.RawQuery
+	switch {
+	case target.Role == cluster.RoleDirectory:
+		s.metrics.forwardedLookups.Inc()
+		rawQuery = rewriteQuery(query, route.Region, true)
+	case target.Region != route.Region:
+		s.metrics.spilledLookups.Inc()
+		rawQuery = rewriteQuery(query, route.Region, false)
+	default:
+		s.metrics.redirectedLookups.Inc()
+		if route.Forwarded {
+			rawQuery = rewriteQuery(query, route.Region, false)
+		}
+	}
+	if rawQuery == "" {
+		return target.PublicURL + request.URL.Path, nil
+	}
+	return target.PublicURL + request.URL.Path + "?" + rawQuery, nil
+}
+
+// rewriteQuery names the viewer's region for a node that would otherwise assume its own.
+func rewriteQuery(query url.Values, region string, forwarded bool) string {
+	rewritten := url.Values{}
+	maps.Copy(rewritten, query)
+	rewritten.Set(api.QueryRegion, region)
+	rewritten.Del(queryForwarded)
+	if forwarded {
+		rewritten.Set(queryForwarded, "1")
+	}
+	return rewritten.Encode()
+}
+
+// parseLookup returns a nil query for a request without one. A token that is invalid or has
+// expired gives no priority, so its viewer is new.
+func (s *Service) parseLookup(request *http.Request) (route placement.RouteRequest, query url.Values, err error) {
+	if route.Stream, err = api.GetStreamName(request); err != nil {
+		return route, nil, err
+	}
+	if request.URL.RawQuery != "" {
+		if query, err = url.ParseQuery(request.URL.RawQuery); err != nil {
+			return route, nil, api.NewInvalidRequest("query is malformed: %v", err)
+		}
+	}
+	if after := query.Get(api.QueryAfter); after != "" {
+		if _, err := strconv.ParseUint(after, 10, 64); err != nil {
+			return route, nil, api.NewInvalidRequest("%s=%.32q is not a segment number", api.QueryAfter, after)
+		}
+	}
+	if signed := query.Get(api.QueryToken); signed != "" {
+		if claims, err := s.options.Signer.Verify(signed, time.Now()); err == nil {
+			route.Kind, route.ViewerID, route.ExcludedServer = placement.ViewerDisplaced, claims.ViewerID, claims.Server
+		}
+	}
+	route.Forwarded = query.Has(queryForwarded)
+	route.Region = query.Get(api.QueryRegion)
+	if route.Region == "" && s.options.ResolveRegion != nil {
+		route.Region = s.options.ResolveRegion(request)
+	}
+	if _, known := s.options.Metadata.GetRoster().GetCoordinates(route.Region); !known {
+		route.Region = s.options.Self.Region
+	}
+	return route, query, nil
+}
+
+func (s *Service) routeViewer(now time.Time, request placement.RouteRequest) placement.Decision {
+	decision := s.options.Policy.RouteViewer(now, s.random, request)
+	s.sendCommands(decision.Commands)
+	return decision
+}

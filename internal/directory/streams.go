@@ -1,0 +1,72 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// barrierTimeout bounds the wait for etcd to confirm that a stream is offline.
+const barrierTimeout = 1500 * time.Millisecond
+
+// streamObserver applies the watch of stream records.
+type streamObserver struct{ *Service }
+
+func (o streamObserver) SetStream(record metadata.StreamRecord) {
+	location := record.GetLocation()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.options.Policy.SetStream(time.Now(), location)
+	o.locations.Store(record.Stream, &location) // Last, so that lookups find it in the policy.
+}
+
+func (o streamObserver) RemoveStream(stream string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.locations.Delete(stream)
+	o.options.Policy.RemoveStream(time.Now(), stream)
+}
+
+// findLocation returns nil if the watch has not shown stream as live or in the window.
+func (s *Service) findLocation(stream string) *cluster.StreamLocation {
+	value, _ := s.locations.Load(stream)
+	location, _ := value.(*cluster.StreamLocation)
+	return location
+}
+
+// confirmLocation is findLocation after the watch has caught up with etcd. With an error it
+// returns the unconfirmed result.
+func (s *Service) confirmLocation(ctx context.Context, stream string) (*cluster.StreamLocation, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if err := s.options.Metadata.WaitForStreamWatch(ctx); err != nil {
+		return s.findLocation(stream), fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
+	}
+	return s.findLocation(stream), nil
+}
+
+// checkRoutable returns nil if stream is live, or if it is in the window and the viewer resumes:
+// that viewer still needs the last segment and the 410.
+func (s *Service) checkRoutable(ctx context.Context, stream string, resumes bool) error {
+	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (location.Live || resumes) }
+	if isRoutable(s.findLocation(stream)) {
+		return nil
+	}
+	location, err := s.confirmLocation(ctx, stream)
+	if isRoutable(location) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return newOfflineProblem(stream)
+}
+
+func newOfflineProblem(stream string) *api.Problem {
+	return api.NewProblem(http.StatusNotFound, api.ProblemStreamOffline, "stream %q is offline or unknown", stream)
+}
