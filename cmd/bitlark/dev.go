@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/devcluster"
 )
 
@@ -24,9 +26,26 @@ func (c *DevCommand) Run(ctx context.Context) error {
 	}
 	return devcluster.RunCluster(ctx, executable, c.Options, func(manifest devcluster.Manifest) error {
 		c.printInstructions(manifest)
+		if !c.NoDemo {
+			if err := broadcastDemo(ctx, manifest); err != nil && ctx.Err() == nil {
+				fmt.Fprintln(os.Stderr, "The demo broadcast has stopped:", err)
+			}
+		}
 		<-ctx.Done()
 		return nil
 	})
+}
+
+func broadcastDemo(ctx context.Context, manifest devcluster.Manifest) error {
+	admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: manifest.DirectoryURLs, Token: manifest.AdminToken})
+	if err != nil {
+		return err
+	}
+	key, err := admin.RotateKey(ctx, demoStream)
+	if err != nil {
+		return err
+	}
+	return demo.Broadcast(ctx, manifest.DirectoryURLs, demoStream, key)
 }
 
 func (c *DevCommand) printInstructions(manifest devcluster.Manifest) {

@@ -34,6 +34,8 @@ type Node struct {
 	TLSCertFile string `help:"PEM certificate of the public listener. It is reloaded when it changes." type:"path" name:"tls-cert-file"`
 	TLSKeyFile  string `help:"PEM key of the public listener." type:"path" name:"tls-key-file"`
 
+	MaxSegmentBytes int `help:"Size limit of one upload." default:"16777216"`
+
 	PeerListen  string `help:"Address of the internal listener." default:":7070"`
 	PeerAddress string `help:"host:port at which other nodes reach the internal listener."`
 	// PeerPlaintext saves one round trip on each new internal connection and the encryption of
@@ -52,7 +54,6 @@ type Server struct {
 	DataDir            string  `help:"Directory of the segment log." type:"path"`
 	CapacityMbps       float64 `help:"Payload egress capacity in Mbit/s." default:"1000"`
 	MaxBitrateMbps     float64 `help:"Highest bitrate that a broadcast may declare, and the default, in Mbit/s." default:"10"`
-	MaxSegmentBytes    int     `help:"Size limit of one upload." default:"16777216"`
 	MaxSlotsPerAddress int     `help:"Viewer slots that one client address may hold on this server; 0 is unlimited. Loopback is exempt." default:"256"`
 }
 
@@ -121,6 +122,7 @@ func (n Node) checkNode() error {
 		checkRange("latitude", n.Latitude, -90, 90),
 		checkRange("longitude", n.Longitude, -180, 180),
 		checkBaseURL("public-url", n.PublicURL),
+		checkRange("max-segment-bytes", n.MaxSegmentBytes, 1, 128<<20),
 		checkAddress("peer-address", n.PeerAddress),
 		checkRequired("etcd-endpoints", strings.Join(n.EtcdEndpoints, "")),
 	}
@@ -143,7 +145,6 @@ func (s Server) CheckSettings() error {
 		checkRequired("data-dir", s.DataDir),
 		checkRange("capacity-mbps", s.CapacityMbps, 1e-6, 1e7),
 		checkRange("max-bitrate-mbps", s.MaxBitrateMbps, 1e-6, 1e4),
-		checkRange("max-segment-bytes", s.MaxSegmentBytes, 1, 128<<20),
 		checkRange("max-slots-per-address", s.MaxSlotsPerAddress, 0, 1<<30),
 	)
 }

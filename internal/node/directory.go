@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/directory"
 )
 
 // RunDirectory runs a directory node until ctx ends.
@@ -15,5 +16,16 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	if err != nil {
 		return err
 	}
-	return m.runServices(ctx, newMux(m.Metrics, func() error { return nil }))
+	adminToken, err := settings.ReadAdminToken()
+	if err != nil {
+		return err
+	}
+	service := directory.New(directory.Options{
+		Self: m.self, Network: m.network, Metadata: m.metadata, Policy: m.Policy(m.self), Signer: m.signer,
+		AdminToken: adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
+	})
+	mux := newMux(m.Metrics, func() error { return nil })
+	service.RegisterRoutes(mux)
+	m.addServices(service.Run)
+	return m.runServices(ctx, mux)
 }
