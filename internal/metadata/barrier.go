@@ -7,6 +7,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -72,7 +74,7 @@ func (c *Client) serveBarrier(ctx context.Context) {
 		c.barrier.mu.Unlock()
 		batch.err = c.waitForCurrentRevision(ctx)
 		close(batch.done)
-		sleepContext(ctx, barrierInterval)
+		timing.SleepFor(ctx, barrierInterval)
 	}
 }
 

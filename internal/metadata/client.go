@@ -96,13 +96,3 @@ func (c *Client) WaitForRegistration(ctx context.Context) error {
 		return fmt.Errorf("register in etcd: %w", ctx.Err())
 	}
 }
-
-// sleepContext waits for duration and reports whether ctx is still active.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

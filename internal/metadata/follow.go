@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const listPageSize = 2000
@@ -39,7 +41,7 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			revision = 0
 		}
 		c.logger.Debug("etcd watch restarts", "prefix", prefix, "error", err)
-		if !sleepContext(ctx, retryDelay) {
+		if !timing.SleepFor(ctx, retryDelay) {
 			return
 		}
 	}
@@ -71,7 +73,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, revision int64,
 	index := c.endpoints.preferred.Load()
 	client := c.endpoints.clients[index]
 	go func() { // Watch itself blocks on an unreachable member, so this check runs beside it.
-		for sleepContext(ctx, retryDelay) && c.endpoints.preferred.Load() == index {
+		for timing.SleepFor(ctx, retryDelay) && c.endpoints.preferred.Load() == index {
 			continue
 		}
 		cancel()

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -51,7 +53,7 @@ func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
 		}
 		if response.Succeeded {
 			if revision != 0 {
-				sleepContext(ctx, revocationDelay)
+				timing.SleepFor(ctx, revocationDelay)
 			}
 			return key, nil
 		}
@@ -158,7 +160,7 @@ func (k *keyCache) applyEvents(events []*clientv3.Event) {
 }
 
 func (k *keyCache) evictIdleEntries(ctx context.Context) {
-	for sleepContext(ctx, keyIdleTimeout/3) {
+	for timing.SleepFor(ctx, keyIdleTimeout/3) {
 		k.mu.Lock()
 		maps.DeleteFunc(k.entries, func(_ string, entry keyEntry) bool { return time.Since(entry.usedAt) > keyIdleTimeout })
 		k.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -123,7 +124,7 @@ func (c *Client) followMembers(ctx context.Context) {
 		if member, _ := roster.GetMember(self.ID); member.Live && member.BootID == self.BootID {
 			markRegistered()
 		}
-		sleepContext(ctx, time.Duration(len(members))*rosterDelayPerMember)
+		timing.SleepFor(ctx, time.Duration(len(members))*rosterDelayPerMember)
 	}
 }
 
