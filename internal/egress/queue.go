@@ -22,8 +22,9 @@ const (
 	firstShare = 0.75
 	firstBurst = 300 * time.Millisecond
 	// urgentSlack is the time before its deadline from which a live delivery precedes first
-	// segments. It covers one segment for every viewer of a full server.
-	urgentSlack = 2 * time.Second
+	// segments. It covers one segment for every viewer of a full server (2 s), and the debt
+	// that a burst of first segments may have left.
+	urgentSlack = 2500 * time.Millisecond
 	// windowGrantsPerRepair keeps window fetches from starving repair.
 	windowGrantsPerRepair = 3
 )

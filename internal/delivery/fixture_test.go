@@ -1,0 +1,246 @@
+package delivery
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// A test server has room for 88 new and 9 displaced viewers at testBitrateBps.
+const (
+	testBitrateBps  = 6000
+	testCapacityBps = 100 * testBitrateBps
+	segmentSize     = 1500
+	segmentDuration = 2 * time.Second
+	testStream      = "chess"
+)
+
+// fixture is servers a, b and c in virtual time, each with a real Hub that is fed as an origin.
+type fixture struct {
+	t       *testing.T
+	servers map[cluster.NodeID]*testServer
+
+	mu          sync.Mutex // Guards the fields below.
+	streams     map[string]*testBroadcast
+	routeTarget cluster.NodeID
+}
+
+type testServer struct {
+	*Service
+	mux     *http.ServeMux
+	copyBps atomic.Int64
+	// isCutOff stops segments and proofs.
+	isCutOff atomic.Bool
+}
+
+type testBroadcast struct {
+	location cluster.StreamLocation
+	segments []*segment.Segment
+}
+
+func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
+	f := &fixture{t: t, servers: map[cluster.NodeID]*testServer{}, streams: map[string]*testBroadcast{}}
+	var members []cluster.Member
+	for _, id := range []cluster.NodeID{"a", "b", "c"} {
+		members = append(members, cluster.Member{
+			ID: id, Role: cluster.RoleServer, Region: "east", PublicURL: "http://" + string(id), CapacityBps: testCapacityBps, Live: true,
+		})
+	}
+	fabric, logger := peertest.NewFabric(members...), slog.New(slog.DiscardHandler)
+	signer, err := token.NewSigner([][]byte{[]byte("secret")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, member := range members {
+		network, server := fabric.StartNetwork(t, member.ID), &testServer{mux: http.NewServeMux()}
+		scheduler := egress.New(egress.Options{CapacityBps: testCapacityBps})
+		hub := replica.New(replica.Options{
+			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.Charge, Logger: logger,
+		})
+		server.Service = New(Options{
+			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,
+			GetCopyBps: server.copyBps.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
+		})
+		server.RegisterRoutes(server.mux)
+		peertest.StartService(t, hub.Run)
+		peertest.StartService(t, server.Run)
+		f.servers[member.ID] = server
+	}
+	peertest.StartService(t, func(ctx context.Context) error {
+		for sleepFor(ctx, 500*time.Millisecond) {
+			f.publishProofs()
+		}
+		return nil
+	})
+	f.saveSegment(testStream, testBitrateBps)
+	return f
+}
+
+func (f *fixture) LocateStream(context.Context, string) (cluster.StreamLocation, []cluster.NodeID, error) {
+	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+}
+
+func (f *fixture) ReadSegment(_ context.Context, stream string, number uint64) (*segment.Segment, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.streams[stream].segments[number-1], nil
+}
+
+func (f *fixture) RouteViewer(context.Context, placement.RouteRequest) (cluster.Member, time.Duration, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.routeTarget == "" {
+		return cluster.Member{}, 4 * time.Second, nil
+	}
+	return f.servers[f.routeTarget].options.Self, 0, nil
+}
+
+func (f *fixture) setRouteTarget(target cluster.NodeID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.routeTarget = target
+}
+
+// saveSegment publishes the next segment of stream. After an end, or with another bitrate, it
+// starts a new broadcast.
+func (f *fixture) saveSegment(stream string, bitrateBps int64) {
+	f.mu.Lock()
+	if f.streams[stream] == nil {
+		f.streams[stream] = &testBroadcast{}
+	}
+	broadcast := f.streams[stream]
+	number := uint64(len(broadcast.segments) + 1)
+	body := fmt.Appendf(nil, "%s %*d", stream, segmentSize-len(stream)-1, number)
+	saved := &segment.Segment{SavedAt: time.Now(), Body: body, Info: segment.Info{
+		Number: number, PreviousNumber: number - 1, Duration: segmentDuration, Size: len(body), Digest: sha256.Sum256(body),
+		Discontinuity: number > 1 && (!broadcast.location.Live || broadcast.location.BitrateBps != bitrateBps),
+	}}
+	broadcast.location = cluster.StreamLocation{Stream: stream, Epoch: 1, Owner: "a", Backup: "b", BitrateBps: bitrateBps, Live: true}
+	broadcast.segments = append(broadcast.segments, saved)
+	for _, server := range f.servers {
+		if !server.isCutOff.Load() {
+			server.options.Hub.PublishSegment(broadcast.location, saved)
+		}
+	}
+	f.mu.Unlock()
+	f.publishProofs()
+}
+
+func (f *fixture) endBroadcast() {
+	f.mu.Lock()
+	f.streams[testStream].location.Live = false
+	f.mu.Unlock()
+	f.publishProofs()
+}
+
+func (f *fixture) publishProofs() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, broadcast := range f.streams {
+		proof := segment.Proof{NewestNumber: uint64(len(broadcast.segments)), Ended: !broadcast.location.Live, ValidAt: time.Now()}
+		for _, server := range f.servers {
+			if !server.isCutOff.Load() {
+				server.options.Hub.PublishProof(broadcast.location, proof)
+			}
+		}
+	}
+}
+
+// startBroadcast saves a segment of testStream in each segmentDuration, until stop is called.
+func (f *fixture) startBroadcast() (stop func()) {
+	return peertest.StartService(f.t, func(ctx context.Context) error {
+		for sleepFor(ctx, segmentDuration) {
+			f.saveSegment(testStream, testBitrateBps)
+		}
+		return nil
+	})
+}
+
+// reply is a response of the live endpoint.
+type reply struct {
+	*httptest.ResponseRecorder
+	// next is the URL of the Link or Location header.
+	next    string
+	number  uint64
+	elapsed time.Duration
+}
+
+func (f *fixture) sendRequest(method, url string) reply {
+	request, startedAt := httptest.NewRequestWithContext(f.t.Context(), method, url, nil), time.Now()
+	result := reply{ResponseRecorder: httptest.NewRecorder()}
+	f.servers[cluster.NodeID(request.Host)].mux.ServeHTTP(result, request)
+	header := result.Header()
+	result.elapsed = time.Since(startedAt)
+	result.next = header.Get("Location") + strings.TrimSuffix(strings.TrimPrefix(header.Get("Link"), "<"), `>; rel="next"`)
+	_, _ = fmt.Sscan(header.Get(api.HeaderSegment), &result.number) // An absent header leaves 0.
+	if header.Get("Access-Control-Allow-Origin") != "*" || (result.Code == 503) != (header.Get("Retry-After") != "") {
+		f.t.Errorf("status %d has headers %v, expected CORS, and Retry-After exactly on 503", result.Code, header)
+	}
+	return result
+}
+
+func (f *fixture) expectStatus(url string, status int) reply {
+	f.t.Helper()
+	result := f.sendRequest(http.MethodGet, url)
+	if result.Code != status {
+		f.t.Fatalf("GET %s = %d %.200q, expected %d", url, result.Code, result.Body, status)
+	}
+	return result
+}
+
+func (f *fixture) expectSegment(url string, number uint64, gap string) reply {
+	f.t.Helper()
+	result := f.expectStatus(url, http.StatusOK)
+	header := result.Header()
+	if result.number != number || header.Get(api.HeaderGap) != gap || (gap != "" && header.Get(api.HeaderDiscontinuity) != "1") {
+		f.t.Fatalf("GET %s has headers %v, expected segment %d with gap %q", url, header, number, gap)
+	}
+	if actual := api.FormatDigest(sha256.Sum256(result.Body.Bytes())); actual != header.Get(api.HeaderDigest) {
+		f.t.Fatalf("body digest = %s, expected %s", actual, header.Get(api.HeaderDigest))
+	}
+	return result
+}
+
+// expectViewerCounts checks the slots of servers a, b and c.
+func (f *fixture) expectViewerCounts(expected ...int) {
+	f.t.Helper()
+	for index, id := range []cluster.NodeID{"a", "b", "c"} {
+		if actual := f.servers[id].GetLoad().ViewerCount; actual != expected[index] {
+			f.t.Fatalf("server %s has %d viewers, expected %d", id, actual, expected[index])
+		}
+	}
+}
+
+// joinViewers admits count new viewers and returns the Link of each.
+func (f *fixture) joinViewers(server string, count int) (links []string) {
+	f.t.Helper()
+	for range count {
+		links = append(links, f.expectStatus(formatJoinURL(server), http.StatusOK).next)
+	}
+	return links
+}
+
+func formatJoinURL(server string) string {
+	return "http://" + server + "/v1/streams/" + testStream + "/live"
+}
+
+func replaceServer(url, server string) string { return "http://" + server + url[len("http://a"):] }

@@ -1,0 +1,170 @@
+package delivery
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+func runScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) { scenario(t, newFixture(t, 0)) })
+}
+
+func TestJoinPollAndEnd(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment(testStream, testBitrateBps)
+		joined := f.expectSegment("http://a/v1/streams/CHESS/live?region=a%26b", 2, "")
+		if !strings.HasPrefix(joined.next, formatJoinURL("a")+"?after=2&token=") || !strings.HasSuffix(joined.next, "&region=a%26b") {
+			t.Errorf("Link = %s, expected after, token and the escaped region", joined.next)
+		}
+		held := f.expectStatus(joined.next, http.StatusNoContent)
+		if held.elapsed != holdTime {
+			t.Errorf("204 after %v, expected %v", held.elapsed, holdTime)
+		}
+		time.AfterFunc(time.Second, func() { f.saveSegment(testStream, testBitrateBps); f.endBroadcast() })
+		last := f.expectSegment(held.next, 3, "")
+		if last.elapsed != time.Second || last.Header().Get(api.HeaderDiscontinuity) != "" || last.Header().Get(api.HeaderServer) != "a" {
+			t.Errorf("segment after %v with headers %v, expected 1s, server a and no discontinuity", last.elapsed, last.Header())
+		}
+		f.expectStatus(last.next, http.StatusGone)
+		f.expectStatus(formatJoinURL("a"), http.StatusNotFound)
+		f.expectViewerCounts(1, 0, 0)
+
+		time.AfterFunc(10*time.Millisecond, func() { f.saveSegment(testStream, testBitrateBps) })
+		f.expectSegment(formatJoinURL("a"), 4, "")
+		if f.expectSegment(last.next, 4, "").Header().Get(api.HeaderDiscontinuity) != "1" {
+			t.Error("a new broadcast has no discontinuity marker")
+		}
+	})
+}
+
+func TestInvalidRequestsTakeNoSlot(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		for _, query := range []string{"after=-1", "after=x", "after=", "after=99999999999999999999", "hops=999", "%zz", "region=" + strings.Repeat("r", 65)} {
+			f.expectStatus(formatJoinURL("a")+"?"+query, http.StatusBadRequest)
+		}
+		f.expectStatus("http://a/v1/streams/a.b/live", http.StatusBadRequest)
+		f.expectStatus("http://a/v1/streams/unknown/live", http.StatusNotFound)
+		if actual := f.sendRequest(http.MethodDelete, formatJoinURL("a")+"?token=forged").Code; actual != http.StatusUnauthorized {
+			t.Errorf("leave with a forged token = %d, expected 401", actual)
+		}
+		f.expectViewerCounts(0, 0, 0)
+	})
+}
+
+func TestResumeSkipsOnlyExpiredSegments(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		links := f.joinViewers("a", 2)
+		f.servers["b"].isCutOff.Store(true)
+		f.startBroadcast()
+		time.Sleep(5 * time.Second)
+		f.servers["b"].isCutOff.Store(false)
+		time.Sleep(1100 * time.Millisecond) // Server b has segments 1 and 4, and must fetch 2 and 3.
+		link := replaceServer(links[0], "b")
+		for number := range uint64(3) {
+			link = f.expectSegment(link, number+2, "").next
+		}
+		time.Sleep(2 * time.Second)
+		f.expectSegment(replaceServer(links[1], "b"), 3, "2-2")
+	})
+}
+
+func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.saveSegment(testStream, testBitrateBps)
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(7 * time.Second)
+		f.expectSegment(link, 3, "2-2")
+	})
+}
+
+// TestSlowViewerMeetsEveryDeadline checks promises 3 and 4, also when the broadcast stalls.
+func TestSlowViewerMeetsEveryDeadline(t *testing.T) {
+	for _, transferTime := range []time.Duration{2600 * time.Millisecond, 4050 * time.Millisecond, 4400 * time.Millisecond} {
+		for phase := 50 * time.Millisecond; phase < segmentDuration; phase += 400 * time.Millisecond {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				origin := time.Now()
+				time.AfterFunc(time.Minute+time.Second, f.startBroadcast())
+				time.Sleep(phase)
+				current := f.expectSegment(formatJoinURL("a"), 1, "")
+				time.Sleep(transferTime)
+				checkDeadline := func(number uint64) {
+					if age := time.Since(origin) - time.Duration(number-1)*segmentDuration; age > 6*time.Second {
+						t.Fatalf("transfer time %v, phase %v: segment %d is settled at age %v", transferTime, phase, number, age)
+					}
+				}
+				for lastNumber := uint64(1); lastNumber < 31; {
+					current = f.sendRequest(http.MethodGet, current.next)
+					checkDeadline(lastNumber + 1)
+					if current.Code == http.StatusServiceUnavailable && lastNumber >= 28 {
+						return
+					}
+					if current.Code == http.StatusNoContent {
+						continue
+					}
+					if current.number <= lastNumber || (current.number > lastNumber+1) != (current.Header().Get(api.HeaderGap) != "") {
+						t.Fatalf("after segment %d: status %d, headers %v", lastNumber, current.Code, current.Header())
+					}
+					time.Sleep(transferTime)
+					lastNumber = current.number
+					checkDeadline(lastNumber)
+				}
+			})
+		}
+	}
+}
+
+func TestCutOffServerGivesUpViewers(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link, cutAt := f.joinViewers("a", 1)[0], time.Now()
+		f.servers["a"].isCutOff.Store(true)
+		link = f.expectStatus(link, http.StatusNoContent).next
+		refusal := f.expectStatus(link, http.StatusServiceUnavailable)
+		if actual := time.Since(cutAt); actual != maxProofAge || refusal.Header().Get("Retry-After") != "1" {
+			t.Errorf("refusal after %v with headers %v, expected %v and a hint of 1 s", actual, refusal.Header(), maxProofAge)
+		}
+		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
+		f.expectViewerCounts(1, 0, 0)
+
+		f.setRouteTarget("b")
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(f.expectStatus(link, http.StatusTemporaryRedirect).next, 2, "")
+		f.expectViewerCounts(0, 1, 0)
+	})
+}
+
+func TestChannelSwitchKeepsSlotOnFullServer(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment("equal", testBitrateBps)
+		f.saveSegment("large", 20*testBitrateBps)
+		link := f.joinViewers("a", 88)[0]
+		f.expectStatus(strings.Replace(link, testStream, "large", 1), http.StatusServiceUnavailable)
+		f.expectStatus(strings.Replace(link, testStream, "unknown", 1), http.StatusNotFound)
+		switched := f.expectSegment(strings.Replace(link, testStream, "equal", 1), 1, "")
+		if !strings.HasPrefix(switched.Body.String(), "equal") || switched.Header().Get(api.HeaderDiscontinuity) != "1" {
+			t.Errorf("switch returned %.8q with headers %v, expected stream equal and a discontinuity", switched.Body, switched.Header())
+		}
+		loads := f.servers["a"].ListStreamLoads()
+		if len(loads) != 2 || loads[testStream] != (StreamLoad{87, 88}) || loads["equal"] != (StreamLoad{1, 1}) {
+			t.Errorf("stream loads = %v, expected 87 viewers of chess and 1 of equal", loads)
+		}
+	})
+}
+
+func TestReservationFollowsBitrateOfNewBroadcast(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		links := f.joinViewers("a", 2)
+		f.setRouteTarget("b")
+		f.saveSegment(testStream, 60*testBitrateBps)
+		f.expectSegment(links[0], 2, "")
+		f.expectSegment(f.expectStatus(links[1], http.StatusTemporaryRedirect).next, 2, "")
+		if actual := f.servers["a"].GetLoad().ViewerBps; actual != 60*testBitrateBps {
+			t.Errorf("reserved rate = %d, expected %d", actual, 60*testBitrateBps)
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package egress
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	capacityBps  = 25_000_000_000
+	segmentBytes = 1_500_000
+	// fullViewerCount is 88% of the link at one segment in 2 s.
+	fullViewerCount = 3666
+	farDeadline     = time.Hour
+)
+
+func pushBatch(queue *Queue[string], now time.Duration, class Class, count int, deadline time.Duration) *Item[string] {
+	item := &Item[string]{Class: class, Bytes: segmentBytes, Count: count, Deadline: deadline}
+	queue.Push(now, item)
+	return item
+}
+
+func popAll(queue *Queue[string], now time.Duration) (grants []Grant[string]) {
+	for grant, found := queue.Pop(now); found; grant, found = queue.Pop(now) {
+		grants = append(grants, grant)
+	}
+	return grants
+}
+
+// drainQueue pops at each GetNextPopTime, but at most once in tick, and returns the time of the last grant.
+func drainQueue(queue *Queue[string], now, tick time.Duration) (time.Duration, []Grant[string]) {
+	var grants []Grant[string]
+	for {
+		grants = append(grants, popAll(queue, now)...)
+		next, isPending := queue.GetNextPopTime(now)
+		if !isPending {
+			return now, grants
+		}
+		now = max(next, now+tick)
+	}
+}
+
+func TestBurstIsPacedBelowCapacityDespiteLateTimers(t *testing.T) {
+	const linkTime = fullViewerCount * segmentBytes * 8 * time.Microsecond / (capacityBps / 1_000_000)
+	for _, tick := range []time.Duration{0, 2 * time.Millisecond, 80 * time.Millisecond} {
+		queue := NewQueue[string](capacityBps)
+		pushBatch(queue, 0, ClassLive, fullViewerCount, farDeadline)
+		if end, _ := drainQueue(queue, 0, tick); end < linkTime || end > linkTime*103/100+tick {
+			t.Errorf("tick %v: the burst took %v, expected up to 3%% above %v", tick, end, linkTime)
+		}
+	}
+}
+
+func TestFirstSegmentDoesNotWaitBehindBurst(t *testing.T) {
+	queue := NewQueue[string](capacityBps)
+	pushBatch(queue, 0, ClassLive, fullViewerCount, 5*time.Second)
+	popAll(queue, 0)
+	queue.Charge(0, 50*segmentBytes)
+	first := pushBatch(queue, 0, ClassFirst, 100, 2*time.Second)
+	if grants := popAll(queue, 0); len(grants) != 1 || grants[0].Item != first || grants[0].Count != 100 {
+		t.Errorf("grants = %+v, expected exactly the 100 first segments", grants)
+	}
+}
+
+func TestFirstSegmentFloodDoesNotStarveFullServer(t *testing.T) {
+	const segmentDuration, budget = 2 * time.Second, 5500 * time.Millisecond
+	queue := NewQueue[string](capacityBps)
+	pushBatch(queue, 0, ClassFirst, 1_000_000, farDeadline)
+	var counts [classCount]int
+	for now := time.Duration(0); now < time.Minute; now += 2 * time.Millisecond {
+		if now%segmentDuration == 0 {
+			pushBatch(queue, now, ClassLive, fullViewerCount, now+budget)
+		}
+		for _, grant := range popAll(queue, now) {
+			if grant.Overdue {
+				t.Fatalf("%d live deliveries were overdue at %v", grant.Count, now)
+			}
+			counts[grant.Item.Class] += grant.Count
+		}
+	}
+	const linkCount = 60 * capacityBps / 8 / segmentBytes
+	if total := counts[ClassFirst] + counts[ClassLive]; total < linkCount*97/100 || total > linkCount {
+		t.Errorf("%d transfers started, expected 97%% to 100%% of %d", total, linkCount)
+	}
+}
+
+func TestClassesAndDeadlinesOrderGrants(t *testing.T) {
+	queue := NewQueue[string](capacityBps)
+	queue.Charge(0, 100*segmentBytes)
+	repair := pushBatch(queue, 0, ClassRepair, 1, farDeadline)
+	window := pushBatch(queue, 0, ClassWindow, 4, farDeadline)
+	late := pushBatch(queue, 0, ClassLive, 1, 5*time.Second)
+	early := pushBatch(queue, 0, ClassLive, 1, 4*time.Second)
+	queue.Remove(pushBatch(queue, 0, ClassLive, 1, 3*time.Second))
+	_, grants := drainQueue(queue, 0, 0)
+	var actual []*Item[string]
+	for _, grant := range grants {
+		actual = append(actual, grant.Item)
+	}
+	if expected := []*Item[string]{early, late, window, window, window, repair, window}; !slices.Equal(actual, expected) {
+		t.Errorf("grant order = %v, expected %v", actual, expected)
+	}
+}
+
+func TestDeadlineStartsLiveAndExpiresWindow(t *testing.T) {
+	queue := NewQueue[string](capacityBps)
+	queue.Charge(0, 10_000*segmentBytes)
+	pushBatch(queue, 0, ClassLive, 1, time.Second)
+	pushBatch(queue, 0, ClassWindow, 1, time.Second)
+	end, grants := drainQueue(queue, 0, 0)
+	if end != time.Second || len(grants) != 2 || grants[0].IsExpired() || !grants[1].IsExpired() {
+		t.Errorf("grants at %v = %+v, expected a started live and an expired window transfer at 1s", end, grants)
+	}
+}
+
+func BenchmarkQueue(b *testing.B) {
+	queue := NewQueue[string](capacityBps)
+	item := &Item[string]{Class: ClassLive, Bytes: segmentBytes}
+	b.ReportAllocs()
+	for now := time.Duration(0); b.Loop(); now += time.Millisecond {
+		item.Count, item.Deadline = 1, now+time.Second
+		queue.Push(now, item)
+		queue.Pop(now)
+	}
+}

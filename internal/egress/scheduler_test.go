@@ -1,0 +1,66 @@
+package egress
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// slowLinkBps carries 1 MB a second after pacing.
+const slowLinkBps = 8_163_266
+
+func TestWriteBodyPacesChunks(t *testing.T) {
+	for fairShare, expected := range map[bool]time.Duration{false: 1900 * time.Millisecond, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler := New(Options{CapacityBps: slowLinkBps, FairShare: fairShare})
+			body, recorder, startedAt := bytes.Repeat([]byte("0123456789"), 200_000), httptest.NewRecorder(), time.Now()
+			if err := scheduler.WriteBody(t.Context(), recorder, ClassLive, body, startedAt.Add(time.Minute)); err != nil {
+				t.Fatal(err)
+			}
+			if actual := time.Since(startedAt).Round(100 * time.Millisecond); actual != expected {
+				t.Errorf("FairShare %v: 2 MB took %v, expected %v", fairShare, actual, expected)
+			}
+			if !bytes.Equal(recorder.Body.Bytes(), body) || recorder.Header().Get("Content-Length") != "2000000" {
+				t.Errorf("response has %d bytes and headers %v, expected the body", recorder.Body.Len(), recorder.Header())
+			}
+		})
+	}
+}
+
+func TestHeadersAreFlushedWhileBodyWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, recorder := New(Options{CapacityBps: slowLinkBps}), httptest.NewRecorder()
+		scheduler.Charge(2_000_000)
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		defer cancel()
+		transfer := Transfer{Class: ClassLive, Deadline: time.Now().Add(time.Minute), FlushAt: time.Now().Add(time.Second)}
+		if _, err := scheduler.WriteTransfer(ctx, recorder, transfer, []byte("body")); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("error = %v, expected the context's", err)
+		}
+		if !recorder.Flushed || recorder.Body.Len() != 0 || scheduler.countWaiters(ClassLive) != 0 {
+			t.Errorf("flushed = %v, body = %q, waiters = %d; expected only headers and no waiter",
+				recorder.Flushed, recorder.Body, scheduler.countWaiters(ClassLive))
+		}
+	})
+}
+
+func TestBusyLinkRefusesWindowFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startedAt := New(Options{CapacityBps: slowLinkBps}), time.Now()
+		scheduler.Charge(2_000_000)
+		results := make(chan error)
+		for range maxBackgroundItems + 1 {
+			go func() { results <- scheduler.Acquire(t.Context(), ClassWindow, 1, startedAt.Add(time.Second)) }()
+		}
+		for index := range maxBackgroundItems + 1 {
+			expected := time.Duration(min(index, 1)) * time.Second // The queue's overflow is refused at once.
+			if err := <-results; !errors.Is(err, ErrLinkBusy) || time.Since(startedAt) != expected {
+				t.Fatalf("result %d = %v after %v, expected ErrLinkBusy after %v", index, err, time.Since(startedAt), expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package token
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func newTestSigner(t testing.TB, secrets ...string) *Signer {
+	t.Helper()
+	var keys [][]byte
+	for _, secret := range secrets {
+		keys = append(keys, []byte(secret))
+	}
+	signer, err := NewSigner(keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return signer
+}
+
+func newTestClaims() Claims {
+	return Claims{ViewerID: 42, Stream: "chess", Server: "server-7", ExpiresAt: time.Unix(1000, 0), TransferTime: 4 * time.Second}
+}
+
+func TestVerifyReturnsClaims(t *testing.T) {
+	signer, expected := newTestSigner(t, "secret"), newTestClaims()
+	for age, expectedErr := range map[time.Duration]error{0: nil, time.Second: ErrExpired} {
+		actual, err := signer.Verify(signer.Sign(expected), expected.ExpiresAt.Add(age))
+		if actual != expected || !errors.Is(err, expectedErr) {
+			t.Errorf("Verify %v after expiry = %+v, %v; expected %+v, %v", age, actual, err, expected, expectedErr)
+		}
+	}
+}
+
+func TestSecretRotation(t *testing.T) {
+	oldSigner, rotatingSigner, claims := newTestSigner(t, "old"), newTestSigner(t, "new", "old"), newTestClaims()
+	if _, err := rotatingSigner.Verify(oldSigner.Sign(claims), claims.ExpiresAt); err != nil {
+		t.Errorf("token of the second secret: %v", err)
+	}
+	if _, err := oldSigner.Verify(rotatingSigner.Sign(claims), claims.ExpiresAt); !errors.Is(err, ErrInvalid) {
+		t.Errorf("token of an unknown secret: error = %v, expected ErrInvalid", err)
+	}
+}
+
+func TestNewSignerRejectsMissingSecret(t *testing.T) {
+	for _, secrets := range [][][]byte{nil, {[]byte("secret"), nil}} {
+		if _, err := NewSigner(secrets); err == nil {
+			t.Errorf("NewSigner(%q) succeeded", secrets)
+		}
+	}
+}
+
+func FuzzVerifyAcceptsOnlySignedToken(f *testing.F) {
+	signer, claims := newTestSigner(f, "secret"), newTestClaims()
+	signed := signer.Sign(claims)
+	f.Add(signed + "\n")
+	for index := range signed {
+		f.Add(signed[:index])
+		f.Add(signed[:index] + string(signed[index]^1) + signed[index+1:])
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := signer.Verify(text, claims.ExpiresAt); text != signed && !errors.Is(err, ErrInvalid) {
+			t.Errorf("Verify(%q) error = %v, expected ErrInvalid", text, err)
+		}
+	})
+}
+
+func BenchmarkSignAndVerify(b *testing.B) {
+	signer, claims := newTestSigner(b, "secret"), newTestClaims()
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := signer.Verify(signer.Sign(claims), claims.ExpiresAt); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
