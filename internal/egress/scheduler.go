@@ -137,7 +137,7 @@ func (s *Scheduler) cancelWaiter(item *waiter) {
 	if item.Count > 0 {
 		s.queue.Remove(item)
 	} else {
-		<-item.Value
+		_ = <-item.Value //nolint:staticcheck // The outcome is discarded so that item can be reused.
 	}
 }
 

@@ -4,6 +4,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -50,6 +51,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	select {
 	case err := <-serveResult:
 		_ = server.Close() // The listener has already failed with err.
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The owner of listener has closed it because ctx ended.
+		}
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 	case <-ctx.Done():
 	}
@@ -58,6 +62,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	if server.Shutdown(shutdownCtx) != nil {
 		_ = server.Close() // Shutdown has already closed the listener.
 	}
-	<-serveResult
+	if err := <-serveResult; !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	}
 	return nil
 }

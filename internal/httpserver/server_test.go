@@ -34,6 +34,8 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	return countingConn{socket, &l.writeCount}, err
 }
 
+func (c countingConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
 func (c countingConn) Write(data []byte) (int, error) {
 	c.writeCount.Add(1)
 	return c.Conn.Write(data)
@@ -91,7 +93,7 @@ func TestLargeTLSResponseNeedsFewWrites(t *testing.T) {
 	rand.Read(expected)
 	server := startServer(t, "https", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Length", "1500001")
-		writer.Write(expected)
+		_, _ = writer.Write(expected)
 	})
 	for range 2 {
 		server.listener.writeCount.Store(0)
@@ -139,7 +141,7 @@ func TestShutdownLetsRequestFinish(t *testing.T) {
 		select {
 		case <-request.Context().Done():
 		case <-time.After(100 * time.Millisecond):
-			io.WriteString(writer, "finished")
+			_, _ = io.WriteString(writer, "finished")
 		}
 	}))
 	if _, body := server.Load().fetchBody(t, "/"); string(body) != "finished" {
