@@ -16,7 +16,6 @@ const (
 	maxContentTypeBytes = 128
 	minSegmentDuration  = time.Millisecond
 	maxSegmentDuration  = time.Minute
-	defaultContentType  = "application/octet-stream"
 )
 
 // newSubmitRequest validates the fields that uploads and the end of a broadcast share.
@@ -52,7 +51,7 @@ func (s *Service) newUploadRequest(upload Upload) (*ingestpb.SubmitRequest, erro
 	}
 	request.Index, request.DurationNanos = upload.Index, int64(duration)
 	request.BitrateBps = cmp.Or(upload.BitrateBps, s.options.MaxBitrateBps)
-	request.ContentType = cmp.Or(upload.ContentType, defaultContentType)
+	request.ContentType = upload.ContentType
 	return request, nil
 }
 

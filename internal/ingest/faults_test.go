@@ -1,0 +1,185 @@
+package ingest
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/segmentlog/memfs"
+)
+
+func TestWindowSurvivesSuccessiveLosses(t *testing.T) {
+	for name, isEnded := range map[string]bool{"live": false, "ended": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, 3, 2)
+				c.servers[0].publishSegments(t, 0, 40)
+				if isEnded {
+					c.servers[0].endBroadcast(t, "a")
+				}
+				for range 3 {
+					owner, _ := c.getHolders()
+					reader := c.getBystander()
+					owner.stop()
+					reader.expectWindow(t, 40)
+					time.Sleep(10 * time.Second)
+				}
+				c.getBystander().expectWindow(t, 40)
+				c.getBystander().expectSaved(t, "a", 3, http.StatusOK, 4)
+			})
+		})
+	}
+}
+
+func TestUploadFollowsTakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 2)
+		owner, _ := c.getHolders()
+		receiver := c.getBystander()
+		owner.stop()
+		stoppedAt := time.Now()
+		receiver.expectSaved(t, "a", 3, http.StatusCreated, 4)
+		if elapsed := time.Since(stoppedAt); elapsed > 2*time.Second {
+			t.Fatalf("acknowledgement took %v of virtual time, expected at most 2 s", elapsed)
+		}
+		_, backup := c.getHolders()
+		backup.stop()
+		owner, _ = c.getHolders()
+		owner.expectSaved(t, "a", 4, http.StatusCreated, 5)
+		owner.expectWindow(t, 4)
+	})
+}
+
+func TestTwoServersWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 2)
+		c.servers[0].stop()
+		expectProblem(t, c.servers[1].serveRequest(newUpload("a", 3, makeBody("a", 3))), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		c.servers[1].expectWindow(t, 2)
+		expectProblem(t, c.servers[1].fetchSegment(4), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		c.startServer(0, memfs.New()).publishSegments(t, 3, 4)
+		c.servers[1].stop()
+		c.servers[0].expectWindow(t, 4)
+	})
+}
+
+func TestStreamsKeepSavingWithoutMetadataStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 1)
+		c.servers[0].publishSegments(t, 0, 0)
+		owner, _ := c.getHolders()
+		c.metadata.setDownSince(time.Now())
+		c.getBystander().publishSegments(t, 1, 149)
+		c.getBystander().expectWindow(t, 149)
+		c.getBystander().publishSegments(t, 150, 200)
+		if _, proof := owner.origin.getState(); time.Since(proof.ValidAt) > time.Second {
+			t.Fatalf("newest proof = %+v at %v, expected a fresh one", proof, time.Now())
+		}
+	})
+}
+
+func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		ceiling := c.metadata.getRecord(testStream).Ceiling
+		disks := []*memfs.FS{c.servers[0].disk.Crash(nil), c.servers[1].disk.Crash(nil)}
+		c.servers[0].stop()
+		c.servers[1].stop()
+		c.startServer(0, disks[0])
+		server := c.startServer(1, disks[1])
+		server.expectWindow(t, 4)
+		server.expectSaved(t, "a", 4, http.StatusOK, 5)
+		server.expectSaved(t, "a", 5, http.StatusCreated, ceiling+1)
+		expectProblem(t, server.fetchSegment(6), http.StatusGone, api.ProblemSegmentExpired)
+		if newest, _ := server.origin.getState(); newest.PreviousNumber != 5 || !newest.Discontinuity {
+			t.Fatalf("segment after the jump = %+v, expected a discontinuity after segment 5", newest)
+		}
+	})
+}
+
+func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		ceiling := c.metadata.getRecord(testStream).Ceiling
+		owner, backup := c.getHolders()
+		server := c.getBystander()
+		c.metadata.setDownSince(time.Now())
+		owner.stop()
+		backup.stop()
+		c.metadata.setDownSince(time.Time{})
+		time.Sleep(abandonedScanInterval + 12*time.Second) // No client asks for the stream.
+
+		expectProblem(t, server.serveRequest(newUpload("a", 5, makeBody("a", 5))), http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		expectProblem(t, server.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		c.startServer(backup.index, backup.disk.Restart())
+		server.expectWindow(t, 4)
+	})
+}
+
+func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, backup := c.getHolders()
+		owner.disk.FlipBit(owner.disk.GetUsedBytes()*8 - 100)
+		owner.expectWindow(t, 4)
+		if owner.options.Log.GetDamageCount() == 0 {
+			t.Fatal("the flipped bit damaged no record")
+		}
+		time.Sleep(time.Second)
+		backup.stop()
+		owner.expectWindow(t, 4)
+	})
+}
+
+func TestFullDiskHandsTheStreamOver(t *testing.T) {
+	for _, role := range []string{"owner", "backup"} {
+		t.Run(role, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, 1, 3)
+				c.servers[0].publishSegments(t, 0, 4)
+				full, backup := c.getHolders()
+				if role == "backup" {
+					full = backup
+				}
+				full.disk.SetCapacity(full.disk.GetUsedBytes())
+				full.publishSegments(t, 5, 8)
+				if c.getBystander() != full {
+					t.Fatalf("record = %+v, expected it not to name the full server", c.metadata.getRecord(testStream))
+				}
+				full.expectWindow(t, 8)
+			})
+		})
+	}
+}
+
+func TestDrainHandsOverTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].publishSegments(t, 0, 20)
+		owner, backup := c.getHolders()
+		successor := c.getBystander()
+		if err := owner.Drain(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		owner.stop()
+		successor.publishSegments(t, 21, 21)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if err := backup.Drain(ctx); err == nil {
+			t.Fatal("Drain() of one of the last two servers succeeded, expected an error")
+		}
+		successor.publishSegments(t, 22, 22)
+		backup.stop()
+		successor.expectWindow(t, 22)
+	})
+}
