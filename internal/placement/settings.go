@@ -1,6 +1,9 @@
 package placement
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Settings are the parameters of the policy that NewPolicy returns. docs/placement.md explains
 // them, and journal/placement-policy.md has the measurements behind the defaults.
@@ -49,3 +52,24 @@ const (
 	// startTimeout is how long a new replica may take to be reported and to become current.
 	startTimeout = 2 * time.Second
 )
+
+// Validate returns an error that names the first setting outside its range.
+func (s Settings) Validate() error {
+	for _, setting := range []struct {
+		name           string
+		value, minimum int64
+	}{
+		{"ViewersPerReplica", int64(s.ViewersPerReplica), 1},
+		{"ForecastHorizon", int64(s.ForecastHorizon), 0},
+		{"RedirectsPerReplica", int64(s.RedirectsPerReplica), 1},
+		{"MaxSpeculativeReplicas", int64(s.MaxSpeculativeReplicas), 0},
+		{"MaxFanOut", int64(s.MaxFanOut), 1},
+		{"MaxDepth", int64(s.MaxDepth), 2},
+		{"ShrinkDelay", int64(s.ShrinkDelay), 0},
+	} {
+		if setting.value < setting.minimum {
+			return fmt.Errorf("setting %s is %d, expected at least %d", setting.name, setting.value, setting.minimum)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package directory_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/directory"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/token"
+)
+
+const (
+	eastURL  = "http://east-directory-0"
+	chessURL = eastURL + "/v1/streams/chess/live"
+)
+
+func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startFixture(t)) })
+}
+
+// checkMatch returns the first group of pattern, which must match all of actual.
+func checkMatch(t *testing.T, actual, pattern string) string {
+	t.Helper()
+	groups := regexp.MustCompile("^" + pattern + "()$").FindStringSubmatch(actual)
+	if groups == nil {
+		t.Fatalf("%q does not match %q", actual, pattern)
+	}
+	return groups[1]
+}
+
+func TestFirstLookupWaitsForReportsAndPrefetches(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		location := f.lookUp(eastURL+"/v1/streams/CHESS/live?after=7", http.StatusTemporaryRedirect)
+		target := checkMatch(t, location, `http://(east-server-\d)/v1/streams/CHESS/live\?after=7`)
+		synctest.Wait()
+		if replicas := f.servers[cluster.NodeID(target)].ListReplicas(); len(replicas) != 1 || replicas[0].Source != "west-server-0" {
+			t.Errorf("replicas of the target = %+v, expected one that pulls from the owner", replicas)
+		}
+		checkMatch(t, f.lookUp(eastURL+"/hls/chess/index.m3u8", http.StatusTemporaryRedirect), "http://"+target+"/hls/chess/index.m3u8")
+	})
+}
+
+func TestLookupStatuses(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.metadata.setStream("ended", false)
+		f.lookUp(eastURL+"/v1/streams/unknown/live", http.StatusNotFound)
+		f.lookUp(eastURL+"/v1/streams/ended/live", http.StatusNotFound)
+		f.lookUp(eastURL+"/v1/streams/ended/live?after=4", http.StatusTemporaryRedirect)
+		f.lookUp(eastURL+"/v1/streams/a%20b/live", http.StatusBadRequest)
+		f.lookUp(chessURL+"?after=x", http.StatusBadRequest)
+		f.lookUp(chessURL+"?region=unknown&token=invalid", http.StatusTemporaryRedirect)
+		f.metadata.stopEtcd()
+		f.lookUp(eastURL+"/v1/streams/unknown/live", http.StatusServiceUnavailable)
+		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+	})
+}
+
+func TestResumeAvoidsTheServerOfItsToken(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for server, expected := range map[cluster.NodeID]string{"east-server-0": "east-server-1", "east-server-1": "east-server-0"} {
+			signed := f.signer.Sign(token.Claims{ViewerID: 1, Stream: "chess", Server: server, ExpiresAt: time.Now().Add(time.Minute)})
+			checkMatch(t, f.lookUp(chessURL+"?token="+signed, http.StatusTemporaryRedirect), "http://"+expected+"/.*"+regexp.QuoteMeta(signed))
+		}
+	})
+}
+
+func TestViewerReachesItsOwnRegion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		location := f.lookUp(chessURL+"?region=west", http.StatusTemporaryRedirect)
+		checkMatch(t, f.lookUp(location, http.StatusTemporaryRedirect), `http://west-server-0/v1/streams/chess/live\?region=west`)
+	})
+}
+
+func TestFullRegionSpillsAndFullClusterRefuses(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		setFreeBps := func(region string, freeBps int64) {
+			for _, member := range f.metadata.ListMembers(cluster.RoleServer, region) {
+				server := f.servers[member.ID]
+				server.updateState(func() { server.freeBps = freeBps })
+			}
+		}
+		setFreeBps("east", 0)
+		f.directories["west-directory-0"].stop()
+		time.Sleep(2 * time.Second)
+		checkMatch(t, f.lookUp(chessURL, http.StatusTemporaryRedirect), `http://west-server-\d/.*\?region=east`)
+		setFreeBps("west", 0)
+		time.Sleep(time.Second)
+		f.lookUp(chessURL, http.StatusServiceUnavailable)
+
+		time.AfterFunc(3*time.Second, func() { setFreeBps("east", capacityBps) })
+		f.lookUp(eastURL+"/hls/chess/index.m3u8", http.StatusTemporaryRedirect)
+	})
+}
+
+func TestUploadFailsOverFromPausedServer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const path = "/v1/streams/new/broadcasts/b/segments/0"
+		upload := func() string {
+			return checkMatch(t, f.sendRequest(http.MethodPut, eastURL+path, streamKey, "bytes", http.StatusOK).Body.String(), `(east-server-\d) PUT `+path+" bytes")
+		}
+		first := upload()
+		if second := upload(); second != first {
+			t.Errorf("uploads of one stream reached %s and %s", first, second)
+		}
+		f.servers[cluster.NodeID(first)].pauseServer(t)
+		startTime := time.Now()
+		if actual := upload(); actual == first || time.Since(startTime) > time.Second {
+			t.Errorf("upload reached %s after %v while %s is paused", actual, time.Since(startTime), first)
+		}
+	})
+}
+
+func TestForwardingChecksRequestsAndOutlivesUploader(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const uploadURL = eastURL + "/v1/streams/chess/broadcasts/b/segments/0"
+		f.sendRequest(http.MethodPut, uploadURL, "wrong", "bytes", http.StatusUnauthorized)
+		f.sendRequest(http.MethodPut, uploadURL, streamKey, strings.Repeat("x", maxSegmentBytes+1), http.StatusRequestEntityTooLarge)
+		checkMatch(t, f.sendRequest(http.MethodGet, eastURL+"/v1/streams/chess/segments/4", "", "", http.StatusOK).Body.String(), ".* GET .*/segments/4 ")
+		checkMatch(t, f.sendRequest(http.MethodDelete, chessURL+"?token=t", "", "", http.StatusOK).Body.String(), `.* DELETE .*/live\?token=t `)
+
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		response := httptest.NewRecorder()
+		f.directories["east-directory-0"].mux.ServeHTTP(response,
+			httptest.NewRequestWithContext(canceled, http.MethodPut, "/ingest/chess/"+streamKey+"/index0.ts", strings.NewReader("video")))
+		checkMatch(t, response.Body.String(), ".* PUT .*/index0.ts video")
+	})
+}
+
+func TestAdminListsReplicasOfReachableRegions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const statusURL = eastURL + "/v1/admin/streams/chess"
+		f.sendRequest(http.MethodGet, statusURL, "wrong", "", http.StatusUnauthorized)
+		f.sendRequest(http.MethodPost, statusURL+"/key", "", "", http.StatusUnauthorized)
+		f.sendRequest(http.MethodGet, eastURL+"/v1/admin/streams/unknown", adminToken, "", http.StatusNotFound)
+		checkMatch(t, f.sendRequest(http.MethodPost, statusURL+"/key", adminToken, "", http.StatusOK).Body.String(), `\{"key":"key-of-chess"\}\n`)
+
+		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+		f.lookUp("http://west-directory-1/v1/streams/chess/live", http.StatusTemporaryRedirect)
+		time.Sleep(placement.ReportInterval)
+		getStatus := func() (status directory.StreamStatus) {
+			if err := json.NewDecoder(f.sendRequest(http.MethodGet, statusURL, adminToken, "", http.StatusOK).Body).Decode(&status); err != nil {
+				t.Fatal(err)
+			}
+			return status
+		}
+		if status := getStatus(); status.Epoch != 3 || len(status.Replicas) != 2 || status.Replicas[1].Region != "west" || status.Replicas[1].ViewerCount != 5 {
+			t.Errorf("status = %+v, expected epoch 3 and five viewers in each region", status)
+		}
+		snapshot := f.directories["east-directory-0"].GetSnapshot(10)
+		if !slices.Equal(snapshot.TopStreams, []directory.StreamSnapshot{{Stream: "chess", ViewerCount: 5, ReplicaCount: 1}}) ||
+			snapshot.LookupCounts["redirected"] != 1 || !snapshot.Servers[1].Reporting || !slices.Equal(snapshot.SpillRegions, []string{"west"}) {
+			t.Errorf("snapshot = %+v, expected one lookup and one replica", snapshot)
+		}
+		f.directories["west-directory-0"].stop()
+		f.directories["west-directory-1"].stop()
+		if status := getStatus(); len(status.Replicas) != 1 || !slices.Equal(status.UnreachableRegions, []string{"west"}) {
+			t.Errorf("status = %+v, expected one replica and west unreachable", status)
+		}
+	})
+}
+
+func TestAgentFailsOverToOtherDirectoriesAndThenEtcd(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		server := f.servers["east-server-0"]
+		for _, stopped := range []cluster.NodeID{"east-directory-0", "east-directory-1", "west-directory-0", "west-directory-1"} {
+			if stopped != "west-directory-1" {
+				target, _, err := server.RouteViewer(t.Context(), placement.RouteRequest{Stream: "chess", ExcludedServer: server.id})
+				if err != nil || target.PublicURL == "" || target.ID == server.id {
+					t.Fatalf("route before %s stops = %+v, %v", stopped, target, err)
+				}
+			}
+			f.directories[stopped].stop()
+			if location, sources, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 || len(sources) == 0 {
+				t.Fatalf("location after %s stopped = %+v, %v, %v", stopped, location, sources, err)
+			}
+			if _, _, err := server.LocateStream(t.Context(), "unknown"); !errors.Is(err, cluster.ErrStreamUnknown) {
+				t.Fatalf("error for an unknown stream = %v, expected ErrStreamUnknown", err)
+			}
+		}
+		f.metadata.stopEtcd()
+		if _, _, err := server.LocateStream(t.Context(), "unknown"); err == nil || errors.Is(err, cluster.ErrStreamUnknown) {
+			t.Errorf("error without directories and etcd = %v, expected an unknown outcome", err)
+		}
+	})
+}
+
+func BenchmarkLookupHandler(b *testing.B) {
+	f := startFixture(b)
+	f.lookUp(chessURL, http.StatusTemporaryRedirect)
+	mux := f.directories["east-directory-0"].mux
+	b.ReportAllocs()
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		request := httptest.NewRequest(http.MethodGet, chessURL+"?region=east", nil)
+		for iterations.Next() {
+			mux.ServeHTTP(httptest.NewRecorder(), request)
+		}
+	})
+}

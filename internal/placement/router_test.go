@@ -1,0 +1,182 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+func TestNodesAgreeOnFirstReplicaAndPrefetchFromNearerOrigin(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	for _, policy := range f.policies {
+		decision := policy.RouteViewer(f.now, f.random, RouteRequest{Stream: testStream})
+		if len(decision.Commands) != 1 || decision.Commands[0].Server != decision.Target ||
+			!slices.Equal(decision.Commands[0].Sources, []cluster.NodeID{"near-server", "far-server"}) {
+			t.Fatalf("decision = %+v, expected one hold on the target with the nearer origin first", decision)
+		}
+		f.executeCommands(decision.Commands)
+	}
+	f.checkReplicaCount(1, 1)
+}
+
+func TestRaidSpreadsBeforeTheFirstReport(t *testing.T) {
+	f := newFixture(t, 150, DefaultSettings())
+	f.joinViewers(1, 3000)
+	for server, replica := range f.listReplicas() {
+		if replica.ViewerCount > 200 {
+			t.Errorf("%s has %d of 3000 viewers, expected at most 200", server, replica.ViewerCount)
+		}
+	}
+}
+
+func TestRaidFillsUnequalServersWithoutRefusal(t *testing.T) {
+	f := newFixture(t, 30, DefaultSettings())
+	slotCount := 0
+	for index, server := range f.servers {
+		server.slotCount = 300 + 100*index
+		slotCount += server.slotCount
+	}
+	f.advanceTime(PlanInterval)
+	if failedCount := f.joinViewers(50, slotCount*95/100/50); failedCount > 0 {
+		t.Errorf("%d joins failed at 95%% of the capacity, expected 0", failedCount)
+	}
+}
+
+func TestUnfollowedLookupsLeaveNoReplicaAndNoLoad(t *testing.T) {
+	f := newFixture(t, 8, DefaultSettings())
+	f.addSummary("near", 1000)
+	for tick := range 30 {
+		for range 4000 {
+			if target := f.lookUp(RouteRequest{}).Target; f.findServer(target) == nil {
+				t.Fatalf("target in tick %d = %q, expected a server of the region", tick, target)
+			}
+		}
+		f.advanceTime(PlanInterval)
+	}
+	f.checkReplicaCount(0, 0)
+}
+
+func TestSilentServerGetsNoViewers(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.joinViewers(5, 100)
+	f.servers[0].silent = true
+	f.advanceTime(ReportTimeout + PlanInterval)
+	for range 100 {
+		f.checkTarget(RouteRequest{}, f.servers[1].id)
+	}
+}
+
+func TestReplayedTokenReachesOneServerOtherThanItsOwn(t *testing.T) {
+	f := newFixture(t, 10, DefaultSettings())
+	f.joinViewers(20, 25)
+	f.advanceTime(5 * time.Second)
+	for excluded := range f.listReplicas() {
+		request := RouteRequest{Kind: ViewerDisplaced, ViewerID: 7, ExcludedServer: excluded}
+		expected := f.lookUp(request).Target
+		if expected == excluded || expected == "" {
+			t.Fatalf("target = %q for a viewer that leaves %q", expected, excluded)
+		}
+		for range 2000 {
+			f.checkTarget(request, expected)
+		}
+	}
+}
+
+func TestFullRegionSpillsToNearestRegionAndThenRefuses(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.servers[0].slotCount, f.servers[1].slotCount = 0, 0
+	f.addSummary("near", 1)
+	f.addSummary("far", 1)
+	f.policies = f.policies[:1]
+	f.advanceTime(PlanInterval)
+	f.checkTarget(RouteRequest{}, "near-server")
+	f.checkTarget(RouteRequest{}, "far-server")
+	hints := make(map[time.Duration]bool)
+	for range 20 {
+		decision := f.lookUp(RouteRequest{})
+		if decision.Target != "" || decision.RetryAfter < minRetryAfter {
+			t.Fatalf("decision = %+v, expected a refusal with a hint", decision)
+		}
+		hints[decision.RetryAfter] = true
+	}
+	if len(hints) < 10 {
+		t.Errorf("20 refusals have %d distinct hints, expected jitter", len(hints))
+	}
+	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1}, f.servers[0].id, f.servers[1].id)
+}
+
+func TestViewerOfAnotherRegionIsForwardedOnce(t *testing.T) {
+	f := newFixture(t, 1, DefaultSettings())
+	f.checkTarget(RouteRequest{Region: "far"}, f.servers[0].id) // No summary has arrived yet.
+	f.addSummary("far", 1000)
+	f.advanceTime(PlanInterval)
+	f.checkTarget(RouteRequest{Region: "far"}, "far-directory")
+	f.checkTarget(RouteRequest{Region: "far", Forwarded: true}, "far-server")
+}
+
+func TestCutOffRegionSendsViewersToOtherRegions(t *testing.T) {
+	for name, cutOff := range map[string]func(*fakeServer){
+		"stale replicas": func(server *fakeServer) { server.stale = true },
+		"no reports":     func(server *fakeServer) { server.silent = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, DefaultSettings())
+			f.joinViewers(1, 10)
+			cutOff(f.servers[0])
+			f.advanceTime(time.Second)
+			f.checkTarget(RouteRequest{}, "near-directory", "far-directory")
+			f.checkTarget(RouteRequest{Forwarded: true}, f.servers[0].id, "")
+			if summary := f.policies[0].SummarizeRegion(f.now, f.random); len(summary.Servers) > 0 {
+				t.Errorf("summary = %+v, expected no capacity", summary)
+			}
+			f.addSummary("near", 1000)
+			f.advanceTime(PlanInterval)
+			f.checkTarget(RouteRequest{}, "near-server")
+		})
+	}
+}
+
+func TestLookupsRunConcurrentlyWithReports(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	startTime := f.now
+	var lookups sync.WaitGroup
+	for seed := range uint64(4) {
+		lookups.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 2000 {
+				if f.policies[0].RouteViewer(startTime, random, RouteRequest{Stream: testStream}).Target == "" {
+					t.Error("lookup was refused in an empty region")
+					return
+				}
+				f.policies[0].ChooseSources(startTime, random, testStream, "server-003")
+			}
+		})
+	}
+	f.joinViewers(10, 100)
+	lookups.Wait()
+}
+
+func TestLookupOfHotStreamDoesNotAllocate(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	f.joinViewers(10, 500)
+	request := RouteRequest{Stream: testStream, Region: "home"}
+	if actual := testing.AllocsPerRun(100, func() { f.policies[0].RouteViewer(f.now, f.random, request) }); actual > 0 {
+		t.Errorf("allocations per lookup = %v, expected 0", actual)
+	}
+}
+
+func BenchmarkRouteViewer(b *testing.B) {
+	f := newFixture(b, 156, DefaultSettings())
+	f.joinViewers(10, 2000)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+		for iterations.Next() {
+			f.policies[0].RouteViewer(f.now, random, RouteRequest{Stream: testStream, Region: "home"})
+		}
+	})
+}
