@@ -41,6 +41,8 @@ type ReplicaStatus struct {
 	Server      string `json:"server"`
 	Region      string `json:"region"`
 	ViewerCount int    `json:"viewer_count"`
+	// Source is the server from which the replica pulls. It is empty on the owner and the backup.
+	Source string `json:"source"`
 }
 
 // NewAdmin validates options.

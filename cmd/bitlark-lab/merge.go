@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/runner/result"
+)
+
+type mergeCommand struct {
+	Results    []string      `arg:"" type:"existingfile" help:"Result file of each host."`
+	Report     string        `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
+	ClockError time.Duration `default:"50ms" help:"Bound on the difference between the clocks of any two hosts. Time limits that span hosts are relaxed by it."`
+}
+
+func (c *mergeCommand) Run() error {
+	if c.ClockError < 0 {
+		return fmt.Errorf("--clock-error is %v, expected 0s or more", c.ClockError)
+	}
+	merger, err := result.MergeFiles(c.Results)
+	if err != nil {
+		return err
+	}
+	return writeReport(merger, c.ClockError, c.Report)
+}
+
+// writeReport prints the report, and saves it unless path is empty. It fails if a promise is violated or a process failed.
+func writeReport(merger *result.Merger, clockError time.Duration, path string) error {
+	outcome, err := merger.BuildOutcome(clockError)
+	if err != nil {
+		return err
+	}
+	fmt.Print(outcome.FormatSummary())
+	if path != "" {
+		if err := outcome.Report.WriteFile(path); err != nil {
+			return err
+		}
+	}
+	if count := outcome.Report.ViolationCount; count > 0 {
+		return fmt.Errorf("%d violations of the promises", count)
+	}
+	if count := len(outcome.Details.Failures); count > 0 {
+		return fmt.Errorf("%d processes or faults failed", count)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/baseline"
+	"bitlark.example/bitlark/internal/lab/runner"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+)
+
+const minSecretLength = 16
+
+type runCommand struct {
+	Workload string  `arg:"" type:"existingfile" help:"Workload file."`
+	Scale    float64 `default:"1" help:"Factor for the counts of servers, streams and viewers."`
+	Seed     *uint64 `help:"Seed that replaces the workload's."`
+	Report   string  `type:"path" xor:"output" placeholder:"FILE" help:"Write the JSON report of a run on one machine to this file."`
+
+	baseline.Flags `embed:""`
+
+	SegmentBytes int           `default:"1500" help:"Bytes on the wire for a 1.5 MB segment. Links charge the full size."`
+	WarmUp       time.Duration `help:"Time in which the background load starts. The default follows from its size."`
+	RandomFaults time.Duration `placeholder:"INTERVAL" help:"Add seeded random faults, with this mean time from the end of one to the next."`
+
+	DataDir       string `type:"existingdir" placeholder:"DIR" help:"Where the run keeps its nodes' data until it ends. Default: the temporary directory."`
+	LogDir        string `type:"path" placeholder:"DIR" help:"Save the log of each process here."`
+	RecordHistory bool   `help:"Save every client exchange in the log directory, for the check command."`
+	Profile       bool   `help:"Save CPU and heap profiles of each process in the log directory."`
+
+	Hosts     []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
+	HostIndex int      `group:"Several hosts" help:"Index of this host in --hosts."`
+	StartAt   int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
+	Result    string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	p, options, err := c.buildPlan()
+	if err != nil {
+		return err
+	}
+	merger, err := runner.Run(ctx, p, options)
+	if err != nil {
+		return err
+	}
+	if c.Result != "" {
+		return merger.WriteFile(c.Result)
+	}
+	return writeReport(merger, 0, c.Report)
+}
+
+func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
+	spec := plan.Spec{
+		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags,
+		SegmentBytes: c.SegmentBytes, WarmUp: c.WarmUp, Hosts: []string{drawLoopbackAddress()},
+	}
+	options := runner.Options{
+		HostIndex: c.HostIndex, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,
+		RecordHistory: c.RecordHistory, Profile: c.Profile, Progress: os.Stderr,
+	}
+	if len(c.Hosts) > 0 {
+		spec.Hosts, spec.LoadStart, options.Secret = c.Hosts, time.Unix(c.StartAt, 0), os.Getenv("BITLARK_LAB_SECRET")
+	}
+	var readErr, executableErr error
+	spec.Workload, readErr = os.ReadFile(c.Workload)
+	options.Executable, executableErr = os.Executable()
+	if err := errors.Join(readErr, executableErr, c.checkFlags(spec, options)); err != nil {
+		return nil, options, err
+	}
+	p, err := plan.New(spec)
+	return p, options, err
+}
+
+func (c *runCommand) checkFlags(spec plan.Spec, options runner.Options) error {
+	switch {
+	case (c.RecordHistory || c.Profile) && c.LogDir == "":
+		return errors.New("--record-history and --profile require --log-dir")
+	case len(options.Secret) < minSecretLength:
+		return fmt.Errorf("BITLARK_LAB_SECRET has %d characters, expected at least %d and the same on every host", len(options.Secret), minSecretLength)
+	case len(c.Hosts) > 0 && time.Until(spec.LoadStart) <= 0:
+		return fmt.Errorf("--start-at is %d, expected a time after %d", c.StartAt, time.Now().Unix())
+	}
+	if _, err := os.Stat(filepath.Dir(cmp.Or(c.Report, c.Result))); err != nil {
+		return fmt.Errorf("directory of the output file: %w", err)
+	}
+	return nil
+}
+
+// drawLoopbackAddress returns a random address in 127.0.0.0/8, outside 127.0.0.0/16. Runs that
+// share a machine thereby use the same ports without a conflict.
+func drawLoopbackAddress() string {
+	var random [3]byte
+	rand.Read(random[:])
+	return netip.AddrFrom4([4]byte{127, 1 + random[0]%254, random[1], 1 + random[2]%254}).String()
+}

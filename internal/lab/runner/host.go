@@ -1,0 +1,223 @@
+// Package runner runs one host's share of a workload on real processes: its nodes, its load
+// workers and its faults. A run on one machine is a run with one host.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/runner/fault"
+	"bitlark.example/bitlark/internal/lab/runner/labnode"
+	"bitlark.example/bitlark/internal/lab/runner/load"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/result"
+	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+)
+
+const (
+	// workerStartTime lets the workers compute their schedules before the load starts.
+	workerStartTime = 500 * time.Millisecond
+	// workerStopTimeout bounds the workers' last fetches and the writing of their results.
+	workerStopTimeout = 2 * time.Minute
+)
+
+// Options holds the settings of one host.
+type Options struct {
+	HostIndex int
+	// Executable has the subcommands "node" and "worker".
+	Executable string
+	// Secret is the cluster secret and the admin token. All hosts must have the same.
+	Secret string
+	// DataDirectory is where the run creates, and finally removes, a directory of its own.
+	DataDirectory string
+	// LogDirectory, if not empty, receives the log of each process.
+	LogDirectory string
+	// RecordHistory and Profile add the workers' exchanges, and profiles of the measured period,
+	// to LogDirectory.
+	RecordHistory, Profile bool
+	Progress               io.Writer
+}
+
+type host struct {
+	options    Options
+	plan       *plan.Plan
+	clock      plan.Clock
+	directory  string
+	secretFile string
+	controller *controller
+	fleet      *fleet
+	workers    []*supervisedProcess
+	// processes holds the nodes and the workers.
+	processes []*supervisedProcess
+}
+
+// Run runs this host's share of p and returns its result. If p.LoadStart is zero, Run sets it
+// once the nodes are ready. No child process outlives the call.
+func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Merger, err error) {
+	if options.HostIndex < 0 || options.HostIndex >= len(p.Hosts) {
+		return nil, fmt.Errorf("host-index is %d, expected 0 to %d", options.HostIndex, len(p.Hosts)-1)
+	}
+	h := &host{options: options, plan: p}
+	defer func() { err = errors.Join(err, h.releaseResources()) }()
+	if err := h.createDirectories(); err != nil {
+		return nil, err
+	}
+	if h.controller, err = newController(p, options); err != nil {
+		return nil, err
+	}
+	h.fleet = h.newFleet()
+	if err := h.startNodes(ctx); err != nil {
+		return nil, err
+	}
+	if p.LoadStart.IsZero() {
+		p.LoadStart = time.Now().Add(workerStartTime + time.Second).Truncate(time.Second)
+	}
+	h.clock = p.NewClock()
+	if err := h.startWorkers(); err != nil {
+		return nil, err
+	}
+	part := h.runLoad(ctx)
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("run was interrupted: %w", context.Cause(ctx))
+	}
+	return h.mergeResults(part)
+}
+
+func (h *host) createDirectories() (err error) {
+	if h.options.LogDirectory != "" {
+		if err := os.MkdirAll(h.options.LogDirectory, 0o755); err != nil {
+			return fmt.Errorf("create log directory: %w", err)
+		}
+	}
+	if h.directory, err = os.MkdirTemp(h.options.DataDirectory, "bitlark-lab-"); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	h.secretFile = filepath.Join(h.directory, "secret")
+	return os.WriteFile(h.secretFile, []byte(h.options.Secret), 0o600)
+}
+
+// releaseResources kills every process, saves the logs and removes the data.
+func (h *host) releaseResources() error {
+	logs := make([]string, len(h.processes))
+	for index, supervised := range h.processes {
+		logs[index] = supervised.log.String() // Taken first, to omit the reactions to the shutdown.
+	}
+	var kills sync.WaitGroup
+	for _, supervised := range h.processes {
+		kills.Go(supervised.killProcess)
+	}
+	kills.Wait()
+	failures := []error{os.RemoveAll(h.directory)}
+	for index, supervised := range h.processes {
+		if h.options.LogDirectory != "" {
+			failures = append(failures, os.WriteFile(h.getLogPath(supervised.name+".log"), []byte(logs[index]), 0o644))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (h *host) getLogPath(name string) string { return filepath.Join(h.options.LogDirectory, name) }
+
+func (h *host) getResultPath(worker *supervisedProcess) string {
+	return filepath.Join(worker.options.Directory, "result")
+}
+
+// buildProfile returns nil unless profiles are requested.
+func (h *host) buildProfile(name string) *telemetry.Profile {
+	if !h.options.Profile {
+		return nil
+	}
+	return &telemetry.Profile{
+		PathPrefix: h.getLogPath(name), Start: h.clock.ConvertToTime(0), End: h.clock.ConvertToTime(h.plan.Scenario.Duration),
+	}
+}
+
+func (h *host) startWorkers() error {
+	for index := h.options.HostIndex; index < h.plan.WorkerCount; index += len(h.plan.Hosts) {
+		worker := h.addProcess(fmt.Sprintf("worker-%d", index), result.RoleWorker)
+		h.workers = append(h.workers, worker)
+		config := load.Config{
+			Spec: h.plan.Spec, Index: index, AdminToken: h.options.Secret,
+			ResultPath: h.getResultPath(worker), Profile: h.buildProfile(worker.name),
+		}
+		if h.options.RecordHistory {
+			config.HistoryPath = h.getLogPath(worker.name + ".history.jsonl")
+		}
+		if err := worker.startProcess(config); err != nil {
+			return err
+		}
+	}
+	for _, node := range h.fleet.nodes {
+		if err := node.sendCommand(labnode.Command{Profile: h.buildProfile(node.name)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runLoad injects the faults and observes the cluster until the workers have exited.
+func (h *host) runLoad(ctx context.Context) *result.Part {
+	part := &result.Part{Spec: h.plan.Spec, Hosts: []int{h.options.HostIndex}}
+	monitor := &monitor{host: h}
+	injector := &fault.Injector{
+		Plan: h.plan, Host: h.options.HostIndex, Fleet: h.fleet, GetStream: h.controller.getStream, OnChange: monitor.printEvent,
+	}
+	loadContext, stopLoad := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { monitor.printProgress(loadContext) })
+	tasks.Go(func() { part.RaidSamples = monitor.sampleRaidStream(loadContext) })
+	tasks.Go(func() {
+		var err error
+		if part.Faults, err = injector.Run(loadContext); err != nil {
+			part.Failures = append(part.Failures, err.Error())
+		}
+	})
+	waitContext, cancel := context.WithDeadline(ctx, h.clock.ConvertToTime(h.plan.GetEndTime()+workerStopTimeout))
+	defer cancel()
+	for _, worker := range h.workers {
+		if child := worker.getRunningChild(); child != nil {
+			stopKill := context.AfterFunc(waitContext, child.Kill)
+			_ = child.Wait() // mergeResults reports a failed worker.
+			stopKill()
+		}
+	}
+	// Fetches of other hosts may still need this host's nodes.
+	if len(h.plan.Hosts) > 1 {
+		h.clock.SleepUntil(ctx, h.plan.GetEndTime()+load.FetchRetryTime)
+	}
+	stopLoad()
+	tasks.Wait()
+	return part
+}
+
+func (h *host) mergeResults(part *result.Part) (*result.Merger, error) {
+	merger := result.NewMerger(h.plan)
+	// The sample that a process takes in the first half of a second describes the previous second.
+	secondCount := int((h.plan.Scenario.Duration + time.Second - 1) / time.Second)
+	from := h.clock.ConvertToTime(time.Second)
+	part.Seconds = make([]telemetry.Load, secondCount)
+	for _, supervised := range h.processes {
+		samples := supervised.series.ListSamples(from, from.Add(time.Duration(secondCount)*time.Second))
+		for _, sample := range samples {
+			part.Seconds[sample.At.Sub(from)/time.Second].Add(sample.Load)
+		}
+		part.Processes = append(part.Processes, supervised.summarizeUsage(h.options.HostIndex, samples))
+		part.Failures = append(part.Failures, supervised.listCrashes()...)
+	}
+	for _, worker := range h.workers {
+		workerPart, err := result.ReadFile(h.getResultPath(worker))
+		if err == nil {
+			err = merger.AddPart(workerPart)
+		}
+		if err != nil {
+			part.Failures = append(part.Failures, fmt.Sprintf("%s has no result: %v", worker.name, err))
+		}
+	}
+	return merger, merger.AddPart(part)
+}

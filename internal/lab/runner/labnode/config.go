@@ -1,0 +1,111 @@
+// Package labnode runs one node of the product behind emulated links, in a child of the lab.
+package labnode
+
+import (
+	"fmt"
+	"strings"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/lab/baseline"
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+)
+
+const bitsPerMegabit = 1e6
+
+// Config is the first JSON value on a node's standard input. Exactly one of Server, Directory and
+// Metadata is set.
+type Config struct {
+	Endpoint linksim.Endpoint
+	Links    LinkState
+	Policy   baseline.Flags
+
+	Server    *config.Server
+	Directory *config.Directory
+	Metadata  *config.Metadata
+	Proxy     linksim.MetadataProxy
+}
+
+// LinkState is the condition of a node's links.
+type LinkState struct {
+	RoundTrips plan.RoundTrips
+	Partition  linksim.Partition
+}
+
+// Command is each later JSON value on a node's standard input.
+type Command struct {
+	Links   *LinkState
+	Profile *telemetry.Profile
+}
+
+// Files names the files of one node. SecretFile holds the cluster secret, which is also the admin token.
+type Files struct {
+	DataDirectory, SecretFile string
+}
+
+// BuildConfig returns the configuration of node, with healthy links.
+func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
+	nodeConfig := Config{
+		Endpoint: linksim.Endpoint{Kind: linksim.Kind(node.Role), Region: node.Region},
+		Links:    LinkState{RoundTrips: p.BuildRoundTrips()},
+		Policy:   p.Policy,
+	}
+	common := config.Common{ID: string(node.ID), Listen: node.GetListenAddress(plan.PortPublic), SecretFile: files.SecretFile}
+	switch node.Role {
+	case cluster.RoleServer:
+		nodeConfig.Endpoint.RateBps = p.Scenario.ServerCapacityBps
+		nodeConfig.Server = buildServerSettings(p, buildMemberSettings(p, node, common), files)
+	case cluster.RoleDirectory:
+		settings := config.NewDefault[config.Directory]()
+		settings.Node, settings.AdminTokenFile = buildMemberSettings(p, node, common), files.SecretFile
+		nodeConfig.Directory = &settings
+	case cluster.RoleMetadata:
+		nodeConfig.Metadata, nodeConfig.Proxy = buildMetadataSettings(p, node, common, files)
+	}
+	return nodeConfig
+}
+
+func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common) config.Node {
+	region := p.Scenario.Regions[node.Region]
+	settings := config.NewDefault[config.Directory]().Node
+	settings.Common, settings.Region = common, region.Name
+	settings.Latitude, settings.Longitude = region.Coordinates.Latitude, region.Coordinates.Longitude
+	settings.PublicURL = node.GetURL(plan.PortPublic)
+	settings.PeerListen, settings.PeerAddress = node.GetListenAddress(plan.PortPeer), node.GetAddress(plan.PortPeer)
+	settings.PeerPlaintext = true // The link emulator must recognize segment bodies.
+	settings.EtcdEndpoints = p.ListNearestURLs(cluster.RoleMetadata, plan.PortEtcdClient, node.Region, 0)
+	return settings
+}
+
+func buildServerSettings(p *plan.Plan, member config.Node, files Files) *config.Server {
+	var maxBitrateBps int64
+	for _, stream := range p.Scenario.Streams {
+		maxBitrateBps = max(maxBitrateBps, stream.BitrateBps)
+	}
+	settings := config.NewDefault[config.Server]()
+	settings.Node, settings.DataDir = member, files.DataDirectory
+	settings.CapacityMbps = float64(p.ShrinkSize(p.Scenario.ServerCapacityBps)) / bitsPerMegabit
+	settings.MaxBitrateMbps = float64(p.ShrinkSize(maxBitrateBps)+1) / bitsPerMegabit
+	settings.MaxSlotsPerAddress = 0 // Thousands of viewers share the address of each worker.
+	return &settings
+}
+
+func buildMetadataSettings(p *plan.Plan, node plan.Node, common config.Common, files Files) (*config.Metadata, linksim.MetadataProxy) {
+	proxy := linksim.MetadataProxy{
+		Name: common.ID, PeerAddresses: make(map[string]string),
+		ClientAddress: node.GetListenAddress(plan.PortEtcdClient), EtcdClientAddress: node.GetListenAddress(plan.PortEtcdPrivate),
+	}
+	var members []string
+	for _, member := range p.ListNodes(func(other plan.Node) bool { return other.Role == cluster.RoleMetadata }) {
+		proxy.PeerAddresses[string(member.ID)] = member.GetAddress(plan.PortPeer)
+		members = append(members, fmt.Sprintf("%s=%s", member.ID, linksim.GetMetadataPeerURL(string(member.ID))))
+	}
+	proxy.PeerAddresses[common.ID] = node.GetListenAddress(plan.PortPeer)
+	settings := config.NewDefault[config.Metadata]()
+	settings.Common, settings.DataDir, settings.InitialCluster = common, files.DataDirectory, strings.Join(members, ",")
+	settings.ClientListenURL, settings.ClientURL = "http://"+proxy.EtcdClientAddress, node.GetURL(plan.PortEtcdClient)
+	settings.PeerListenURL, settings.PeerURL = linksim.GetMetadataPeerURL(common.ID), linksim.GetMetadataPeerURL(common.ID)
+	return &settings, proxy
+}

@@ -1,0 +1,58 @@
+package labnode
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+)
+
+// Gauges of a server.
+const (
+	metricViewers     = "bitlark_delivery_viewers"
+	metricReservedBps = "bitlark_delivery_reserved_bps"
+	metricReplicas    = "bitlark_replica_count"
+	metricUnrepaired  = "bitlark_ingest_unrepaired_segments"
+)
+
+// loadReader derives the telemetry of a node from its emulator and its metrics.
+type loadReader struct {
+	emulator *linksim.Emulator
+	metrics  prometheus.Gatherer
+	// capacityBps is in the node's own units. It is 0 unless the node is a server.
+	capacityBps float64
+	previous    linksim.ByteCounts
+}
+
+func (r *loadReader) readLoad() (telemetry.Load, error) {
+	var total linksim.ByteCounts
+	for receiver, counts := range r.emulator.GetTraffic() {
+		if receiver != linksim.KindClient {
+			total.ControlBytes += counts.ControlBytes
+			total.PayloadBytes += counts.PayloadBytes
+		}
+	}
+	load := telemetry.Load{ControlBytes: total.ControlBytes - r.previous.ControlBytes}
+	copyBytes := total.PayloadBytes - r.previous.PayloadBytes
+	r.previous = total
+	if r.capacityBps == 0 {
+		return load, nil
+	}
+
+	families, err := r.metrics.Gather()
+	if err != nil {
+		return telemetry.Load{}, fmt.Errorf("gather metrics: %w", err)
+	}
+	gauges := make(map[string]float64)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			gauges[family.GetName()] += metric.GetGauge().GetValue()
+		}
+	}
+	load.CopyBytes = copyBytes
+	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
+	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps
+	return load, nil
+}

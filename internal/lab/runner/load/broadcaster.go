@@ -1,0 +1,146 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+const (
+	// keyLeadTime is how long before its start a later broadcast requests its key.
+	keyLeadTime   = 2 * time.Second
+	keyRetryDelay = 500 * time.Millisecond
+)
+
+// broadcaster publishes one stream.
+type broadcaster struct {
+	worker  *worker
+	index   int
+	stream  *workload.Stream
+	fetcher *fetcher
+	// transport records each upload in the history.
+	transport    http.RoundTripper
+	requestCount atomic.Int64
+}
+
+func (w *worker) runBroadcaster(ctx context.Context, streamIndex int, fetcher *fetcher) {
+	stream := &w.scenario.Streams[streamIndex]
+	publishContext, cancel := context.WithDeadline(ctx, w.clock.ConvertToTime(w.plan.GetEndTime()))
+	defer cancel()
+	connections := w.newPooledTransport(stream.HomeRegion)
+	defer connections.CloseIdleConnections()
+	b := &broadcaster{worker: w, index: streamIndex, stream: stream, fetcher: fetcher, transport: w.recorder.WrapPublisherTransport(connections)}
+
+	startAt, keyAt := stream.StartAt, stream.StartAt-keyLeadTime
+	if stream.StartAt == 0 {
+		startAt = spreadEvenly(streamIndex, w.plan.Timeline.LoadStart, w.plan.Timeline.BroadcastRampEnd)
+		keyAt = startAt
+	}
+	key, hasKey := b.requestKey(publishContext, connections, keyAt)
+	if !hasKey {
+		return
+	}
+	for _, event := range w.scenario.Events {
+		if event.Type == workload.EventBroadcasterRestart && event.Stream == streamIndex {
+			// The broadcaster crashes: it abandons its upload and does not end the broadcast.
+			crashContext, crash := context.WithDeadline(publishContext, w.clock.ConvertToTime(event.At))
+			b.publishSegments(crashContext, key, startAt)
+			crash()
+			connections.CloseIdleConnections()
+			startAt = event.At + event.Gap
+		}
+	}
+	b.publishSegments(publishContext, key, startAt)
+}
+
+func (b *broadcaster) listDirectoryURLs() []string {
+	return b.worker.directories.GetURLs(b.stream.HomeRegion, b.index)
+}
+
+func (b *broadcaster) requestKey(ctx context.Context, transport http.RoundTripper, at time.Duration) (string, bool) {
+	w := b.worker
+	admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: b.listDirectoryURLs(), Token: w.config.AdminToken, Transport: transport})
+	if err != nil {
+		w.meter.recordError("create admin client", err)
+		return "", false
+	}
+	for ; w.clock.SleepUntil(ctx, at); at = w.clock.GetElapsed() + keyRetryDelay {
+		key, err := admin.RotateKey(ctx, b.stream.Name)
+		if err == nil {
+			return key, true
+		}
+		w.meter.recordRetry("key", err)
+	}
+	return "", false
+}
+
+// publishSegments runs one broadcast from startAt until ctx or the stream ends. Segments complete
+// on schedule however late the earlier ones are acknowledged.
+func (b *broadcaster) publishSegments(ctx context.Context, key string, startAt time.Duration) {
+	w := b.worker
+	publisher, err := client.NewPublisher(client.PublisherOptions{
+		URLs: b.listDirectoryURLs(), Stream: b.stream.Name, Key: key, BitrateBps: w.plan.ShrinkSize(b.stream.BitrateBps),
+		Transport: b, OnRetry: func(cause error) { w.meter.recordRetry("upload", cause) },
+	})
+	if err != nil {
+		w.meter.recordError("create publisher", err)
+		return
+	}
+	fullBytes := b.stream.GetSegmentBytes()
+	body := linksim.BodySpec{Series: rand.Uint32(), Bytes: int(w.plan.ShrinkSize(fullBytes)), FullBytes: int(fullBytes)}
+	for at := startAt; at < b.stream.EndAt; at = b.computeNextUploadTime(at) {
+		if !w.clock.SleepUntil(ctx, at) {
+			return
+		}
+		b.publishSegment(ctx, publisher, at, body)
+		body.Index++
+	}
+	if w.clock.SleepUntil(ctx, b.stream.EndAt) {
+		if err := publisher.Close(ctx); err != nil && ctx.Err() == nil {
+			w.meter.recordError("end broadcast", err)
+		}
+	}
+}
+
+// computeNextUploadTime returns the first time after at that has the stream's phase.
+func (b *broadcaster) computeNextUploadTime(at time.Duration) time.Duration {
+	sincePhase := ((at-b.stream.Phase)%workload.SegmentDuration + workload.SegmentDuration) % workload.SegmentDuration
+	return at - sincePhase + workload.SegmentDuration
+}
+
+func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publisher, completedAt time.Duration, body linksim.BodySpec) {
+	w := b.worker
+	b.requestCount.Store(0)
+	startedAt := w.clock.GetElapsed()
+	number, err := publisher.Publish(ctx, client.Segment{
+		Body: linksim.GenerateBody(body), Duration: workload.SegmentDuration, CompletedAt: w.clock.ConvertToTime(completedAt),
+	})
+	if err != nil && ctx.Err() != nil {
+		return
+	}
+	now := w.clock.GetElapsed()
+	upload := measuredUpload{startedAt: startedAt, latency: now - startedAt, outageEvent: workload.None}
+	upload.transferTime = time.Duration(body.FullBytes) * 8 * time.Second / linksim.ReferenceRateBps
+	if b.requestCount.Load() > 1 {
+		upload.outageEvent = findRecentOutage(w.scenario, min(now, startedAt+workload.SegmentDuration))
+	}
+	if err != nil {
+		w.meter.recordError("publish", err)
+		upload.latency = workload.Never
+	} else {
+		b.fetcher.scheduleFetches(b.index, number)
+	}
+	w.meter.recordUpload(upload)
+}
+
+// RoundTrip counts the attempts of the upload in progress.
+func (b *broadcaster) RoundTrip(request *http.Request) (*http.Response, error) {
+	b.requestCount.Add(1)
+	return b.transport.RoundTrip(request)
+}

@@ -1,0 +1,100 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/wire"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// One segment in fetchSampleRatio of an unselected stream is fetched.
+	fetchSampleRatio = 20
+	// maxFetchAge keeps a fetch and its retries inside the window.
+	maxFetchAge = segment.WindowDuration - FetchRetryTime - 5*time.Second
+	// FetchRetryTime is how long a fetch is retried after 503 responses and failures.
+	FetchRetryTime      = 15 * time.Second
+	fetchRetryDelay     = 500 * time.Millisecond
+	fetchAttemptTimeout = 4 * time.Second
+)
+
+// fetcher checks promise 1 by fetching acknowledged segments from the window.
+type fetcher struct {
+	worker *worker
+	ctx    context.Context
+}
+
+// scheduleFetches fetches a sample of the segments at a random age. A segment of a stream that an
+// event selects is always fetched, and once more as late as the window and the run allow.
+func (f *fetcher) scheduleFetches(stream int, number uint64) {
+	w := f.worker
+	now, isSelected := w.clock.GetElapsed(), w.scenario.Streams[stream].Selected
+	scheduleFetch := func(at time.Duration) {
+		w.clients.Go(func() {
+			if at < w.plan.GetEndTime() && w.clock.SleepUntil(f.ctx, at) {
+				f.fetchSegment(w.scenario.Streams[stream].Name, number)
+			}
+		})
+	}
+	if isSelected || rand.N(fetchSampleRatio) == 0 {
+		scheduleFetch(now + rand.N(min(maxFetchAge, w.scenario.Duration)))
+	}
+	if isSelected {
+		scheduleFetch(min(now+maxFetchAge, w.scenario.Duration+rand.N(plan.Tail/2)))
+	}
+}
+
+// fetchSegment asks the directories of a random region first, and others after each failure.
+func (f *fetcher) fetchSegment(stream string, number uint64) {
+	w := f.worker
+	region := rand.N(len(w.scenario.Regions))
+	connection := wire.NewTransport(w.newDialer(region, linksim.ReferenceRateBps))
+	defer connection.Close()
+	httpClient := &http.Client{Transport: connection}
+	directoryURLs := w.directories.GetURLs(region, int(number))
+	fetch := history.Fetch{Stream: stream, Number: number, StartedAt: w.clock.GetTime()}
+	deadline := w.clock.GetElapsed() + FetchRetryTime
+	for directoryURL := directoryURLs[0]; ; directoryURL = directoryURLs[rand.N(len(directoryURLs))] {
+		status, body, err := f.requestSegment(httpClient, fmt.Sprintf("%s/v1/streams/%s/segments/%d", directoryURL, stream, number))
+		if fetch.Status = status; err == nil {
+			fetch.Content = history.IdentifyContent(body)
+			break
+		}
+		w.meter.recordRetry("fetch", err)
+		retryAt := w.clock.GetElapsed() + fetchRetryDelay
+		if retryAt > deadline || !w.clock.SleepUntil(f.ctx, retryAt) {
+			break
+		}
+	}
+	w.recorder.RecordFetch(fetch)
+}
+
+// requestSegment returns an error if the outcome is unknown. The status is 0 without a response.
+func (f *fetcher) requestSegment(httpClient *http.Client, url string) (status int, body []byte, err error) {
+	ctx, cancel := context.WithTimeout(f.ctx, fetchAttemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return 0, nil, err
+	}
+	if response.StatusCode >= http.StatusInternalServerError {
+		return response.StatusCode, nil, fmt.Errorf("GET %s: status %d: %s", url, response.StatusCode, body)
+	}
+	return response.StatusCode, body, nil
+}

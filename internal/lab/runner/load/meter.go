@@ -1,0 +1,230 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/result"
+	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+// meter accumulates the figures of one worker. It is safe for concurrent use.
+type meter struct {
+	plan     *plan.Plan
+	scenario *workload.Scenario
+	clock    plan.Clock
+	logger   *slog.Logger
+	// nodeRegions maps a node ID to its region, and nearestRegions a region to its nearest other one.
+	nodeRegions    map[string]int
+	nearestRegions []int
+	waitingCount   atomic.Int64
+
+	mu      sync.Mutex // Guards the fields below.
+	figures *result.ClientFigures
+	load    telemetry.Load
+}
+
+type measuredDelivery struct {
+	at                      time.Duration
+	fullBytes, skippedCount int64
+	isSlow                  bool
+	// lag is the time since the segment was saved. It stands for lagWeight deliveries.
+	lag       time.Duration
+	lagWeight int64
+}
+
+type measuredUpload struct {
+	// latency is from startedAt to the acknowledgement, or workload.Never.
+	startedAt, latency time.Duration
+	// transferTime is the least time that the body takes on the broadcaster's link.
+	transferTime time.Duration
+	// outageEvent is the index of the fault that forced a second attempt, or workload.None.
+	outageEvent int
+}
+
+func newMeter(p *plan.Plan, logger *slog.Logger) *meter {
+	m := &meter{
+		plan: p, scenario: p.Scenario, clock: p.NewClock(), logger: logger,
+		nodeRegions: make(map[string]int), figures: result.NewClientFigures(p.Scenario),
+	}
+	for _, node := range p.Nodes {
+		m.nodeRegions[string(node.ID)] = node.Region
+	}
+	for region := range p.Scenario.Regions {
+		regions := p.ListNearestRegions(region)
+		m.nearestRegions = append(m.nearestRegions, regions[min(1, len(regions)-1)])
+	}
+	return m
+}
+
+func (m *meter) isMeasured(at time.Duration) bool { return at >= 0 && at < m.scenario.Duration }
+
+func (m *meter) readLoad() (telemetry.Load, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	load := m.load
+	m.load = telemetry.Load{}
+	load.WaitingViewerCount = int(m.waitingCount.Load())
+	return load, nil
+}
+
+func (m *meter) recordLag(lag time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.figures.ScheduleLag.RecordDuration(lag, 1)
+}
+
+// recordJoin records the end of a join. server is "" if the viewer was never served.
+func (m *meter) recordJoin(join report.Join, server string, fullBytes int64) {
+	m.waitingCount.Add(-1)
+	if serverRegion, found := m.nodeRegions[server]; found && serverRegion != join.Region {
+		// The floor of the nearest other region is at most that of the nearest region with room.
+		join.SpillFloor = linksim.ComputeJoinFloor(linksim.ClientRoundTrip+workload.LocalRoundTrip, linksim.Path{
+			RoundTrip: linksim.ClientRoundTrip + m.scenario.ComputeRoundTrip(join.Region, m.nearestRegions[join.Region]),
+			RateBps:   linksim.ReferenceRateBps,
+		}, fullBytes)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if join.ArrivedAt >= 0 {
+		m.figures.Measurements.RecordJoin(m.scenario, join)
+	} else if !join.Slow && join.Latency > -join.ArrivedAt {
+		m.figures.LateInitialViewerCount++
+	}
+}
+
+func (m *meter) recordDelivery(delivery measuredDelivery) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.load.DeliveryCount++
+	if !m.isMeasured(delivery.at) {
+		return
+	}
+	measurements := m.figures.Measurements
+	measurements.RecordDeliveries(delivery.at, 1, delivery.fullBytes)
+	if delivery.lagWeight > 0 {
+		measurements.SavedToDelivered.RecordDuration(delivery.lag, delivery.lagWeight)
+	}
+	if delivery.isSlow {
+		measurements.SlowViewerSkippedSegmentCount += delivery.skippedCount
+	} else {
+		measurements.SkippedSegmentCount += delivery.skippedCount
+	}
+}
+
+func (m *meter) recordMove(at time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.isMeasured(at) {
+		m.figures.Measurements.MovedViewerCount++
+	}
+}
+
+func (m *meter) recordAdmittedRefusal(region int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.figures.AdmittedRefusalCounts[m.scenario.Regions[region].Name]++
+}
+
+// recordResume records the first segment, at resumedAt or never, of a viewer that event displaced.
+func (m *meter) recordResume(event int, resumedAt time.Duration) {
+	latency := resumedAt
+	if resumedAt != workload.Never {
+		latency -= m.scenario.Events[event].At
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	recordLatency(latency, &m.figures.Measurements.DisplacedResume, &m.figures.GetRecovery(event).Resume)
+}
+
+func (m *meter) recordUpload(upload measuredUpload) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.load.UploadCount++
+	measurements := m.figures.Measurements
+	switch {
+	case !m.isMeasured(upload.startedAt):
+	case upload.outageEvent != workload.None:
+		recordLatency(upload.latency, &measurements.FailoverAcknowledgement, &m.figures.GetRecovery(upload.outageEvent).Acknowledgement)
+	case upload.latency == workload.Never:
+		measurements.UploadAcknowledgement.RecordInfinite()
+	default:
+		measurements.UploadAcknowledgement.RecordDuration(upload.latency-upload.transferTime, 1)
+	}
+}
+
+func (m *meter) recordLookup(latency time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	recordLatency(latency, &m.figures.Measurements.Lookup)
+}
+
+// recordRetry counts a failure after which the client of operation tries again.
+func (m *meter) recordRetry(operation string, cause error) {
+	m.countFailure(m.figures.RetryCounts, operation, cause)
+}
+
+// recordError counts a failure that the client could not handle.
+func (m *meter) recordError(operation string, cause error) {
+	m.countFailure(m.figures.ErrorCounts, operation, cause)
+}
+
+// countFailure logs only the 1st, 2nd, 4th and so on failure of each class and of each second.
+func (m *meter) countFailure(counts map[string]int64, operation string, cause error) {
+	class := operation + ": " + classifyFailure(cause)
+	m.mu.Lock()
+	counts[class]++
+	m.load.RetryCount++
+	isLogged := bits.OnesCount64(uint64(counts[class])) == 1 || bits.OnesCount64(uint64(m.load.RetryCount)) == 1
+	count := counts[class]
+	if isResourceFailure(cause) {
+		m.figures.ResourceFailureCount++
+	}
+	m.mu.Unlock()
+	if isLogged {
+		m.logger.Warn(class, "run_time", m.clock.GetElapsed().Round(time.Millisecond), "count", count, "error", cause)
+	}
+}
+
+// isResourceFailure reports whether the worker itself ran out of files or ports.
+func isResourceFailure(cause error) bool {
+	return errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE) || errors.Is(cause, syscall.EADDRNOTAVAIL)
+}
+
+// classifyFailure maps cause to one of a bounded set of names.
+func classifyFailure(cause error) string {
+	if problem, isProblem := errors.AsType[*client.Problem](cause); isProblem {
+		return fmt.Sprintf("%d %s", problem.Status, problem.Type)
+	}
+	if code, isSystemError := errors.AsType[syscall.Errno](cause); isSystemError {
+		return code.Error()
+	}
+	for _, known := range []error{client.ErrStalled, client.ErrDigestMismatch, client.ErrSegmentDropped, context.DeadlineExceeded} {
+		if errors.Is(cause, known) {
+			return known.Error()
+		}
+	}
+	return "other"
+}
+
+func recordLatency(latency time.Duration, histograms ...*report.Histogram) {
+	for _, histogram := range histograms {
+		if latency == workload.Never {
+			histogram.RecordInfinite()
+		} else {
+			histogram.RecordDuration(latency, 1)
+		}
+	}
+}

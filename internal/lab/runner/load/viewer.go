@@ -1,0 +1,211 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/wire"
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+// silentConnectionTime is how long a viewer that has gone silent keeps its connection open.
+const silentConnectionTime = 30 * time.Second
+
+// viewerSession is the state of one viewer. Its goroutine owns every field except hasLeft.
+type viewerSession struct {
+	worker   *worker
+	schedule workload.Viewer
+	viewer   *client.Viewer
+	// transport records each exchange in the history.
+	transport http.RoundTripper
+	hasLeft   atomic.Bool
+
+	stream int
+	// join is the arrival or switch in progress while isJoining is true.
+	join      report.Join
+	isJoining bool
+	// isMoving is true from a redirect or failure of an admitted viewer to its next segment.
+	isMoving bool
+	// displacingEvent is the index of the fault that took the viewer's server, or workload.None.
+	displacingEvent int
+}
+
+func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
+	if schedule.JoinAt >= 0 {
+		w.meter.recordLag(w.clock.GetElapsed() - schedule.JoinAt)
+	}
+	stream := &w.scenario.Streams[schedule.Stream]
+	rateBps := int64(linksim.ReferenceRateBps)
+	if schedule.Slow {
+		rateBps = stream.BitrateBps / 2
+	}
+	connection := wire.NewTransport(w.newDialer(schedule.Region, rateBps))
+	defer connection.Close()
+	record := w.recorder.NewViewer(history.ViewerInfo{ID: uint64(schedule.Index) + 1, Region: schedule.Region, SlowLink: schedule.Slow})
+	defer record.Close()
+	session := &viewerSession{worker: w, schedule: schedule, transport: record.WrapTransport(connection), displacingEvent: workload.None}
+	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
+	var err error
+	session.viewer, err = client.NewViewer(client.ViewerOptions{
+		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index), Stream: stream.Name,
+		Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
+	})
+	if err != nil {
+		w.meter.recordError("create viewer", err)
+		return
+	}
+
+	watchContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	leaveTimer := time.AfterFunc(w.plan.GetEndTime()-w.clock.GetElapsed(), func() {
+		record.Close()
+		session.hasLeft.Store(true)
+		if !schedule.Silent || !session.isLeavingEarly() {
+			stopWatching()
+		}
+	})
+	defer leaveTimer.Stop()
+	session.watchStreams(watchContext, leaveTimer)
+	session.recordIncomplete()
+	record.Close()
+	switch {
+	case !session.isLeavingEarly():
+	case schedule.Silent:
+		w.clock.SleepUntil(ctx, min(w.clock.GetElapsed()+silentConnectionTime, w.plan.GetEndTime()))
+	default:
+		_ = session.viewer.Close(ctx) // The slot expires if the server is unreachable.
+	}
+}
+
+func (s *viewerSession) isLeavingEarly() bool {
+	return s.worker.clock.GetElapsed() < s.worker.plan.GetEndTime()
+}
+
+// watchStreams receives segments until the viewer leaves or its broadcast ends. A viewer neither
+// leaves nor switches before its first segment, so a slow join is never dropped from the figures.
+func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer) {
+	w, switches := s.worker, s.schedule.Switches
+	for !s.hasLeft.Load() && ctx.Err() == nil {
+		nextContext, cancel := ctx, func() {}
+		if len(switches) > 0 && !s.isJoining {
+			nextContext, cancel = context.WithDeadline(ctx, w.clock.ConvertToTime(switches[0].At))
+		}
+		delivery, err := s.viewer.Next(nextContext)
+		cancel()
+		switch {
+		case err == nil:
+			if s.isJoining && len(switches) == 0 && s.schedule.LeaveAt != workload.Never {
+				leaveTimer.Reset(s.schedule.LeaveAt - w.clock.GetElapsed())
+			}
+			s.observeDelivery(delivery)
+		case ctx.Err() != nil:
+		case errors.Is(err, context.DeadlineExceeded) && len(switches) > 0:
+			s.beginJoin(switches[0].At, switches[0].Stream, true)
+			switches = switches[1:]
+			_ = s.viewer.Switch(w.scenario.Streams[s.stream].Name) // The name is valid and the viewer is open.
+		case errors.Is(err, client.ErrBroadcastEnded) || errors.Is(err, client.ErrStreamOffline):
+			if w.clock.GetElapsed() >= w.scenario.Streams[s.stream].EndAt {
+				return
+			}
+			w.meter.recordError("watch a running broadcast", err)
+		default:
+			w.meter.recordError("watch", err)
+		}
+	}
+}
+
+func (s *viewerSession) beginJoin(at time.Duration, stream int, isRaid bool) {
+	s.stream, s.isJoining = stream, true
+	s.join = report.Join{ArrivedAt: at, Region: s.schedule.Region, Raid: isRaid, Slow: s.schedule.Slow}
+	s.worker.meter.waitingCount.Add(1)
+}
+
+// RoundTrip counts the redirects and refusals that the client handles by itself.
+func (s *viewerSession) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.transport.RoundTrip(request)
+	switch {
+	case err != nil:
+	case response.StatusCode == http.StatusTemporaryRedirect && s.isJoining:
+		s.join.RedirectCount++
+	case response.StatusCode == http.StatusTemporaryRedirect && !s.isMoving:
+		s.isMoving = true
+		s.worker.meter.recordMove(s.worker.clock.GetElapsed())
+	case response.StatusCode == http.StatusServiceUnavailable && s.isJoining:
+		s.join.Refused = true
+	case response.StatusCode == http.StatusServiceUnavailable && !s.schedule.Slow:
+		s.worker.meter.recordAdmittedRefusal(s.schedule.Region)
+	}
+	return response, err
+}
+
+func (s *viewerSession) observeRetry(cause error, _ time.Duration) {
+	if s.hasLeft.Load() {
+		return
+	}
+	s.worker.meter.recordRetry("viewer", cause)
+	_, isResponse := errors.AsType[*client.Problem](cause)
+	if !isResponse && !s.isJoining && !s.isMoving && !s.schedule.Slow {
+		s.displacingEvent = findRecentOutage(s.worker.scenario, s.worker.clock.GetElapsed())
+	}
+	s.isMoving = true
+}
+
+func (s *viewerSession) observeDelivery(delivery client.Delivery) {
+	w := s.worker
+	now := w.clock.GetElapsed()
+	stream, shards := &w.scenario.Streams[s.stream], w.shards[s.stream]
+	measured := measuredDelivery{
+		at: now, fullBytes: stream.GetSegmentBytes(), skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
+	}
+	// Only the broadcaster's worker knows when a segment was saved. Its viewers stand for all shards.
+	if shards.Home == w.config.Index && !s.isJoining && !s.schedule.Slow {
+		if availableAt, found := w.recorder.GetAvailableAt(stream.Name, delivery.Number); found {
+			measured.lag, measured.lagWeight = now-w.clock.ConvertToElapsed(availableAt), int64(shards.Count)
+		}
+	}
+	w.meter.recordDelivery(measured)
+	if s.isJoining {
+		s.join.Latency = now - s.join.ArrivedAt
+		w.meter.recordJoin(s.join, delivery.Server, stream.GetSegmentBytes())
+	}
+	if s.displacingEvent != workload.None {
+		w.meter.recordResume(s.displacingEvent, now)
+	}
+	s.isJoining, s.isMoving, s.displacingEvent = false, false, workload.None
+}
+
+// recordIncomplete counts a join or a resume that never completed as infinite. A resume that the
+// viewer's own departure or the end of the run cut short within the 6 s bound is not counted.
+func (s *viewerSession) recordIncomplete() {
+	w := s.worker
+	if s.isJoining {
+		s.join.Latency = workload.Never
+		w.meter.recordJoin(s.join, "", 0)
+	}
+	if s.displacingEvent != workload.None && w.clock.GetElapsed() > w.scenario.Events[s.displacingEvent].At+outageEffectTime {
+		w.meter.recordResume(s.displacingEvent, workload.Never)
+	}
+}
+
+// outageEffectTime is how long after a kill or a pause a client's failure is attributed to it.
+const outageEffectTime = 6 * time.Second
+
+// findRecentOutage returns the index of the newest kill or pause within outageEffectTime before
+// at, or workload.None.
+func findRecentOutage(scenario *workload.Scenario, at time.Duration) int {
+	for index := len(scenario.Events) - 1; index >= 0; index-- {
+		event := &scenario.Events[index]
+		isOutage := event.Type == workload.EventKill || event.Type == workload.EventPause
+		if isOutage && event.At <= at && at <= event.At+outageEffectTime {
+			return index
+		}
+	}
+	return workload.None
+}

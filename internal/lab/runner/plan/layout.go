@@ -1,0 +1,168 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	// Ports stay below the ephemeral range, so that a restarted node finds its ports free.
+	firstPort    = 10000
+	portLimit    = 16384
+	portsPerNode = 4
+
+	directoriesPerRegion = 3
+	smallMetadataCount   = 3
+	largeMetadataCount   = 5
+)
+
+// Node is one process of the cluster.
+type Node struct {
+	ID   cluster.NodeID
+	Role cluster.Role
+	// Region and Host are indexes of Scenario.Regions and Spec.Hosts.
+	Region, Host int
+	HostName     string
+	BasePort     int
+}
+
+// Port names one listener of a Node.
+type Port int
+
+// Listeners of a Node.
+const (
+	// PortPublic serves HTTP.
+	PortPublic Port = iota
+	// PortPeer accepts other nodes, or other etcd members.
+	PortPeer
+	// PortEtcdClient is the emulated client port of a metadata node.
+	PortEtcdClient
+	// PortEtcdPrivate is where etcd itself listens, behind PortEtcdClient.
+	PortEtcdPrivate
+)
+
+// GetAddress returns the host:port at which other processes reach port.
+func (n Node) GetAddress(port Port) string {
+	return net.JoinHostPort(n.HostName, strconv.Itoa(n.BasePort+int(port)))
+}
+
+// GetURL returns the base URL of port.
+func (n Node) GetURL(port Port) string { return "http://" + n.GetAddress(port) }
+
+// GetListenAddress returns the address to bind for port. A host that is named by an IP address
+// binds only that address, so runs on different loopback addresses share a machine.
+func (n Node) GetListenAddress(port Port) string {
+	if net.ParseIP(n.HostName) == nil {
+		n.HostName = "0.0.0.0"
+		if port == PortEtcdPrivate {
+			n.HostName = "127.0.0.1"
+		}
+	}
+	return n.GetAddress(port)
+}
+
+// placeNodes gives each host a contiguous range of the servers, so that a host belongs to about one
+// region. A region's directory and metadata nodes are spread over the hosts of its servers.
+func (p *Plan) placeNodes() error {
+	regions := p.Scenario.Regions
+	firstServers := make([]int, len(regions)+1)
+	for index, region := range regions {
+		firstServers[index+1] = firstServers[index] + region.ServerCount
+	}
+	nodeCounts := make([]int, len(p.Hosts))
+	addNode := func(role cluster.Role, region, ordinal, adjacentServer int) {
+		host := (firstServers[region] + adjacentServer) * len(p.Hosts) / firstServers[len(regions)]
+		p.Nodes = append(p.Nodes, Node{
+			ID: cluster.NodeID(fmt.Sprintf("%s-%s-%d", role, regions[region].Name, ordinal)), Role: role,
+			Region: region, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],
+		})
+		nodeCounts[host]++
+	}
+
+	largestRegions := p.sortRegions(func(region int) int64 { return -int64(regions[region].ServerCount) })
+	metadataCount := smallMetadataCount
+	if len(regions) >= largeMetadataCount {
+		metadataCount = largeMetadataCount
+	}
+	for index := range metadataCount {
+		region := largestRegions[index%len(regions)]
+		addNode(cluster.RoleMetadata, region, index, regions[region].ServerCount-1)
+	}
+	for region := range regions {
+		for index := range directoriesPerRegion {
+			addNode(cluster.RoleDirectory, region, index, index*regions[region].ServerCount/directoriesPerRegion)
+		}
+	}
+	for region := range regions {
+		for index := range regions[region].ServerCount {
+			addNode(cluster.RoleServer, region, index, index)
+		}
+	}
+	if limit := (portLimit - firstPort) / portsPerNode; slices.Max(nodeCounts) > limit {
+		return fmt.Errorf("one host would run %d nodes, expected at most %d", slices.Max(nodeCounts), limit)
+	}
+	return nil
+}
+
+// sortRegions returns the region indexes, ascending by getKey.
+func (p *Plan) sortRegions(getKey func(region int) int64) []int {
+	indexes := make([]int, len(p.Scenario.Regions))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(getKey(a), getKey(b)) })
+	return indexes
+}
+
+// ListNearestRegions returns all region indexes, ascending by round-trip time from origin.
+func (p *Plan) ListNearestRegions(origin int) []int {
+	return p.sortRegions(func(region int) int64 { return int64(p.Scenario.ComputeRoundTrip(origin, region)) })
+}
+
+// ListNodes returns the nodes for which isSelected is true.
+func (p *Plan) ListNodes(isSelected func(Node) bool) []Node {
+	var nodes []Node
+	for _, node := range p.Nodes {
+		if isSelected(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// ListNearestURLs returns the URLs of port on the nodes with role, ascending by distance from
+// region. Within each region the order is rotated by rotation, which spreads clients over nodes.
+func (p *Plan) ListNearestURLs(role cluster.Role, port Port, region, rotation int) []string {
+	var urls []string
+	for _, nearby := range p.ListNearestRegions(region) {
+		nodes := p.ListNodes(func(node Node) bool { return node.Role == role && node.Region == nearby })
+		for index := range nodes {
+			urls = append(urls, nodes[(index+rotation)%len(nodes)].GetURL(port))
+		}
+	}
+	return urls
+}
+
+// DirectoryLists holds every preference list of directory URLs, indexed by region and rotation.
+type DirectoryLists [][directoriesPerRegion][]string
+
+// BuildDirectoryLists returns lists that any number of clients can share.
+func (p *Plan) BuildDirectoryLists() DirectoryLists {
+	lists := make(DirectoryLists, len(p.Scenario.Regions))
+	for region := range lists {
+		for rotation := range directoriesPerRegion {
+			lists[region][rotation] = p.ListNearestURLs(cluster.RoleDirectory, PortPublic, region, rotation)
+		}
+	}
+	return lists
+}
+
+// GetURLs returns the preference list of the client with clientIndex in region.
+func (l DirectoryLists) GetURLs(region, clientIndex int) []string {
+	return l[region][clientIndex%directoriesPerRegion]
+}

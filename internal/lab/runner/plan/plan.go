@@ -1,0 +1,114 @@
+// Package plan derives the layout and the timeline of a lab run from its settings. Every process
+// on every host computes the same plan, so hosts need no channel between them.
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/baseline"
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+// ReferenceSegmentBytes is the full size of a segment at 6 Mbit/s.
+const ReferenceSegmentBytes = 1_500_000
+
+// Spec holds the settings that all hosts of a run share.
+type Spec struct {
+	// Workload is the text of the workload file.
+	Workload []byte
+	Scale    float64
+	// Seed replaces the file's seed if it is not nil.
+	Seed *uint64
+	// RandomFaultInterval is the mean time between added random faults, or 0 for none.
+	RandomFaultInterval time.Duration
+	Policy              baseline.Flags
+	// SegmentBytes is the size on the wire of a segment of ReferenceSegmentBytes.
+	SegmentBytes int
+	// WarmUp is the time from LoadStart to the measured period, or 0 to derive it from the counts.
+	WarmUp time.Duration
+	Hosts  []string
+	// LoadStart is when the workers begin, in whole seconds. All nodes are ready by then.
+	LoadStart time.Time
+}
+
+// Plan is immutable, except that a run on one host sets LoadStart once its nodes are ready.
+type Plan struct {
+	Spec
+	Scenario *workload.Scenario
+	// Nodes holds the metadata nodes, then the directory nodes, then the servers.
+	Nodes []Node
+	// WorkerCount is a multiple of the host count. Worker i runs on host i modulo the host count.
+	WorkerCount int
+	Timeline    Timeline
+}
+
+// New validates spec and derives its plan.
+func New(spec Spec) (*Plan, error) {
+	if len(spec.Hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(spec.Hosts)))) != len(spec.Hosts) {
+		return nil, fmt.Errorf("hosts are %q, expected one or more distinct names", spec.Hosts)
+	}
+	if spec.SegmentBytes < linksim.MinBodyBytes || spec.SegmentBytes > ReferenceSegmentBytes {
+		return nil, fmt.Errorf("segment-bytes is %d, expected %d to %d", spec.SegmentBytes, linksim.MinBodyBytes, ReferenceSegmentBytes)
+	}
+	if _, err := spec.Policy.Resolve(); err != nil {
+		return nil, err
+	}
+	file, err := workload.ParseFile(spec.Workload)
+	if err != nil {
+		return nil, fmt.Errorf("workload: %w", err)
+	}
+	if spec.Seed != nil {
+		file.Seed = *spec.Seed
+	}
+	if err := addRandomFaults(file, spec.RandomFaultInterval); err != nil {
+		return nil, err
+	}
+	p := &Plan{Spec: spec}
+	if p.Scenario, err = workload.NewScenario(file, spec.Scale); err != nil {
+		return nil, err
+	}
+	if err := p.checkScaledUnits(); err != nil {
+		return nil, err
+	}
+	if err := p.placeNodes(); err != nil {
+		return nil, err
+	}
+	if err := p.checkHostTargets(); err != nil {
+		return nil, err
+	}
+	p.WorkerCount = computeWorkerCount(p.Scenario, len(spec.Hosts))
+	p.Timeline, err = buildTimeline(p.Scenario, len(spec.Hosts), spec.WarmUp)
+	return p, err
+}
+
+func (p *Plan) checkScaledUnits() error {
+	for _, stream := range p.Scenario.Streams {
+		if bodyBytes := p.ShrinkSize(stream.GetSegmentBytes()); bodyBytes < linksim.MinBodyBytes {
+			return fmt.Errorf("segment-bytes %d leaves %d bytes for a segment at %d bit/s, expected at least %d",
+				p.SegmentBytes, bodyBytes, stream.BitrateBps, linksim.MinBodyBytes)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkHostTargets() error {
+	for _, event := range p.Scenario.Events {
+		if event.Target.Host >= len(p.Hosts) {
+			return fmt.Errorf("the event at %v targets host %d, expected an index below %d", event.At, event.Target.Host, len(p.Hosts))
+		}
+	}
+	return nil
+}
+
+// ShrinkSize converts a full-size byte count or bit rate to the units that the nodes see.
+func (p *Plan) ShrinkSize(fullSize int64) int64 {
+	return fullSize * int64(p.SegmentBytes) / ReferenceSegmentBytes
+}
+
+// HasNodeTarget reports whether event is a fault that hits nodes.
+func HasNodeTarget(event workload.Event) bool {
+	return event.Type == workload.EventKill || event.Type == workload.EventPause || event.Type == workload.EventPartition
+}

@@ -1,0 +1,105 @@
+// Package process starts and signals the child processes of a lab run.
+package process
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// sendTimeout bounds a write to a child that does not read its input, such as a paused one.
+const sendTimeout = time.Second
+
+// Options describes a child process.
+type Options struct {
+	Executable string
+	Arguments  []string
+	// Directory is the working directory.
+	Directory string
+	// Environment holds NAME=value entries that are added to the parent's environment.
+	Environment []string
+	// Output receives the standard output. Log receives the standard error.
+	Output, Log io.Writer
+}
+
+// Child is a running or exited child process. It reads JSON values from its standard input.
+type Child struct {
+	command *exec.Cmd
+	input   *os.File
+	killed  atomic.Bool
+	exited  chan struct{}
+	exitErr error // Written before exited is closed.
+}
+
+// Start starts a child that the kernel kills when this process dies. The child has its own
+// process group, so that an interrupt from the terminal reaches only the parent.
+func Start(options Options) (*Child, error) {
+	inputReader, inputWriter, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("create input pipe: %w", err)
+	}
+	defer inputReader.Close()
+	command := exec.Command(options.Executable, options.Arguments...)
+	command.Dir = options.Directory
+	command.Env = append(os.Environ(), options.Environment...)
+	command.Stdin, command.Stdout, command.Stderr = inputReader, options.Output, options.Log
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := command.Start(); err != nil {
+		inputWriter.Close()
+		return nil, fmt.Errorf("start %s %v: %w", options.Executable, options.Arguments, err)
+	}
+	child := &Child{command: command, input: inputWriter, exited: make(chan struct{})}
+	go func() {
+		child.exitErr = command.Wait()
+		inputWriter.Close()
+		close(child.exited)
+	}()
+	return child, nil
+}
+
+// Send writes message to the child's standard input as one line of JSON.
+func (c *Child) Send(message any) error {
+	if err := c.input.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return fmt.Errorf("send to process %d: %w", c.command.Process.Pid, err)
+	}
+	return json.NewEncoder(c.input).Encode(message)
+}
+
+// Pause stops the child with SIGSTOP.
+func (c *Child) Pause() error { return c.command.Process.Signal(syscall.SIGSTOP) }
+
+// Resume continues a paused child.
+func (c *Child) Resume() error { return c.command.Process.Signal(syscall.SIGCONT) }
+
+// Kill sends SIGKILL and returns after the child has exited.
+func (c *Child) Kill() {
+	if !c.HasExited() {
+		c.killed.Store(true)
+		_ = c.command.Process.Kill() // It fails only if the child has exited meanwhile.
+	}
+	<-c.exited
+}
+
+// HasExited reports whether the child has exited.
+func (c *Child) HasExited() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// HasExitedByItself reports whether the child has exited without a call of Kill.
+func (c *Child) HasExitedByItself() bool { return c.HasExited() && !c.killed.Load() }
+
+// Wait returns the exit error after the child has exited.
+func (c *Child) Wait() error {
+	<-c.exited
+	return c.exitErr
+}

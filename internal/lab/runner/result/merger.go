@@ -1,0 +1,113 @@
+package result
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+)
+
+// Merger sums the parts of one run.
+type Merger struct {
+	plan    *plan.Plan
+	sum     Part
+	checker *history.Checker
+}
+
+// NewMerger returns an empty Merger for the run of p.
+func NewMerger(p *plan.Plan) *Merger {
+	client := NewClientFigures(p.Scenario)
+	return &Merger{
+		plan: p, checker: history.NewChecker(),
+		sum: Part{Spec: p.Spec, Client: client, Seconds: make([]telemetry.Load, len(client.Measurements.Seconds))},
+	}
+}
+
+// MergeFiles returns the sum of the results at paths, which must come from one run.
+func MergeFiles(paths []string) (*Merger, error) {
+	var merger *Merger
+	for _, path := range paths {
+		part, err := ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if merger == nil {
+			p, err := plan.New(part.Spec)
+			if err != nil {
+				return nil, fmt.Errorf("result %s: %w", path, err)
+			}
+			merger = NewMerger(p)
+		}
+		if err := merger.AddPart(part); err != nil {
+			return nil, fmt.Errorf("result %s: %w", path, err)
+		}
+	}
+	return merger, nil
+}
+
+// AddPart adds part. Its Client and History may be nil.
+func (m *Merger) AddPart(part *Part) error {
+	if !isSameRun(m.sum.Spec, part.Spec) {
+		return errors.New("it belongs to a run with other settings or another start time")
+	}
+	for _, host := range part.Hosts {
+		if slices.Contains(m.sum.Hosts, host) {
+			return fmt.Errorf("the result of host %d is given twice", host)
+		}
+	}
+	if part.History != nil {
+		if err := m.checker.ReadSummary(bytes.NewReader(part.History)); err != nil {
+			return err
+		}
+	}
+	if part.Client != nil {
+		m.sum.Client.Merge(part.Client)
+	}
+	for second, load := range part.Seconds {
+		m.sum.Seconds[second].Add(load)
+	}
+	for _, fault := range part.Faults {
+		m.addFault(fault)
+	}
+	m.sum.Hosts = append(m.sum.Hosts, part.Hosts...)
+	m.sum.Processes = append(m.sum.Processes, part.Processes...)
+	m.sum.RaidSamples = append(m.sum.RaidSamples, part.RaidSamples...)
+	m.sum.Failures = append(m.sum.Failures, part.Failures...)
+	return nil
+}
+
+func isSameRun(first, second plan.Spec) bool {
+	encodeSpec := func(spec plan.Spec) []byte {
+		spec.LoadStart = spec.LoadStart.UTC()
+		encoded, _ := json.Marshal(spec) // A Spec that plan.New accepts is always encodable.
+		return encoded
+	}
+	return bytes.Equal(encodeSpec(first), encodeSpec(second))
+}
+
+// addFault joins the records that several hosts have of one event.
+func (m *Merger) addFault(fault Fault) {
+	index, found := slices.BinarySearchFunc(m.sum.Faults, fault.Event, func(known Fault, event int) int { return known.Event - event })
+	if !found {
+		m.sum.Faults = slices.Insert(m.sum.Faults, index, fault)
+		return
+	}
+	known := &m.sum.Faults[index]
+	known.Nodes = slices.Concat(known.Nodes, fault.Nodes)
+	known.Start, known.End = min(known.Start, fault.Start), max(known.End, fault.End)
+}
+
+// WriteFile saves the sum for a further merge.
+func (m *Merger) WriteFile(path string) error {
+	var summary bytes.Buffer
+	if err := m.checker.WriteSummary(&summary); err != nil {
+		return fmt.Errorf("summarize history: %w", err)
+	}
+	m.sum.History = summary.Bytes()
+	return m.sum.WriteFile(path)
+}

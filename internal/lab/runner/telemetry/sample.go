@@ -1,0 +1,95 @@
+// Package telemetry carries the measurements that each child process sends to its parent once a
+// second, as lines of JSON on its standard output.
+package telemetry
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Sample describes one process. Counters cover the time since the process's previous sample.
+type Sample struct {
+	// At lies in the first half of a wall-clock second, unless the process was delayed.
+	At      time.Time
+	CPUTime time.Duration
+	// MemoryBytes is resident anonymous memory, which excludes the executable's shared pages.
+	MemoryBytes int64
+	Load
+}
+
+// Load holds the fields of a Sample that can be summed over processes.
+type Load struct {
+	// ControlBytes and CopyBytes are sent to other nodes. CopyBytes is payload at full size.
+	ControlBytes int64 `json:",omitempty"`
+	CopyBytes    int64 `json:",omitempty"`
+	// ViewerCount is the number of slots of a server.
+	ViewerCount  int `json:",omitempty"`
+	ReplicaCount int `json:",omitempty"`
+	// UnrepairedCount is the number of window segments that have no second copy.
+	UnrepairedCount int `json:",omitempty"`
+	// ReservedShare is the ratio of reserved viewer bitrate to capacity. Add keeps the highest.
+	ReservedShare float64 `json:",omitempty"`
+
+	// The remaining fields are those of a worker.
+	WaitingViewerCount int   `json:",omitempty"`
+	DeliveryCount      int64 `json:",omitempty"`
+	UploadCount        int64 `json:",omitempty"`
+	RetryCount         int64 `json:",omitempty"`
+}
+
+// Add accumulates other.
+func (l *Load) Add(other Load) {
+	l.ControlBytes += other.ControlBytes
+	l.CopyBytes += other.CopyBytes
+	l.ViewerCount += other.ViewerCount
+	l.ReplicaCount += other.ReplicaCount
+	l.UnrepairedCount += other.UnrepairedCount
+	l.ReservedShare = max(l.ReservedShare, other.ReservedShare)
+	l.WaitingViewerCount += other.WaitingViewerCount
+	l.DeliveryCount += other.DeliveryCount
+	l.UploadCount += other.UploadCount
+	l.RetryCount += other.RetryCount
+}
+
+// SendSamples writes a Sample of this process to output each second, until ctx ends.
+func SendSamples(ctx context.Context, output io.Writer, readLoad func() (Load, error)) error {
+	self, err := procfs.Self()
+	if err != nil {
+		return fmt.Errorf("open the process's /proc entry: %w", err)
+	}
+	// A random phase keeps the processes of a host from sampling at the same instant.
+	origin := time.Now()
+	origin = origin.Add(rand.N(time.Second/2) - time.Duration(origin.Nanosecond()))
+	encoder := json.NewEncoder(output)
+	var previousCPUTime time.Duration
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second - time.Since(origin)%time.Second):
+		}
+		sample := Sample{At: origin.Add(time.Since(origin))}
+		stat, err := self.Stat()
+		if err != nil {
+			return fmt.Errorf("read CPU time: %w", err)
+		}
+		status, err := self.NewStatus()
+		if err != nil {
+			return fmt.Errorf("read memory use: %w", err)
+		}
+		cpuTime := time.Duration(stat.CPUTime() * float64(time.Second))
+		sample.CPUTime, sample.MemoryBytes, previousCPUTime = cpuTime-previousCPUTime, int64(status.RssAnon), cpuTime
+		if sample.Load, err = readLoad(); err != nil {
+			return err
+		}
+		if err := encoder.Encode(sample); err != nil {
+			return fmt.Errorf("send sample: %w", err)
+		}
+	}
+}
