@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -12,7 +13,12 @@ import (
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
-const simProgressInterval = 30 * time.Second
+const (
+	simProgressInterval = 30 * time.Second
+	// Nearly all of the heap is long-lived, so frequent collections would free little.
+	simGCPercent        = 400
+	simMemoryLimitBytes = 14 << 30
+)
 
 type simCommand struct {
 	Workload string  `arg:"" type:"existingfile" help:"Workload file."`
@@ -45,6 +51,10 @@ func (c *simCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer pprof.StopCPUProfile()
+	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(simGCPercent)
+		debug.SetMemoryLimit(simMemoryLimitBytes)
 	}
 	result, err := simulator.Simulate(ctx, scenario, simulator.Options{
 		Policy: policy, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle,

@@ -26,7 +26,7 @@ func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer)
 		s.startDelivery(at, t)
 		return
 	}
-	r, stream := s.region, t.replica.stream
+	r := s.region
 	var item *egress.Item[transfer]
 	if count := len(r.freeItems); count > 0 {
 		item, r.freeItems = r.freeItems[count-1], r.freeItems[:count-1]
@@ -34,8 +34,8 @@ func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer)
 		item = new(egress.Item[transfer])
 	}
 	now := s.advanceQueueTime(at)
-	deadline := stream.getSaveTime(t.number) + liveStartDeadline - r.simulation.startAt
-	*item = egress.Item[transfer]{Class: class, Bytes: int(stream.segmentBytes), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
+	deadline := t.getSaveTime(t.number) + liveStartDeadline - r.simulation.startAt
+	*item = egress.Item[transfer]{Class: class, Bytes: int(t.segmentBytes), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
 	s.queue.Push(now, item)
 	s.startGrants(at)
 }
@@ -56,7 +56,7 @@ func (s *server) startGrants(at time.Duration) {
 // startDelivery puts t on the link. A first segment is on a new connection, so it starts after the
 // time that slow start would leave the connection idle at the link's current fair share.
 func (s *server) startDelivery(at time.Duration, t transfer) {
-	segmentBytes := t.replica.stream.segmentBytes
+	segmentBytes := t.segmentBytes
 	if t.slot == nil || t.slot.state != slotReceivingFirst {
 		s.link.startFlow(&s.link.viewers, at, segmentBytes, t)
 		return
@@ -68,7 +68,7 @@ func (s *server) startDelivery(at time.Duration, t transfer) {
 
 // startCopy sends t to other servers. Copies never wait for the scheduler.
 func (s *server) startCopy(at time.Duration, t transfer) {
-	segmentBytes := t.replica.stream.segmentBytes
+	segmentBytes := t.segmentBytes
 	s.link.startFlow(&s.link.copies, at, segmentBytes, t)
 	if s.queue != nil {
 		s.queue.Charge(s.advanceQueueTime(at), int(segmentBytes)*int(t.count))
@@ -86,14 +86,14 @@ func (s *server) advanceStep() {
 }
 
 func (s *server) finishDelivery(at time.Duration, t transfer) {
-	r, stream := s.region, t.replica.stream
-	r.measurements.RecordDeliveries(at, int64(t.count), stream.segmentBytes)
+	r := s.region
+	r.measurements.RecordDeliveries(at, int64(t.count), t.segmentBytes)
 	if t.slot != nil && t.slot.state == slotReceivingFirst {
 		t.slot.finishFirstSegment(at+t.slot.roundTrip/2, t.number)
 		return
 	}
 	if r.simulation.isMeasured(at) {
-		lag := at + getClientRoundTrip(r, r)/2 - stream.getSaveTime(t.number)
+		lag := at + getClientRoundTrip(r, r)/2 - t.getSaveTime(t.number)
 		r.measurements.SavedToDelivered.RecordDuration(lag, int64(t.count))
 		if lag > freshnessLimit {
 			r.lateDeliveryCount += int64(t.count)

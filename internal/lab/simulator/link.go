@@ -10,6 +10,7 @@ const referenceByteRate = linksim.ReferenceRateBps / 8
 
 // transfer is one segment for count receivers.
 type transfer struct {
+	segmentSchedule
 	replica *replica
 	// slot is set if the receiver is one viewer, and subscriber if it is one server. With neither,
 	// the receivers are all established viewers or all subscribers of replica.

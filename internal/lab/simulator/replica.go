@@ -13,7 +13,7 @@ const noSegment = math.MinInt32
 // replica is one stream on one server. Other regions read only server and stream.
 type replica struct {
 	server *server
-	stream *stream
+	segmentSchedule
 	// newestNumber arrived at receivedAt.
 	newestNumber int32
 	// establishedCount is the number of slots that have their first segment. They receive each
@@ -30,6 +30,7 @@ type replica struct {
 	// waitingSlots wait for the first segment of the replica.
 	waitingSlots []*slot
 
+	stream        *stream
 	slots         []*slot
 	admittedCount uint64
 	heldUntil     time.Duration
@@ -40,7 +41,7 @@ type replica struct {
 }
 
 func (s *server) addReplica(at time.Duration, stream *stream) *replica {
-	added := &replica{server: s, stream: stream, newestNumber: noSegment, heldUntil: at}
+	added := &replica{server: s, stream: stream, segmentSchedule: stream.segmentSchedule, newestNumber: noSegment, heldUntil: at}
 	s.replicas[stream.index] = added
 	added.markChanged()
 	if s.region.simulation.isMeasured(at) {
@@ -92,6 +93,10 @@ func (r *replica) removeFromServer(at time.Duration) {
 	r.unsubscribe(at)
 }
 
+func (r *replica) newTransfer(number, receiverCount int32) transfer {
+	return transfer{segmentSchedule: r.segmentSchedule, replica: r, number: number, count: receiverCount}
+}
+
 // receiveSegment forwards segment number to the subscribers and the viewers.
 func (r *replica) receiveSegment(at time.Duration, number int32) {
 	if r.isRemoved {
@@ -114,10 +119,10 @@ func (r *replica) receiveSegment(at time.Duration, number int32) {
 		copyCount++ // The save at the backup.
 	}
 	if copyCount > 0 {
-		s.startCopy(at, transfer{replica: r, number: number, count: int32(copyCount)})
+		s.startCopy(at, r.newTransfer(number, int32(copyCount)))
 	}
 	if r.establishedCount > 0 {
-		s.sendToViewers(at, egress.ClassLive, transfer{replica: r, number: number, count: r.establishedCount})
+		s.sendToViewers(at, egress.ClassLive, r.newTransfer(number, r.establishedCount))
 	}
 	for _, waiting := range r.waitingSlots {
 		if waiting.state == slotWaiting {

@@ -60,7 +60,9 @@ func (s *slot) startDelivery(at time.Duration) {
 func (s *slot) sendFirstSegment(at time.Duration) {
 	at = max(at, s.viewer.join.admittedAt)
 	s.state, s.viewer.join.segmentReadyAt = slotReceivingFirst, at
-	s.replica.server.sendToViewers(at, egress.ClassFirst, transfer{replica: s.replica, slot: s, number: s.replica.newestNumber, count: 1})
+	first := s.replica.newTransfer(s.replica.newestNumber, 1)
+	first.slot = s
+	s.replica.server.sendToViewers(at, egress.ClassFirst, first)
 }
 
 // finishFirstSegment ends the join, and sends the segments that have arrived in the meantime.
@@ -71,7 +73,7 @@ func (s *slot) finishFirstSegment(at time.Duration, number int32) {
 	if number < target.newestNumber {
 		target.server.region.scheduleCall(target.server.region, at+s.roundTrip/2, func(at time.Duration) {
 			if s.state == slotEstablished {
-				target.server.sendToViewers(at, egress.ClassLive, transfer{replica: target, number: number + 1, count: 1})
+				target.server.sendToViewers(at, egress.ClassLive, target.newTransfer(number+1, 1))
 			}
 		})
 	}

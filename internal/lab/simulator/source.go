@@ -102,7 +102,9 @@ func (s *server) acceptSubscriber(at time.Duration, child *replica) {
 	if number := parent.newestNumber; number != noSegment {
 		own.scheduleCall(own, max(at, connection.readyAt)+delay, func(at time.Duration) {
 			if !parent.isRemoved {
-				s.startCopy(at, transfer{replica: parent, subscriber: child, number: number, count: 1})
+				first := parent.newTransfer(number, 1)
+				first.subscriber = child
+				s.startCopy(at, first)
 			}
 		})
 	}

@@ -12,10 +12,16 @@ import (
 // backupRegionCount is the number of nearest regions over which backups are spread.
 const backupRegionCount = 3
 
-// stream changes only at a barrier. Segment n is saved at phase + n*workload.SegmentDuration.
-type stream struct {
+// segmentSchedule states that segment n is saved at phase + n*workload.SegmentDuration. Replicas
+// and transfers have a copy of it, because cache misses dominate the run time.
+type segmentSchedule struct {
 	phase        time.Duration
 	segmentBytes int64
+}
+
+// stream changes only at a barrier.
+type stream struct {
+	segmentSchedule
 	// No segment is saved before savesResumeAt.
 	savesResumeAt time.Duration
 	index         int
@@ -24,12 +30,12 @@ type stream struct {
 	owner, backup *server
 }
 
-func (s *stream) getSaveTime(number int32) time.Duration {
+func (s segmentSchedule) getSaveTime(number int32) time.Duration {
 	return s.phase + time.Duration(number)*workload.SegmentDuration
 }
 
 // getNewestNumber returns the last segment whose save time is not after at.
-func (s *stream) getNewestNumber(at time.Duration) int32 {
+func (s segmentSchedule) getNewestNumber(at time.Duration) int32 {
 	number := int32((at - s.phase) / workload.SegmentDuration)
 	if s.getSaveTime(number) > at {
 		number--
@@ -40,7 +46,7 @@ func (s *stream) getNewestNumber(at time.Duration) int32 {
 func (s *simulation) addStreams() {
 	for index, spec := range s.scenario.Streams {
 		added := &stream{
-			index: index, phase: spec.Phase, segmentBytes: spec.GetSegmentBytes(), savesResumeAt: s.startAt,
+			index: index, segmentSchedule: segmentSchedule{spec.Phase, spec.GetSegmentBytes()}, savesResumeAt: s.startAt,
 			location: cluster.StreamLocation{Stream: spec.Name, BitrateBps: spec.BitrateBps},
 		}
 		s.streams, s.streamsByName[spec.Name] = append(s.streams, added), added

@@ -17,6 +17,8 @@ const (
 	failureBackoff = 100 * time.Millisecond
 	// maxHopCount limits the redirects by full servers.
 	maxHopCount = 3
+	// maxRetryJitter bounds the retry hint of a server that does not redirect.
+	maxRetryJitter = 3 * time.Second
 )
 
 // viewer belongs to the region that handles its current request, or that has its slot.
@@ -167,7 +169,7 @@ func (v *viewer) sendToServer(current *region, at time.Duration, target *server)
 func (s *server) routeElsewhere(at time.Duration, v *viewer, request placement.RouteRequest) placement.Decision {
 	d := s.region.chooseDirectory()
 	if v.join.hopCount++; v.join.hopCount > maxHopCount || d == nil || s.state != nodeRunning {
-		return placement.Decision{RetryAfter: time.Second + s.region.drawDuration(time.Second)}
+		return placement.Decision{RetryAfter: s.region.drawDuration(maxRetryJitter)}
 	}
 	request.ExcludedServer = s.member.ID
 	return d.routeViewer(at, request)
