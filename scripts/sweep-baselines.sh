@@ -11,15 +11,15 @@ go build -o "$output_directory/bitlark-lab" ./cmd/bitlark-lab
 # Each line is a policy and the value of each of its settings.
 list_configurations() {
   printf 'score %s\n' \
-    'holder_bonus='{0,10,50,200}';poll_interval='{5s,1s}';max_load=1;sources=regional' \
-    'holder_bonus='{0,50}';poll_interval=5s;max_load='{'0.88;sources=regional','1;sources=origin'}
-  printf 'bounded-load %s\n' 'balance_factor='{101,103,105,110,125,150}';sources=regional' 'balance_factor=105;sources=origin'
+    'holder_bonus='{0,2,5,10,50}';poll_interval='{5s,1s}';max_load=0.9;sources=regional' \
+    'holder_bonus='{5,50}';poll_interval=5s;max_load=1;sources='{regional,origin}
+  printf 'bounded-load %s\n' 'balance_factor='{101,105,110,125,150}';sources=regional' 'balance_factor=101;sources=origin'
   printf 'dispersion %s\n' \
     'dispersion='{1,3,10,0}';poll_interval='{6s,1s}';max_load=0.85;sources=regional' \
-    'dispersion='{10,0}';poll_interval='{6s,1s}';max_load=0.92;sources=regional' \
-    'dispersion=0;poll_interval=1s;max_load=0.92;sources=origin'
+    'dispersion='{3,10,0}';poll_interval=1s;max_load='{0.75,0.8}';sources=regional' \
+    'dispersion=0;poll_interval=1s;max_load=0.92;sources=regional'
   printf 'holder-first %s\n' \
-    'low_load='{0.5,0.6,0.7,0.85}';high_load=0.85;poll_interval='{5s,1s}';sources=regional' \
+    'low_load='{0.6,0.7,0.8}';high_load=0.85;poll_interval='{5s,1s}';sources=regional' \
     'low_load=0.5;high_load=0.85;poll_interval=5s;sources=origin'
 }
 
@@ -31,4 +31,4 @@ list_configurations | while read -r policy settings; do
       printf '%s\0' "workloads/$workload.yaml" "--scale=$scale" "--policy=$policy" "--policy-setting=$settings" "--report=$report"
   done
 done | xargs -0 -r -n 5 -P "${3:-2}" "$output_directory/bitlark-lab" sim >"$output_directory/sweep.log" 2>&1 || true
-"$output_directory/bitlark-lab" compare "$output_directory"
+"$output_directory/bitlark-lab" compare --summary "$output_directory"

@@ -12,12 +12,13 @@ import (
 
 // commands lists the subcommands. Each has a method Run(context.Context) error.
 type commands struct {
-	Run    runCommand    `cmd:"" help:"Run a workload on real processes."`
-	Merge  mergeCommand  `cmd:"" help:"Combine the results of a run on several hosts into a report."`
-	Check  checkCommand  `cmd:"" help:"Check recorded client histories against the promises."`
-	Node   nodeCommand   `cmd:"" hidden:""`
-	Worker workerCommand `cmd:"" hidden:""`
-	Sim    simCommand    `cmd:"" help:"Run a workload in virtual time."`
+	Run     runCommand     `cmd:"" help:"Run a workload on real processes."`
+	Merge   mergeCommand   `cmd:"" help:"Combine the results of a run on several hosts into a report."`
+	Check   checkCommand   `cmd:"" help:"Check recorded client histories against the promises."`
+	Node    nodeCommand    `cmd:"" hidden:""`
+	Worker  workerCommand  `cmd:"" hidden:""`
+	Sim     simCommand     `cmd:"" help:"Run a workload in virtual time."`
+	Compare compareCommand `cmd:"" help:"Print tables of reports, and write a page with their plots."`
 }
 
 func main() {

@@ -23,7 +23,7 @@ func (p *policy) RouteViewer(now time.Time, random *rand.Rand, request placement
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if directories := p.roster.ListMembers(cluster.RoleDirectory, request.Region); request.Region != p.self.Region &&
-		request.ExcludedServer == "" && len(directories) > 0 && now.Sub(p.summaries[request.Region].receivedAt) < silenceTimeout {
+		request.ExcludedServer == "" && !request.Forwarded && len(directories) > 0 && now.Sub(p.summaries[request.Region].receivedAt) < silenceTimeout {
 		return placement.Decision{Target: directories[random.IntN(len(directories))].ID}
 	}
 	q := &query{policy: p, now: now, random: random, location: p.locations[request.Stream]}

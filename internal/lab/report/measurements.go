@@ -111,18 +111,19 @@ func (m *Measurements) RecordJoin(scenario *workload.Scenario, join Join) {
 	}
 	switch {
 	case join.Raid:
-		recordLatency(join.Latency, &m.RaidJoin, &m.RaidJoinByRegion[join.Region], &second.RaidJoin)
+		RecordLatency(join.Latency, &m.RaidJoin, &m.RaidJoinByRegion[join.Region], &second.RaidJoin)
 	case scenario.IsSurgeActive(join.ArrivedAt):
-		recordLatency(join.Latency, &m.BackgroundJoinInSurge, &second.BackgroundJoin)
+		RecordLatency(join.Latency, &m.BackgroundJoinInSurge, &second.BackgroundJoin)
 	default:
-		recordLatency(join.Latency, &m.BackgroundJoinQuiet, &second.BackgroundJoin)
+		RecordLatency(join.Latency, &m.BackgroundJoinQuiet, &second.BackgroundJoin)
 	}
 	if join.SpillFloor > 0 && join.Latency != workload.Never {
 		m.SpilledJoinAboveFloor.RecordDuration(join.Latency-join.SpillFloor, 1)
 	}
 }
 
-func recordLatency(latency time.Duration, histograms ...*Histogram) {
+// RecordLatency adds latency, which may be workload.Never, to each of histograms.
+func RecordLatency(latency time.Duration, histograms ...*Histogram) {
 	for _, histogram := range histograms {
 		if latency == workload.Never {
 			histogram.RecordInfinite()

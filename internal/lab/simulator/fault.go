@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
@@ -153,7 +154,7 @@ func (s *server) displaceViewer(v *viewer, lastSegmentAt time.Duration) {
 	noticedAt := r.now + getClientRoundTrip(v.region, r)/2 + r.drawDuration(failureBackoff)
 	switch s.state {
 	case nodePaused:
-		noticedAt = max(noticedAt, lastSegmentAt+stallTimeout)
+		noticedAt = max(noticedAt, lastSegmentAt+client.DefaultStallTimeout)
 	case nodeIsolated:
 		noticedAt += staleProofTimeout
 	}

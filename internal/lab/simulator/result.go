@@ -28,20 +28,21 @@ func (v *viewer) finishJoin(current *region, at time.Duration) {
 		return
 	}
 	current.finishedJoinCount++
+	latency := workload.Never
+	if at != workload.Never {
+		latency = at - j.arrivedAt
+	}
 	if j.lostServer != nil {
-		if at != workload.Never {
-			current.measurements.DisplacedResume.RecordDuration(at-j.arrivedAt, 1)
-		} else if v.stream.location.Live {
-			current.measurements.DisplacedResume.RecordInfinite()
+		if v.stream.location.Live {
+			report.RecordLatency(latency, &current.measurements.DisplacedResume)
 		}
 		return
 	}
 	outcome := report.Join{
-		ArrivedAt: j.arrivedAt, Latency: workload.Never, Region: v.region.index,
+		ArrivedAt: j.arrivedAt, Latency: latency, Region: v.region.index,
 		RedirectCount: int(j.redirectCount), Refused: j.isRefused, Raid: j.isRaid, Slow: v.isSlow,
 	}
 	if at != workload.Never {
-		outcome.Latency = at - j.arrivedAt
 		if current != v.region {
 			path := linksim.Path{RoundTrip: getClientRoundTrip(v.region, v.region.findRegionWithRoom(current)), RateBps: linksim.ReferenceRateBps}
 			outcome.SpillFloor = linksim.ComputeJoinFloor(getClientRoundTrip(v.region, v.region), path, v.stream.segmentBytes)

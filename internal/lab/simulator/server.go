@@ -14,7 +14,7 @@ import (
 // The agent reports every placement.ReportInterval, and early after a refusal, a command or
 // earlyReportAdmissionCount admissions.
 const (
-	reportCheckInterval       = 25 * time.Millisecond
+	reportCheckInterval       = placement.ReportInterval / 4
 	earlyReportAdmissionCount = 8
 )
 
@@ -122,6 +122,8 @@ func (s *server) runCommand(at time.Duration, command placement.Command) {
 	case target == nil:
 	case command.Kind == placement.CommandDrain:
 		target.setDraining(true)
+		target.heldUntil = at
+		target.removeIfUnused(at)
 	case command.Kind == placement.CommandSetSources && !target.isOrigin:
 		target.setSources(at, command.Sources)
 	}

@@ -9,12 +9,10 @@ import (
 )
 
 const (
-	// dialRoundTripCount is the TCP handshake and the authentication of a peer connection.
-	dialRoundTripCount = 2
 	// sourceTimeout is the silence after which a replica changes its source.
-	sourceTimeout = 1500 * time.Millisecond
+	sourceTimeout = 1250 * time.Millisecond
 	// sourceRetryDelay follows a failure of every source.
-	sourceRetryDelay = 250 * time.Millisecond
+	sourceRetryDelay = 300 * time.Millisecond
 )
 
 type subscriber struct {
@@ -94,7 +92,7 @@ func (s *server) acceptSubscriber(at time.Duration, child *replica) {
 	})
 	connection := s.connections[child.server]
 	if connection == nil {
-		connection = &peerConnection{readyAt: at + dialRoundTripCount*roundTrip, windowBytes: linksim.InitialWindowBytes}
+		connection = &peerConnection{readyAt: at + roundTrip, windowBytes: linksim.InitialWindowBytes}
 		s.connections[child.server] = connection
 	}
 	var delay time.Duration

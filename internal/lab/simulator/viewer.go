@@ -3,16 +3,15 @@ package simulator
 import (
 	"time"
 
+	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
 )
 
 // The behavior of client.Viewer and of the servers' redirects.
 const (
-	// stallTimeout is the silence after which a viewer leaves a server.
-	stallTimeout = 2900 * time.Millisecond
 	// lookupTimeout is the silence after which a viewer asks another directory node.
-	lookupTimeout = time.Second
+	lookupTimeout = 700 * time.Millisecond
 	// failureBackoff follows a reset connection.
 	failureBackoff = 100 * time.Millisecond
 	// maxHopCount limits the redirects by full servers.
@@ -156,7 +155,7 @@ func (v *viewer) sendToServer(current *region, at time.Duration, target *server)
 		case target.state == nodeKilled:
 			v.sendLookup(own, at+roundTrip+own.drawDuration(failureBackoff))
 		case target.state == nodePaused:
-			v.sendLookup(own, at+stallTimeout)
+			v.sendLookup(own, at+client.DefaultStallTimeout)
 		case target.state == nodeRunning && target.budget.AdmitViewer(request.Kind, v.stream.location.BitrateBps):
 			target.addSlot(arrivedAt, v).startDelivery(arrivedAt)
 		default:
