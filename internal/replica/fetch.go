@@ -146,7 +146,8 @@ func (r *Replica) handleFetchFailure(from cluster.NodeID, number uint64) {
 // fetchUnpublishedSegment reads the segment of the newest proof on an origin that lacks it, as
 // after a takeover.
 func (r *Replica) fetchUnpublishedSegment(now time.Time) {
-	if len(r.pendingProofs) > 0 && len(r.fetches) == 0 && now.Sub(r.upstream.progressAt) >= tickInterval {
+	isNeeded := len(r.pendingProofs) > 0 && (r.location.Live || r.isInUse(now))
+	if isNeeded && len(r.fetches) == 0 && now.Sub(r.upstream.progressAt) >= tickInterval {
 		r.upstream.progressAt = now.Add(sourceRetryDelay)
 		_, _, _ = r.findOrFetchSegment(r.pendingProofs[len(r.pendingProofs)-1].NewestNumber)
 	}

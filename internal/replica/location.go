@@ -46,6 +46,7 @@ func (r *Replica) applyDirectoryAnswer(location cluster.StreamLocation, sources 
 	if len(sources) > 0 {
 		r.upstream.listedSources = slices.Clone(sources)
 	}
+	previousEpoch := r.location.Epoch
 	r.learnLocation(location, now)
 	if r.proof.Ended && !r.isOrigin && location.Epoch >= r.location.Epoch {
 		// If the directory says live, only a proof from after this instant can confirm the end.
@@ -53,6 +54,11 @@ func (r *Replica) applyDirectoryAnswer(location cluster.StreamLocation, sources 
 			r.reportedLiveAt = time.Time{}
 		} else if r.hasEnded() {
 			r.reportedLiveAt = now
+			if location.Epoch > previousEpoch {
+				// The source may never hear of the new broadcast, and a viewer is waiting.
+				r.upstream.listedSources = slices.Clone(sources)
+				r.selectSource(now)
+			}
 		}
 		r.publishSnapshot(false)
 	}

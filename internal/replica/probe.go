@@ -54,14 +54,23 @@ func (r *Replica) handleProbe(from cluster.NodeID) {
 	}
 }
 
-// handleProbeReply keeps the first fresher candidate, which is usually the nearest.
+// handleProbeReply keeps the most preferred of the candidates that are fresher.
 func (r *Replica) handleProbeReply(from cluster.NodeID, received status, now time.Time) {
 	u := &r.upstream
 	if received.hasRoute && r.isStarted() {
 		r.learnLocation(received.location, now)
 	}
-	if received.hasProof && u.source != "" && u.source != from && u.fresherSource == "" &&
-		received.proof.ValidAt.Sub(r.getNewestProofTime()) > fresherMargin {
+	if !received.hasProof || u.source == "" || u.source == from ||
+		received.proof.ValidAt.Sub(r.getNewestProofTime()) <= fresherMargin {
+		return
+	}
+	if u.fresherSource == "" {
 		u.fresherSource, u.fresherSourceAt = from, now
+	}
+	for _, candidate := range r.listCandidates() {
+		if candidate == from || candidate == u.fresherSource {
+			u.fresherSource = candidate
+			return
+		}
 	}
 }

@@ -138,7 +138,8 @@ func (r *Replica) Release() {
 func (r *Replica) GetSnapshot() *Snapshot { return r.snapshot.Load() }
 
 // GetCurrentAt returns the newest instant at which no saved segment was above the newest one in
-// the Snapshot, or the zero Time if there is no proof yet. Call it before GetSnapshot.
+// the Snapshot, or the zero Time while it waits for the first segment of a broadcast or the first
+// proof. Call it before GetSnapshot.
 func (r *Replica) GetCurrentAt() time.Time { return *r.currentAt.Load() }
 
 // IsDraining reports whether the viewers of the replica should move to other servers.
@@ -213,8 +214,16 @@ func (r *Replica) publishSnapshot(notify bool) {
 	next.Changed = r.changed
 	r.snapshot.Store(next)
 	// A reader that sees this proof must also see the segment that it names.
-	validAt := r.proof.ValidAt
-	r.currentAt.Store(&validAt)
+	r.publishCurrentAt()
+}
+
+func (r *Replica) publishCurrentAt() {
+	var currentAt time.Time
+	// While a new broadcast is on its way, a viewer must not join at the end of the previous one.
+	if !r.holdsLastSegment() || r.hasEnded() {
+		currentAt = r.proof.ValidAt
+	}
+	r.currentAt.Store(&currentAt)
 }
 
 func getLaterTime(a, b time.Time) time.Time {

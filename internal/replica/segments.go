@@ -95,8 +95,7 @@ func (r *Replica) addProof(proof segment.Proof, now time.Time) {
 		return
 	}
 	r.sendStatus(now, false, false)
-	validAt := r.proof.ValidAt
-	r.currentAt.Store(&validAt)
+	r.publishCurrentAt()
 }
 
 func (r *Replica) addPendingProof(proof segment.Proof, now time.Time) {
@@ -139,7 +138,12 @@ func (r *Replica) getNewestProofTime() time.Time {
 	return newest
 }
 
+// holdsLastSegment reports whether the newest segment is known to be the last of its broadcast.
+func (r *Replica) holdsLastSegment() bool {
+	return r.proof.Ended && r.proof.NewestNumber == r.getNewestNumber()
+}
+
+// hasEnded is false again from the first sign of a new broadcast.
 func (r *Replica) hasEnded() bool {
-	return r.proof.Ended && r.proof.NewestNumber == r.getNewestNumber() && len(r.pendingProofs) == 0 &&
-		!r.proof.ValidAt.Before(r.reportedLiveAt)
+	return r.holdsLastSegment() && len(r.pendingProofs) == 0 && !r.proof.ValidAt.Before(r.reportedLiveAt)
 }

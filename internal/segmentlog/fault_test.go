@@ -67,6 +67,7 @@ func TestFullDiskKeepsEntriesAndRecovers(t *testing.T) {
 
 	log.Delete(makeEntry(1, 0).Key)
 	log.Delete(makeEntry(2, 0).Key)
+	log.WaitForRemovals()
 	appendEntries(t, log, makeEntry(3, 1000))
 	assertEntries(t, openMemoryLog(t, disk.Crash(nil)), makeEntry(3, 1000))
 }
@@ -129,6 +130,7 @@ func (m crashModel) applyRandomOperation(log *segmentlog.Log, random *rand.Rand)
 	if random.IntN(5) == 0 {
 		key := makeEntry(random.Uint64N(keyCount), 0).Key
 		log.Delete(key)
+		log.WaitForRemovals()
 		delete(m.confirmed, key)
 		return
 	}

@@ -33,12 +33,13 @@ type Options struct {
 	Metrics      prometheus.Registerer
 }
 
-// Log is a durable map from Key to Entry. It is safe for concurrent use and starts no goroutine.
+// Log is a durable map from Key to Entry. It is safe for concurrent use.
 type Log struct {
 	directory string
 	options   Options
 	lock      io.Closer
 	metrics   metrics
+	removals  sync.WaitGroup // Started with mu held and closed false.
 
 	// Owned by the Append call that set committing.
 	writeBuffer  *bufio.Writer
@@ -187,15 +188,16 @@ func (l *Log) List() []Entry {
 	return entries
 }
 
-// Delete removes the entry with key, and its file if no other entry remains in it. It is not
-// durable: the entry, or one that it replaced, may appear after the next Open.
+// Delete removes the entry with key, and then in the background its file if no other entry remains
+// in it. It never waits for the disk, and is not durable: the entry, or one that it replaced, may
+// appear after the next Open.
 func (l *Log) Delete(key Key) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	deleted := l.records[key]
 	delete(l.records, key)
-	l.mu.Unlock()
-	if deleted != nil {
-		l.releaseFile(deleted.file)
+	if deleted != nil && l.dropReference(deleted.file) {
+		l.removals.Go(func() { l.removeFile(deleted.file) })
 	}
 }
 
@@ -229,10 +231,18 @@ func (l *Log) addFile(file *logFile) {
 // releaseFile ends one reference to file, and removes file after the last one.
 func (l *Log) releaseFile(file *logFile) {
 	l.mu.Lock()
+	isUnused := l.dropReference(file)
+	l.mu.Unlock()
+	if isUnused {
+		l.removeFile(file)
+	}
+}
+
+// dropReference reports whether the caller must remove file. It requires l.mu.
+func (l *Log) dropReference(file *logFile) bool {
 	file.referenceCount--
 	if file.referenceCount > 0 || l.closed {
-		l.mu.Unlock()
-		return
+		return false
 	}
 	delete(l.files, file)
 	if l.activeFile == file {
@@ -240,13 +250,16 @@ func (l *Log) releaseFile(file *logFile) {
 	}
 	l.metrics.files.Dec()
 	l.metrics.diskBytes.Sub(float64(file.size))
-	l.mu.Unlock()
+	return true
+}
+
+func (l *Log) removeFile(file *logFile) {
 	if err := errors.Join(file.Close(), l.options.FS.RemoveFile(file.path)); err != nil {
 		l.options.Logger.Warn("segment log file remains until the next start", "path", file.path, "error", err)
 	}
 }
 
-// Close waits for the commit in progress, then releases the files and the lock.
+// Close waits for the commit and the removals in progress, then releases the files and the lock.
 func (l *Log) Close() error {
 	l.mu.Lock()
 	l.closed = true
@@ -256,6 +269,7 @@ func (l *Log) Close() error {
 	files := l.files
 	l.files = nil
 	l.mu.Unlock()
+	l.removals.Wait()
 	if files == nil {
 		return nil
 	}

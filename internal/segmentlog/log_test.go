@@ -176,6 +176,7 @@ func TestExpiryFreesTheDisk(t *testing.T) {
 				for _, entry := range log.List() {
 					log.Delete(entry.Key)
 				}
+				log.WaitForRemovals()
 				if actual := disk.GetUsedBytes(); actual != 0 {
 					t.Fatalf("disk holds %d bytes without entries, expected 0", actual)
 				}
@@ -194,6 +195,7 @@ func TestReadDuringFileRemovalIsNotDamage(t *testing.T) {
 	disk.SetFault(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationRead {
 			log.Delete(entry.Key)
+			log.WaitForRemovals()
 		}
 		return nil
 	})
