@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,9 @@ func listServerIDs() []cluster.NodeID {
 
 // runClusterTest calls test after the first segment has been saved.
 func runClusterTest(t *testing.T, test func(t *testing.T, c *testCluster)) {
+	// In Go 1.26 all timers of a synctest bubble share one race context, and the race detector
+	// crashes if two threads run an overdue timer at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var members []cluster.Member
 		for _, id := range listServerIDs() {

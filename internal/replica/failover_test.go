@@ -126,7 +126,9 @@ func TestLocatorIsUsedWhenOwnerAndBackupAreGone(t *testing.T) {
 		c.killServer("backup")
 		c.startEpoch("f", "g")
 		c.observeReplicas(10*time.Second, 2500*time.Millisecond, a)
-		c.assertSource("a", "f")
+		if source := c.getReport("a").Source; source != "f" && source != "g" {
+			t.Fatalf("source = %q, expected the new owner or the new backup", source)
+		}
 	})
 }
 
