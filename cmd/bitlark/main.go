@@ -13,6 +13,8 @@ import (
 // commands lists the subcommands. Each has a method Run(context.Context) error.
 type commands struct {
 	Dev       DevCommand       `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
+	Publish   PublishCommand   `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
+	Watch     WatchCommand     `cmd:"" help:"Receive a live stream."`
 	Server    ServerCommand    `cmd:"" help:"Run a server, which saves and delivers segments."`
 	Directory DirectoryCommand `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
 	Metadata  MetadataCommand  `cmd:"" help:"Run an embedded etcd member."`

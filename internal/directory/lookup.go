@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	routeHLSRewind = "GET /hls/{stream}/rewind.m3u8"
 	// queryForwarded marks a redirect from one directory node to another.
 	queryForwarded = "forwarded"
 	// Stock HLS players do not retry a refusal, so their lookup is repeated for hlsHoldTime.

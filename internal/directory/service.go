@@ -104,7 +104,8 @@ func New(options Options) *Service {
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteLive, s.handleLookup)
 	mux.HandleFunc(api.RouteHLSEntry, s.handleHLSLookup)
-	mux.HandleFunc(routeHLSRewind, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSRewind, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSSession, s.handleLookup)
 	mux.HandleFunc(api.RouteLeave, s.forwarder.handlePlayback)
 	mux.HandleFunc(api.RouteSegment, s.forwarder.handlePlayback)
 	mux.HandleFunc(api.RouteUpload, s.forwarder.handleUpload)

@@ -10,6 +10,9 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
 
+// MaxInitializationBytes is the size limit of an initialization section. A usual one has 1 KiB.
+const MaxInitializationBytes = 64 << 10
+
 const boxHeaderSize = 8
 
 // SplitMP4 separates the initialization section of a fragmented MP4 file, which ends with the

@@ -6,6 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/directory"
+	"bitlark.example/bitlark/internal/hls/playback"
 )
 
 // RunDirectory runs a directory node until ctx ends.
@@ -26,6 +27,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	})
 	mux := newMux(m.Metrics, func() error { return nil })
 	service.RegisterRoutes(mux)
+	playback.RegisterSteering(mux, m.metadata, m.signer)
 	m.addServices(service.Run)
 	return m.runServices(ctx, mux)
 }

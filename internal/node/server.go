@@ -17,6 +17,8 @@ import (
 	"bitlark.example/bitlark/internal/directory"
 	"bitlark.example/bitlark/internal/directory/agent"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/hls/playback"
+	"bitlark.example/bitlark/internal/hls/upload"
 	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/replica"
@@ -87,7 +89,15 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	mux := newMux(s.Metrics, s.checkHealth)
 	s.ingest.RegisterRoutes(mux)
 	s.delivery.RegisterRoutes(mux)
-	s.addServices(hub.Run, s.ingest.Run, s.delivery.Run, s.drainOnRequest,
+	hlsPlayback := playback.New(playback.Options{
+		Self: s.self, Delivery: s.delivery, Window: s.ingest, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
+	})
+	hlsPlayback.RegisterRoutes(mux)
+	hlsUpload := upload.New(upload.Options{
+		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: s.Logger, Metrics: s.Metrics,
+	})
+	hlsUpload.RegisterRoutes(mux)
+	s.addServices(hlsPlayback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.drainOnRequest,
 		func(ctx context.Context) error { return directoryAgent.Run(ctx, hub, s.delivery) },
 		func(ctx context.Context) error {
 			return httpserver.Serve(ctx, s.network.Listen(directory.HTTPProtocol), mux, httpserver.Options{Logger: s.Logger})

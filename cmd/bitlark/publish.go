@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/broadcast"
+	"bitlark.example/bitlark/internal/demo"
+	"bitlark.example/bitlark/internal/media"
+)
+
+// StreamArguments select a stream of a cluster.
+type StreamArguments struct {
+	Stream string   `arg:"" help:"Stream name."`
+	URLs   []string `name:"url" env:"BITLARK_URL" default:"http://127.0.0.1:8080" help:"Base URLs of directory nodes, in order of preference."`
+}
+
+// PublishCommand publishes MPEG-TS from standard input, or a test pattern.
+type PublishCommand struct {
+	StreamArguments
+	Key             string        `required:"" env:"BITLARK_STREAM_KEY" help:"Stream key."`
+	BitrateMbps     float64       `help:"Peak bitrate, which servers reserve for each viewer. Default: the cluster's maximum."`
+	SegmentDuration time.Duration `default:"2s" help:"Cut the input at the first keyframe after this duration (1s to 8s)."`
+	Demo            bool          `help:"Publish a generated test pattern instead of standard input."`
+}
+
+// Run publishes until the input or ctx ends. It prints one line per segment to standard error.
+func (c *PublishCommand) Run(ctx context.Context) error {
+	if c.SegmentDuration < time.Second || c.SegmentDuration > 8*time.Second {
+		return fmt.Errorf("--segment-duration is %v, expected 1s to 8s", c.SegmentDuration)
+	}
+	bitrateBps := int64(c.BitrateMbps * 1e6)
+	source := func(emitSegment func(media.Segment) error) error {
+		return media.CutMPEGTS(os.Stdin, c.SegmentDuration, emitSegment)
+	}
+	if c.Demo {
+		source, bitrateBps = demo.GenerateSegments, demo.BitrateBps
+	} else if isTerminal(os.Stdin) {
+		return errors.New("standard input is not a pipe or file: use `ffmpeg ... -f mpegts - | bitlark publish ...` or --demo")
+	}
+	publisher, err := client.NewPublisher(client.PublisherOptions{
+		URLs: c.URLs, Stream: c.Stream, Key: c.Key, BitrateBps: bitrateBps,
+		OnRetry: func(cause error) { fmt.Fprintf(os.Stderr, "retrying: %v\n", cause) },
+	})
+	if err != nil {
+		return err
+	}
+	savedCount, droppedCount := 0, 0
+	err = broadcast.PublishSource(ctx, publisher, source, func(outcome broadcast.Outcome) {
+		if outcome.Err != nil {
+			droppedCount++
+			fmt.Fprintf(os.Stderr, "dropped a segment: %v\n", outcome.Err)
+			return
+		}
+		savedCount++
+		segment := outcome.Segment
+		fmt.Fprintf(os.Stderr, "segment %d: %.2f s, %.2f Mbit/s, saved in %d ms\n", outcome.Number, segment.Duration.Seconds(),
+			float64(len(segment.Body))*8/1e6/segment.Duration.Seconds(), time.Since(segment.CompletedAt).Milliseconds())
+	})
+	fmt.Fprintf(os.Stderr, "%d segments saved, %d dropped\n", savedCount, droppedCount)
+	if err == nil && droppedCount > 0 && savedCount == 0 {
+		return errors.New("no segment was saved")
+	}
+	return err
+}
+
+func isTerminal(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}

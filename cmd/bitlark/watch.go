@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"bitlark.example/bitlark/client"
+)
+
+// WatchCommand receives a live stream.
+type WatchCommand struct {
+	StreamArguments
+	Region string `help:"The viewer's region. Default: chosen by the cluster."`
+	Output string `short:"o" placeholder:"FILE" help:"Write the segments to FILE, or with - to standard output."`
+	Count  uint   `help:"Exit after this many segments. Default: when the broadcast ends."`
+	Wait   bool   `help:"Wait for a broadcast when the stream is offline or its broadcast ends."`
+}
+
+// Run watches until the broadcast or ctx ends. It prints one line per segment to standard error.
+func (c *WatchCommand) Run(ctx context.Context) error {
+	viewer, err := client.NewViewer(client.ViewerOptions{
+		DirectoryURLs: c.URLs, Stream: c.Stream, Region: c.Region,
+		OnRetry: func(cause error, delay time.Duration) {
+			fmt.Fprintf(os.Stderr, "retrying in %v: %v\n", delay.Round(time.Millisecond), cause)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer viewer.Close(context.WithoutCancel(ctx)) // If this fails, the slot expires by itself.
+
+	switch c.Output {
+	case "":
+		return c.copySegments(ctx, viewer, io.Discard)
+	case "-":
+		return c.copySegments(ctx, viewer, os.Stdout)
+	}
+	file, err := os.Create(c.Output)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.copySegments(ctx, viewer, file), file.Close())
+}
+
+func (c *WatchCommand) copySegments(ctx context.Context, viewer *client.Viewer, output io.Writer) error {
+	isLive := true
+	for segmentCount := uint(0); c.Count == 0 || segmentCount < c.Count; {
+		delivery, err := viewer.Next(ctx)
+		hasEnded := errors.Is(err, client.ErrBroadcastEnded)
+		switch {
+		case errors.Is(err, context.Canceled):
+			return nil
+		case c.Wait && (hasEnded || errors.Is(err, client.ErrStreamOffline)):
+			if isLive {
+				fmt.Fprintln(os.Stderr, "waiting for a broadcast")
+			}
+			isLive = false
+			continue
+		case hasEnded:
+			fmt.Fprintln(os.Stderr, "the broadcast has ended")
+			return nil
+		case err != nil:
+			return err
+		}
+		isLive = true
+		segmentCount++
+		fmt.Fprintln(os.Stderr, describeDelivery(delivery))
+		if _, err := output.Write(delivery.Body); err != nil {
+			return fmt.Errorf("write segment %d: %w", delivery.Number, err)
+		}
+	}
+	return nil
+}
+
+func describeDelivery(delivery client.Delivery) string {
+	description := fmt.Sprintf("segment %d: %d bytes from %s", delivery.Number, len(delivery.Body), delivery.Server)
+	if delivery.Gap.CountSegments() > 0 {
+		return description + fmt.Sprintf(", skipped %d-%d", delivery.Gap.First, delivery.Gap.Last)
+	}
+	if delivery.Discontinuity {
+		return description + ", discontinuity"
+	}
+	return description
+}

@@ -1,0 +1,152 @@
+package playback
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	indexIdleTimeout = 30 * time.Second
+	// maxListedDuration leaves a player time to fetch the oldest listed segment before it expires.
+	maxListedDuration = segment.WindowDuration - 10*time.Second
+	// maxListedCount bounds a playlist of very short segments.
+	maxListedCount = 1000
+	listTimeout    = time.Second
+	// minListInterval limits the window listings of one stream while its index has a hole.
+	minListInterval = 2 * time.Second
+	// maxListAge is how long the rewind playlist can list a segment that has expired because the
+	// broadcaster paused.
+	maxListAge = 10 * time.Second
+)
+
+// selection describes the segments of a playlist.
+type selection struct {
+	// firstNumber is a lower bound. The newest segment is listed even if it is below it.
+	firstNumber uint64
+	// maxCount is 0 for the whole window.
+	maxCount int
+}
+
+// catalog remembers the descriptions of more segments than a replica retains.
+type catalog struct {
+	window   Window
+	logger   *slog.Logger
+	listings singleflight.Group
+
+	mu      sync.Mutex // Guards indexes and their fields.
+	indexes map[string]*streamIndex
+}
+
+// streamIndex is what this server knows of the window of one stream.
+type streamIndex struct {
+	infos    map[uint64]segment.Info
+	usedAt   time.Time
+	listedAt time.Time // When the latest window listing ended, even if it failed.
+	// expiredBelow is the oldest number of the latest window listing.
+	expiredBelow uint64
+}
+
+func newCatalog(window Window, logger *slog.Logger) *catalog {
+	return &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex)}
+}
+
+// listSegments returns consecutive segments that end with the newest of snapshot, which must have
+// one. It returns fewer than listed asks for if the window cannot be read.
+func (c *catalog) listSegments(ctx context.Context, stream string, snapshot *replica.Snapshot, listed selection) []segment.Info {
+	infos, needsListing := c.readIndex(stream, snapshot, listed)
+	if !needsListing {
+		return infos
+	}
+	_, _, _ = c.listings.Do(stream, func() (any, error) {
+		c.refreshIndex(context.WithoutCancel(ctx), stream)
+		return nil, nil
+	})
+	infos, _ = c.readIndex(stream, snapshot, listed)
+	return infos
+}
+
+// useIndex requires c.mu.
+func (c *catalog) useIndex(stream string) *streamIndex {
+	index := c.indexes[stream]
+	if index == nil {
+		index = &streamIndex{infos: make(map[uint64]segment.Info)}
+		c.indexes[stream] = index
+	}
+	index.usedAt = time.Now()
+	return index
+}
+
+func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed selection) (infos []segment.Info, needsListing bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	index := c.useIndex(stream)
+	for _, retained := range snapshot.Segments {
+		index.infos[retained.Number] = retained.Info
+	}
+	newest := snapshot.Segments[len(snapshot.Segments)-1].Info
+	if len(index.infos) > maxListedCount+liveSegmentCount {
+		maps.DeleteFunc(index.infos, func(number uint64, _ segment.Info) bool { return number+maxListedCount <= newest.Number })
+	}
+	infos, hasHole := index.collectSegments(newest, listed)
+	listAge := time.Since(index.listedAt)
+	return infos, (hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge)
+}
+
+// collectSegments walks back from newest. It stops at a jump of the numbers, because media
+// sequence numbers are consecutive, and at a change of container, because no tag ends EXT-X-MAP.
+func (i *streamIndex) collectSegments(newest segment.Info, listed selection) (infos []segment.Info, hasHole bool) {
+	maxCount := listed.maxCount
+	if maxCount == 0 {
+		maxCount = maxListedCount
+	}
+	infos = append(make([]segment.Info, 0, min(maxCount, len(i.infos))), newest)
+	for oldest, duration := newest, newest.Duration; len(infos) < maxCount; {
+		number := oldest.PreviousNumber
+		if number == 0 || number != oldest.Number-1 || number < max(listed.firstNumber, i.expiredBelow) {
+			break
+		}
+		previous, isKnown := i.infos[number]
+		if duration += previous.Duration; !isKnown || duration > maxListedDuration || isMP4(previous) != isMP4(newest) {
+			hasHole = !isKnown
+			break
+		}
+		infos, oldest = append(infos, previous), previous
+	}
+	slices.Reverse(infos)
+	return infos, hasHole
+}
+
+func (c *catalog) refreshIndex(ctx context.Context, stream string) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	infos, err := c.window.ListWindow(ctx, stream)
+	if err != nil {
+		c.logger.Debug("list window for HLS failed", "stream", stream, "error", err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	index := c.useIndex(stream)
+	index.listedAt = time.Now()
+	if err != nil || len(infos) == 0 {
+		return
+	}
+	index.expiredBelow = infos[0].Number
+	for _, info := range infos {
+		index.infos[info.Number] = info
+	}
+}
+
+func (c *catalog) removeIdle(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool { return now.Sub(index.usedAt) > indexIdleTimeout })
+}

@@ -1,0 +1,77 @@
+package playback
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// File names below a sessionPath, besides segments and initialization sections.
+const (
+	playlistFile = "media.m3u8"
+	steeringFile = "steering.json"
+)
+
+// sessionPath is the state of one player. It is a path prefix because players copy that, but no
+// query, to relative URIs. Any server can continue from it.
+type sessionPath struct {
+	stream string
+	token  string
+	// firstNumber is the lowest segment that the playlist lists, or 0 for the rewind playlist.
+	firstNumber uint64
+	region      string
+}
+
+func (p sessionPath) buildPath(file string) string {
+	return fmt.Sprintf("/hls/%s/s/%s/%d/%s/%s", p.stream, p.token, p.firstNumber, url.PathEscape(p.region), url.PathEscape(file))
+}
+
+// parseSessionPath returns the path values of api.RouteHLSSession. The token must be authentic
+// and for the stream. It may have expired, because a player never changes its URL.
+func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath, token.Claims, error) {
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return sessionPath{}, token.Claims{}, err
+	}
+	path := sessionPath{stream: stream, token: request.PathValue("token"), region: request.PathValue("region")}
+	if path.firstNumber, err = strconv.ParseUint(request.PathValue("first"), 10, 64); err != nil {
+		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("first segment %q is not a number", request.PathValue("first"))
+	}
+	claims, err := signer.Verify(path.token, time.Now())
+	if errors.Is(err, token.ErrInvalid) || claims.Stream != stream {
+		return sessionPath{}, token.Claims{}, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized,
+			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
+	}
+	return path, claims, nil
+}
+
+// parseHops returns 0 for a missing or malformed value.
+func parseHops(query url.Values) int {
+	hops, _ := strconv.ParseUint(query.Get(api.QueryHops), 10, 8)
+	return int(hops)
+}
+
+// buildRedirectURL returns the URL of path at the target of redirect. It modifies query.
+func buildRedirectURL(redirect *delivery.Redirect, path string, query url.Values) string {
+	query.Del(api.QueryHops)
+	query.Del(api.QueryToken)
+	if !redirect.Moved {
+		// A player keeps the URL of a move, where a count would only grow.
+		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))
+	}
+	if redirect.Token != "" && redirect.Target.Role == cluster.RoleDirectory {
+		query.Set(api.QueryToken, redirect.Token) // A directory node does not read the path.
+	}
+	if len(query) == 0 {
+		return redirect.Target.PublicURL + path
+	}
+	return redirect.Target.PublicURL + path + "?" + query.Encode()
+}

@@ -1,0 +1,69 @@
+package playback
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	playlistContentType  = "application/vnd.apple.mpegurl"
+	initializationPrefix = "init-"
+	// initialPathway and variantID are the names that the steering manifest refers to.
+	initialPathway = "initial"
+	variantID      = "source"
+)
+
+func isMP4(info segment.Info) bool {
+	return strings.HasPrefix(info.ContentType, media.ContentTypeMP4)
+}
+
+// formatMultivariantPlaylist has one variant, because ffmpeg downloads from every variant. The
+// backup servers are in the steering manifest instead.
+func formatMultivariantPlaylist(serverURL string, path sessionPath, bitrateBps int64) []byte {
+	return fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n"+
+		"#EXT-X-STREAM-INF:BANDWIDTH=%d,PATHWAY-ID=%[2]q,STABLE-VARIANT-ID=%[4]q\n%s\n",
+		serverURL+path.buildPath(steeringFile), initialPathway, bitrateBps, variantID, serverURL+path.buildPath(playlistFile))
+}
+
+// formatMediaPlaylist lists infos, which are at least one segment with consecutive numbers. It
+// depends on nothing else, so a player can change servers at any reload. The playlist package of
+// gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
+func formatMediaPlaylist(infos []segment.Info, hasEnded bool) []byte {
+	targetDuration := time.Second
+	for _, info := range infos {
+		targetDuration = max(targetDuration, info.Duration.Round(time.Second))
+	}
+	first := infos[0]
+	discontinuitySequence := first.DiscontinuityCount
+	if hasDiscontinuityTag(first) {
+		discontinuitySequence--
+	}
+	version, extension := 3, "ts"
+	if isMP4(first) {
+		version, extension = 7, "m4s"
+	}
+	playlist := fmt.Appendf(make([]byte, 0, 256+32*len(infos)),
+		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-START:TIME-OFFSET=%d\n",
+		version, targetDuration/time.Second, first.Number, discontinuitySequence, -2*targetDuration/time.Second)
+	for index, info := range infos {
+		if hasDiscontinuityTag(info) {
+			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
+		}
+		if isMP4(info) && (index == 0 || info.Discontinuity) {
+			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%d.mp4\"\n", initializationPrefix, info.DiscontinuityCount)
+		}
+		playlist = fmt.Appendf(playlist, "#EXTINF:%.3f,\n%d.%s\n", info.Duration.Seconds(), info.Number, extension)
+	}
+	if hasEnded {
+		playlist = append(playlist, "#EXT-X-ENDLIST\n"...)
+	}
+	return playlist
+}
+
+func hasDiscontinuityTag(info segment.Info) bool {
+	return info.Discontinuity && info.PreviousNumber != 0 && info.DiscontinuityCount > 0
+}

@@ -1,0 +1,179 @@
+package playback
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// Values of the resource label.
+const (
+	resourceEntry          = "entry"
+	resourcePlaylist       = "playlist"
+	resourceSegment        = "segment"
+	resourceInitialization = "initialization"
+	resourceUnknown        = "unknown"
+)
+
+const (
+	liveSegmentCount = 15
+	// endListDelay keeps the playlist open after the last segment of a broadcast. Players stop for
+	// good at EXT-X-ENDLIST, and a broadcaster that restarts ends its broadcast first.
+	endListDelay = 15 * time.Second
+)
+
+// parseFileName returns the resource that file names, and its segment number or discontinuity count.
+func parseFileName(file string) (resource string, number uint64) {
+	if file == playlistFile {
+		return resourcePlaylist, 0
+	}
+	stem, extension, _ := strings.Cut(file, ".")
+	digits, isInitialization := strings.CutPrefix(stem, initializationPrefix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	switch {
+	case err == nil && isInitialization && extension == "mp4":
+		return resourceInitialization, number
+	case err == nil && !isInitialization && (extension == "ts" || extension == "m4s"):
+		return resourceSegment, number
+	}
+	return resourceUnknown, 0
+}
+
+func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Request) {
+	api.SetPlaybackHeaders(writer.Header())
+	file := request.PathValue("file")
+	resource, number := parseFileName(file)
+	path, _, err := parseSessionPath(request, s.options.Signer)
+	if err == nil {
+		err = s.serveSessionFile(writer, request, path, resource, number)
+	}
+	s.finishRequest(writer, request, resource, err, func(token string) string {
+		path.token = token
+		return path.buildPath(file)
+	})
+}
+
+func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, resource string, number uint64) error {
+	if resource == resourceUnknown {
+		return api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "an HLS session has no file %q", request.PathValue("file"))
+	}
+	holdTime := segmentHoldTime
+	if resource == resourcePlaylist {
+		holdTime = playlistHoldTime
+	}
+	ctx := request.Context()
+	viewer := delivery.SessionRequest{Stream: path.stream, Token: path.token, Region: path.region, Hops: parseHops(request.URL.Query())}
+	return s.runSession(request, viewer, holdTime, func(session Session) error {
+		switch resource {
+		case resourcePlaylist:
+			return s.servePlaylist(ctx, writer, session, path)
+		case resourceSegment:
+			return serveSegment(ctx, writer, session, number)
+		default:
+			return s.serveInitialization(ctx, writer, session, path.stream, number)
+		}
+	})
+}
+
+func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath) error {
+	snapshot, err := session.WaitUntilCurrent(ctx)
+	if err != nil {
+		return err
+	}
+	if len(snapshot.Segments) == 0 {
+		return newOfflineProblem(path.stream)
+	}
+	session.SignToken() // Commits a slot that this request has created.
+	listed := selection{firstNumber: path.firstNumber}
+	if path.firstNumber != 0 {
+		listed.maxCount = liveSegmentCount
+	}
+	infos := s.catalog.listSegments(ctx, path.stream, snapshot, listed)
+	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
+	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, hasEnded))
+	return nil
+}
+
+func fetchSegment(ctx context.Context, session Session, number uint64) (*segment.Segment, error) {
+	fetched, err := session.FetchSegment(ctx, number)
+	switch {
+	case errors.Is(err, segment.ErrNotSaved):
+		return nil, api.NewProblem(http.StatusNotFound, api.ProblemSegmentNotSaved, "segment %d is not saved yet", number)
+	case errors.Is(err, segment.ErrExpired):
+		return nil, api.NewProblem(http.StatusGone, api.ProblemSegmentExpired, "segment %d has expired or never existed", number)
+	}
+	return fetched, err
+}
+
+func serveSegment(ctx context.Context, writer http.ResponseWriter, session Session, number uint64) error {
+	requested, err := fetchSegment(ctx, session, number)
+	if err != nil {
+		return err
+	}
+	session.SignToken() // Commits a slot that this request has created.
+	if isMP4(requested.Info) {
+		if initialization, fragments, _ := media.SplitMP4(requested.Body); len(initialization) > 0 {
+			requested = &segment.Segment{Info: requested.Info, SavedAt: requested.SavedAt, Body: fragments}
+			writer = partialBodyWriter{writer}
+		}
+	}
+	if err := session.WriteSegment(ctx, writer, requested); errors.Is(err, egress.ErrLinkBusy) {
+		writer.Header().Del(api.HeaderDigest)
+		writer.Header().Del(api.HeaderSegment)
+		return err
+	}
+	return nil // Any other error ends a response that has begun.
+}
+
+// partialBodyWriter removes the digest of a whole segment from a response with a part of it.
+type partialBodyWriter struct{ http.ResponseWriter }
+
+func (w partialBodyWriter) Write(body []byte) (int, error) {
+	w.Header().Del(api.HeaderDigest)
+	return w.ResponseWriter.Write(body)
+}
+
+// Unwrap lets http.ResponseController set deadlines.
+func (w partialBodyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// serveInitialization sends the prefix of the newest segment with discontinuityCount.
+func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseWriter, session Session, stream string, discontinuityCount uint64) error {
+	snapshot, err := session.WaitUntilCurrent(ctx)
+	if err != nil {
+		return err
+	}
+	if len(snapshot.Segments) == 0 {
+		return newOfflineProblem(stream)
+	}
+	listed := selection{}
+	if snapshot.Segments[len(snapshot.Segments)-1].DiscontinuityCount == discontinuityCount {
+		listed.maxCount = 1
+	}
+	for _, info := range slices.Backward(s.catalog.listSegments(ctx, stream, snapshot, listed)) {
+		if info.DiscontinuityCount != discontinuityCount {
+			continue
+		}
+		fetched, err := fetchSegment(ctx, session, info.Number)
+		if err != nil {
+			return err
+		}
+		// The size limit keeps this write, which bypasses the egress scheduler, small.
+		if initialization, _, _ := media.SplitMP4(fetched.Body); len(initialization) > 0 && len(initialization) <= media.MaxInitializationBytes {
+			writeDocument(writer, media.ContentTypeMP4, initialization)
+			return nil
+		}
+		break
+	}
+	return api.NewProblem(http.StatusNotFound, api.ProblemNotFound,
+		"no segment with discontinuity sequence %d starts with an MP4 initialization section", discontinuityCount)
+}
