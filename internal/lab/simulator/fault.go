@@ -79,8 +79,11 @@ func (s *simulation) selectNodes(target workload.Target) (servers []*server, dir
 		slices.SortStableFunc(servers, func(a, b *server) int { return b.budget.GetLoad().ViewerCount - a.budget.GetLoad().ViewerCount })
 	}
 	count := cmp.Or(target.Count, 1)
-	if target.Count == 0 && target.Region != workload.None && streamIndex == workload.None && target.Role != workload.RoleFullServer {
+	if target.Count == 0 && target.Role != workload.RoleFullServer && target.Role != workload.RoleReplicaSource {
 		return servers, directories
+	}
+	if len(servers) > 0 {
+		directories = nil
 	}
 	return servers[:min(count, len(servers))], directories[:min(count, len(directories))]
 }

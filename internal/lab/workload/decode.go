@@ -24,7 +24,7 @@ func (keys keySet) decodeValue(node *yaml.Node, value reflect.Value, path string
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
 	}
-	if node.ShortTag() == "!!null" && value.Kind() != reflect.Slice {
+	if node.ShortTag() == "!!null" && value.Kind() != reflect.Slice && value.Kind() != reflect.String {
 		return fmt.Errorf("line %d: key %q has no value", node.Line, path)
 	}
 	switch {
