@@ -24,6 +24,7 @@ func main() {
 	parsed := kong.Parse(&commands{},
 		kong.Name("bitlark"),
 		kong.Description("Bitlark is a live video delivery network."),
+		kong.DefaultEnvars("BITLARK"),
 		kong.ShortUsageOnError(),
 	)
 	ctx, stopSignals := signal.NotifyContext(context.Background(), listStopSignals(parsed.Command())...)

@@ -11,18 +11,20 @@ import (
 	"bitlark.example/bitlark/internal/node"
 )
 
-type logFlags struct {
-	LogLevel slog.Level `help:"Lowest level to log: debug, info, warn or error." default:"info"`
+// processFlags are the flags of every node role that are not node settings.
+type processFlags struct {
+	Config   config.File `help:"YAML file whose keys are these flag names. Flags and the environment override it." env:"-"`
+	LogLevel slog.Level  `help:"Lowest level to log: debug, info, warn or error." default:"info"`
 }
 
-func (f logFlags) newEnvironment() node.Environment {
+func (f processFlags) newEnvironment() node.Environment {
 	return node.Environment{Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))}
 }
 
 // ServerCommand runs a server.
 type ServerCommand struct {
 	Settings config.Server `embed:""`
-	Log      logFlags      `embed:""`
+	Process  processFlags  `embed:""`
 }
 
 // Run serves until ctx ends, or until the drain that SIGTERM starts has finished.
@@ -32,7 +34,7 @@ func (c *ServerCommand) Run(ctx context.Context) error {
 	}
 	terminated, stopSignals := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stopSignals()
-	environment := c.Log.newEnvironment()
+	environment := c.Process.newEnvironment()
 	environment.DrainRequested = terminated.Done()
 	return node.RunServer(ctx, c.Settings, environment)
 }
@@ -40,7 +42,7 @@ func (c *ServerCommand) Run(ctx context.Context) error {
 // DirectoryCommand runs a directory node.
 type DirectoryCommand struct {
 	Settings config.Directory `embed:""`
-	Log      logFlags         `embed:""`
+	Process  processFlags     `embed:""`
 }
 
 // Run serves until ctx ends.
@@ -48,13 +50,13 @@ func (c *DirectoryCommand) Run(ctx context.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
 	}
-	return node.RunDirectory(ctx, c.Settings, c.Log.newEnvironment())
+	return node.RunDirectory(ctx, c.Settings, c.Process.newEnvironment())
 }
 
 // MetadataCommand runs an embedded etcd member.
 type MetadataCommand struct {
 	Settings config.Metadata `embed:""`
-	Log      logFlags        `embed:""`
+	Process  processFlags    `embed:""`
 }
 
 // Run serves until ctx ends.
@@ -62,5 +64,5 @@ func (c *MetadataCommand) Run(ctx context.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
 	}
-	return node.RunMetadata(ctx, c.Settings, c.Log.newEnvironment())
+	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment())
 }

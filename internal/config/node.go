@@ -30,9 +30,9 @@ type Node struct {
 	Latitude  float64 `help:"Latitude of the region in degrees, to order regions by distance."`
 	Longitude float64 `help:"Longitude of the region in degrees."`
 
-	PublicURL   string `help:"Base URL at which clients reach this node."`
-	TLSCertFile string `help:"PEM certificate of the public listener. It is reloaded when it changes." type:"path" name:"tls-cert-file"`
-	TLSKeyFile  string `help:"PEM key of the public listener." type:"path" name:"tls-key-file"`
+	PublicURL      string   `help:"Base URL at which clients reach this node."`
+	PublicTLS      TLSFiles `embed:"" prefix:"tls-"`
+	TrustedProxies []string `help:"Addresses or prefixes of the proxies whose X-Forwarded-For header is trusted."`
 
 	MaxSegmentBytes int `help:"Size limit of one upload." default:"16777216"`
 
@@ -42,9 +42,11 @@ type Node struct {
 	// copies. It is off because uploads carry stream keys between nodes. Turn it on only in a
 	// trusted network; the lab does, so that its link emulator can see segment bodies. See
 	// journal/peer-transport.md.
-	PeerPlaintext bool `help:"Do not encrypt internal connections. All nodes must agree."`
+	PeerPlaintext bool           `help:"Do not encrypt internal connections. All nodes must agree."`
+	PeerTLS       MutualTLSFiles `embed:"" prefix:"peer-"`
 
-	EtcdEndpoints []string `help:"Client URLs of the etcd members, nearest first."`
+	EtcdEndpoints []string       `help:"Client URLs of the etcd members, nearest first."`
+	EtcdTLS       MutualTLSFiles `embed:"" prefix:"etcd-"`
 }
 
 // Server holds the settings of a server.
@@ -62,6 +64,7 @@ type Directory struct {
 	Node `embed:""`
 
 	AdminTokenFile string `help:"File with the admin token." type:"path"`
+	RegionMapFile  string `help:"YAML file that maps each region to a list of viewer address prefixes." type:"path"`
 }
 
 // NewDefault returns the default settings of one role.
@@ -88,6 +91,21 @@ func (d Directory) ReadAdminToken() (string, error) {
 		return "", fmt.Errorf("admin-token-file %q has %d tokens, expected 1", d.AdminTokenFile, len(tokens))
 	}
 	return string(tokens[0]), nil
+}
+
+// ReadRegionMap returns the address prefixes of each region. It is empty without RegionMapFile.
+func (d Directory) ReadRegionMap() (prefixesByRegion map[string][]string, err error) {
+	if d.RegionMapFile == "" {
+		return nil, nil
+	}
+	err = ReadYAMLFile(d.RegionMapFile, &prefixesByRegion)
+	for region := range prefixesByRegion {
+		err = errors.Join(err, checkName("region", region))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("region-map-file %q: %w", d.RegionMapFile, err)
+	}
+	return prefixesByRegion, nil
 }
 
 func readSecretFile(key, path string) (credentials.Secrets, error) {
@@ -123,14 +141,20 @@ func (n Node) checkNode() error {
 		checkRange("longitude", n.Longitude, -180, 180),
 		checkBaseURL("public-url", n.PublicURL),
 		checkRange("max-segment-bytes", n.MaxSegmentBytes, 1, 128<<20),
+		n.PublicTLS.checkFiles("tls-"),
+		n.PeerTLS.checkFiles("peer-"),
+		n.EtcdTLS.checkFiles("etcd-"),
 		checkAddress("peer-address", n.PeerAddress),
 		checkRequired("etcd-endpoints", strings.Join(n.EtcdEndpoints, "")),
 	}
 	for _, endpoint := range n.EtcdEndpoints {
 		problems = append(problems, checkBaseURL("etcd-endpoints", endpoint))
 	}
-	if (n.TLSCertFile == "") != (n.TLSKeyFile == "") {
-		problems = append(problems, errors.New("tls-cert-file and tls-key-file must be set together"))
+	if n.PeerTLS.CAFile != "" && (n.PeerTLS.CertFile == "" || n.PeerPlaintext) {
+		problems = append(problems, errors.New("peer-ca-file needs peer-cert-file, and excludes peer-plaintext"))
+	}
+	if n.PublicTLS.CertFile != "" && strings.HasPrefix(n.PublicURL, "http:") {
+		problems = append(problems, fmt.Errorf("public-url is %q, expected https because tls-cert-file is set", n.PublicURL))
 	}
 	return errors.Join(problems...)
 }

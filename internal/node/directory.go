@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/directory"
@@ -21,9 +22,18 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	if err != nil {
 		return err
 	}
+	prefixesByRegion, err := settings.ReadRegionMap()
+	if err != nil {
+		return err
+	}
+	addresses, err := clientaddress.NewResolver(settings.TrustedProxies, prefixesByRegion)
+	if err != nil {
+		return err
+	}
 	service := directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: m.metadata, Policy: m.Policy(m.self), Signer: m.signer,
-		AdminToken: adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
+		ResolveRegion: addresses.GetRegion,
+		AdminToken:    adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	mux := newMux(m.Metrics, func() error { return nil })
 	service.RegisterRoutes(mux)

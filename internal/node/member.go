@@ -65,23 +65,21 @@ func newMember(ctx context.Context, role cluster.Role, capacityBps int64, settin
 }
 
 func (m *member) openPublicListener(ctx context.Context, settings config.Node) (err error) {
-	if settings.TLSCertFile != "" {
-		certificate, err := credentials.LoadCertificate(settings.TLSCertFile, settings.TLSKeyFile)
-		if err != nil {
-			return fmt.Errorf("tls-cert-file: %w", err)
+	if settings.PublicTLS.CertFile != "" {
+		if m.publicTLS, err = m.loadTLS("tls-", settings.PublicTLS, ""); err != nil {
+			return err
 		}
-		m.publicTLS = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate}
-		m.addServices(func(ctx context.Context) error {
-			certificate.ReloadFiles(ctx, m.Logger)
-			return nil
-		})
 	}
 	m.publicListener, err = openListener(ctx, m.Environment, "listen", settings.Listen)
 	return err
 }
 
 func (m *member) connectCluster(ctx context.Context, settings config.Node) error {
-	identity, err := m.secrets.NewClusterTLS()
+	etcdTLS, err := m.loadMutualTLS("etcd-", settings.EtcdTLS)
+	if err != nil {
+		return err
+	}
+	peerTLS, err := m.loadMutualTLS("peer-", settings.PeerTLS)
 	if err != nil {
 		return err
 	}
@@ -90,16 +88,16 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node) error
 		return err
 	}
 	m.metadata, err = metadata.NewClient(metadata.Options{
-		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: identity, Dial: m.Dial, Logger: m.Logger,
+		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: m.Dial, Logger: m.Logger,
 	})
 	if err != nil {
 		return err
 	}
 	if settings.PeerPlaintext {
-		identity = nil
+		peerTLS = nil
 	}
 	m.network = peer.NewNetwork(peer.Options{
-		Self: m.self.ID, Roster: m.metadata, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: identity, Logger: m.Logger,
+		Self: m.self.ID, Roster: m.metadata, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: peerTLS, Logger: m.Logger,
 	})
 	m.addServices(m.network.Run)
 	return nil

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery"
@@ -47,7 +47,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 	if err != nil {
 		return err
 	}
-	log, err := segmentlog.Open(filepath.Join(settings.DataDir, "segments"), segmentlog.Options{})
+	log, err := segmentlog.Open(filepath.Join(settings.DataDir, "segments"), segmentlog.Options{Logger: m.Logger, Metrics: m.Metrics})
 	if err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
@@ -64,13 +64,16 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 }
 
 func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (*http.ServeMux, error) {
+	addresses, err := clientaddress.NewResolver(settings.TrustedProxies, nil)
+	if err != nil {
+		return nil, err
+	}
 	scheduler := egress.New(egress.Options{CapacityBps: s.self.CapacityBps, FairShare: s.FairShare, Logger: s.Logger, Metrics: s.Metrics})
 	directoryAgent := agent.New(agent.Options{Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
 		ChargeEgress: scheduler.Charge, Logger: s.Logger, Metrics: s.Metrics,
 	})
-	var err error
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
@@ -82,7 +85,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
-		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: getClientAddress,
+		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 
@@ -136,9 +139,4 @@ func (s *server) drainOnRequest(ctx context.Context) error {
 	}
 	s.Logger.Info("drain finished")
 	return errDrained
-}
-
-func getClientAddress(request *http.Request) netip.Addr {
-	address, _ := netip.ParseAddrPort(request.RemoteAddr)
-	return address.Addr().Unmap()
 }

@@ -79,7 +79,11 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {
-		secured = tls.Client(connection, n.options.TLS)
+		settings := n.options.TLS.Clone()
+		if settings.ServerName == "" {
+			settings.ServerName, _, _ = net.SplitHostPort(member.PeerAddress)
+		}
+		secured = tls.Client(connection, settings)
 	}
 	_, err = secured.Write(encodeHandshake(handshake{from: n.options.Self, to: to, protocol: protocol}, n.handshakeKeys[0]))
 	if !stopClose() {

@@ -150,7 +150,7 @@ func startViewer(t *testing.T, urls []string, stream, region string) *testViewer
 			switch {
 			case err == nil:
 				viewer.appendEvent(receivedDelivery{delivery, time.Now()})
-			case ctx.Err() != nil, errors.Is(err, client.ErrBroadcastEnded), errors.Is(err, client.ErrClosed):
+			case errors.Is(err, context.Canceled), errors.Is(err, client.ErrBroadcastEnded), errors.Is(err, client.ErrClosed):
 				return nil
 			default:
 				return fmt.Errorf("watch %q: %w", stream, err)
