@@ -17,9 +17,9 @@ const (
 	maxParallelInspects   = 32
 )
 
-// recoverAbandonedStreams finds the streams that have lost both holders and that no client asks
-// for. Their records would otherwise stay live forever. One server of the cluster lists the
-// records, and only after the membership has changed.
+// recoverAbandonedStreams finds the streams that have lost a holder, have not been taken over,
+// and that no client asks for. Their records would otherwise stay live forever. One server of the
+// cluster lists the records, and only after the membership has changed.
 func (s *Service) recoverAbandonedStreams(ctx context.Context) {
 	var scannedRoster *cluster.Roster
 	for waitFor(ctx, abandonedScanInterval) {
@@ -41,7 +41,7 @@ func (s *Service) scanRecords(ctx context.Context, roster *cluster.Roster) bool 
 	var inspects errgroup.Group
 	inspects.SetLimit(maxParallelInspects)
 	for _, record := range records {
-		if ownership.IsRunning(roster, record.Owner) || ownership.IsRunning(roster, record.Backup) {
+		if !ownership.HasLostHolder(roster, record) {
 			continue
 		}
 		isClean = false

@@ -16,10 +16,11 @@ type candidate struct {
 	holder  metadata.Holder
 	stateID uint64
 	// askedTail and storedTail are the zero key if the request or the reply had no tail.
-	askedTail    entryKey
-	storedTail   entryKey
-	firstAskedAt time.Time
-	lastAskedAt  time.Time
+	askedTail  entryKey
+	storedTail entryKey
+	askedAt    time.Time
+	// waitingSince is the time of the oldest unanswered request, or zero.
+	waitingSince time.Time
 	preparedAt   time.Time
 	refused      bool
 }
@@ -34,30 +35,32 @@ type owedPrepare struct {
 // asks the servers one by one, and moves on to the next if one refuses or is slow.
 func (s *stream) selectCandidate(ranking []cluster.NodeID, tail *unsavedSegment) *candidate {
 	now := s.node.now
-	var tailKey entryKey
-	if tail != nil {
-		tailKey = tail.getKey()
-	}
 	for _, id := range ranking {
 		c := s.transition.openCandidate(id)
-		if now.Sub(c.preparedAt) <= preparedLifetime && (tail == nil || c.storedTail == tailKey) {
+		isPrepared := now.Sub(c.preparedAt) <= preparedLifetime
+		if isPrepared && (tail == nil || c.storedTail == tail.getKey()) {
 			return c
 		}
-		isNewQuestion := c.firstAskedAt.IsZero() || c.askedTail != tailKey || c.preparedAt.After(c.lastAskedAt.Add(-1))
-		if isNewQuestion && !c.refused {
-			c.firstAskedAt = now
-		}
-		// A server that did not answer an empty Prepare is not sent a body.
-		mayAsk := tail == nil || !c.preparedAt.IsZero() || c.lastAskedAt.IsZero()
-		if (isNewQuestion && !c.refused && mayAsk) || now.Sub(c.lastAskedAt) >= prepareRetryInterval {
-			c.askedTail, c.lastAskedAt = tailKey, now
-			s.sendPrepare(id, tail)
+		// Only a server that has just answered is sent a body.
+		isFirstCopy := isPrepared && c.askedTail != tail.getKey()
+		if isFirstCopy || now.Sub(c.askedAt) >= prepareRetryInterval {
+			if isFirstCopy || c.waitingSince.IsZero() {
+				c.waitingSince = now
+			}
+			c.askedAt = now
+			if isPrepared {
+				c.askedTail = tail.getKey()
+				s.sendPrepare(id, tail)
+			} else {
+				c.askedTail = entryKey{}
+				s.sendPrepare(id, nil)
+			}
 		}
 		hedgeDelay := prepareHedgeDelay
-		if tail != nil || (s.role != roleNone && id == s.getPartner().ID) {
+		if isPrepared || (s.role != roleNone && id == s.getPartner().ID) {
 			hedgeDelay = prepareCopyDelay
 		}
-		if !c.refused && now.Sub(c.firstAskedAt) < hedgeDelay {
+		if !c.refused && now.Sub(c.waitingSince) < hedgeDelay {
 			return nil
 		}
 	}
@@ -104,8 +107,7 @@ func (s *stream) answerPrepares() {
 			TailNumber: owed.tail.number,
 		}
 		if !prepared.Refused && owed.coordinator != s.node.self.ID {
-			s.preparedAt = s.node.now
-			s.scheduleRead(recordRecheckDelay) // The coordinator may die right after its swap.
+			s.preparedAt, s.awaitEpochUntil = s.node.now, s.node.now.Add(idleStateLifetime)
 		}
 		s.sendMessage(owed.coordinator, &ingestpb.Message{Kind: &ingestpb.Message_Prepared{Prepared: prepared}}, nil)
 		return true
@@ -120,7 +122,7 @@ func (s *stream) handlePrepared(from cluster.NodeID, prepared *ingestpb.Prepared
 		return
 	}
 	c := s.transition.openCandidate(from)
-	c.refused = prepared.Refused
+	c.refused, c.waitingSince = prepared.Refused, time.Time{}
 	if c.refused {
 		c.preparedAt = time.Time{}
 		return

@@ -62,8 +62,8 @@ func (s *stream) ensureRecentRecord() bool {
 
 func (s *stream) advanceRead() {
 	now, access := s.node.now, &s.access
-	if s.role == roleNone && len(s.window.entries) > len(s.window.byNumber) {
-		s.scheduleRead(unsavedRecheckDelay) // Only the record can tell whether an entry is an orphan.
+	if now.Before(s.awaitEpochUntil) {
+		s.scheduleRead(recordRecheckDelay)
 	}
 	if !access.recheckAt.IsZero() && !now.Before(access.recheckAt) {
 		access.recheckAt, access.readNeeded = time.Time{}, true

@@ -33,14 +33,24 @@ func (n *Node) Inspect(now time.Time, name string) {
 	n.beginEvent(now)
 	s := n.openStream(name)
 	if s.role == roleNone {
-		s.inspectUntil, s.keepUntil = now.Add(inspectionTime), now.Add(idleStateLifetime)
-		s.ensureRecentRecord()
+		s.startInspection()
 	}
 	n.endEvent(s)
 }
 
+func (s *stream) startInspection() {
+	now := s.node.now
+	s.inspectUntil, s.keepUntil, s.nextInspectAt = now.Add(inspectionTime), now.Add(idleStateLifetime), now.Add(inspectionInterval)
+	s.ensureRecentRecord()
+}
+
 func (s *stream) advanceRecovery() {
 	now, self := s.node.now, s.node.self.ID
+	// A former holder learns which of its entries are orphans, and wakes holders that missed
+	// their activation and so would not repair the window.
+	if s.role == roleNone && len(s.window.entries) > 0 && now.After(s.nextInspectAt) && now.After(s.awaitEpochUntil) {
+		s.startInspection()
+	}
 	isRestartedHolder := s.record.Owner.ID == self || s.record.Backup.ID == self
 	// An inspection that finds only silence lasts until the jump is due.
 	isUnanswered := s.recovery != nil && !s.recovery.answered && now.Before(s.inspectUntil.Add(2*jumpDelay))
@@ -55,7 +65,9 @@ func (s *stream) advanceRecovery() {
 		return
 	}
 	s.recovery.nextAskAt = now.Add(testifyInterval)
-	s.scheduleRead(recordRecheckDelay)
+	if !s.recovery.answered || isRestartedHolder {
+		s.scheduleRead(recordRecheckDelay)
+	}
 	for _, holder := range []metadata.Holder{s.record.Owner, s.record.Backup} {
 		if s.recovery.testimonies[holder.ID] == nil {
 			testify := &ingestpb.Testify{Epoch: s.record.Epoch, HolderBootId: uint64(holder.BootID)}
@@ -120,14 +132,18 @@ func (s *stream) findRecoveryReason() Reason {
 		return ReasonJump
 	}
 	roster := s.node.membership.GetRoster()
-	if IsRunning(roster, s.record.Owner) || IsRunning(roster, s.record.Backup) {
+	if isRunning(roster, s.record.Owner) || isRunning(roster, s.record.Backup) {
 		return reasonNone
 	}
 	return ReasonJump
 }
 
-// IsRunning reports whether the process that holder names has a lease in roster.
-func IsRunning(roster *cluster.Roster, holder metadata.Holder) bool {
+// HasLostHolder reports whether one of the processes that record names has no lease in roster.
+func HasLostHolder(roster *cluster.Roster, record metadata.StreamRecord) bool {
+	return !isRunning(roster, record.Owner) || !isRunning(roster, record.Backup)
+}
+
+func isRunning(roster *cluster.Roster, holder metadata.Holder) bool {
 	member, found := roster.GetMember(holder.ID)
 	return found && member.Live && member.BootID == holder.BootID
 }

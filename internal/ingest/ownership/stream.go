@@ -40,11 +40,14 @@ type stream struct {
 	paidUntil time.Time
 
 	// earlyAppend overtook the activation of its epoch.
-	earlyAppend    *unsavedSegment
-	preparedAt     time.Time
-	owedPrepares   []owedPrepare
-	inspectUntil   time.Time
-	nextAnnounceAt time.Time
+	earlyAppend  *unsavedSegment
+	preparedAt   time.Time
+	owedPrepares []owedPrepare
+	// Until awaitEpochUntil the record is polled, because a coordinator may die right after its swap.
+	awaitEpochUntil time.Time
+	inspectUntil    time.Time
+	nextInspectAt   time.Time
+	nextAnnounceAt  time.Time
 }
 
 // epochState is reset by each new epoch.
@@ -174,7 +177,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.reconcileEntry(e)
 	}
 	s.repair.outdated = true
-	s.access.recheckAt = time.Time{}
+	s.access.recheckAt, s.awaitEpochUntil = time.Time{}, time.Time{}
 
 	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
 		s.lastUploadAt, s.paidUntil = now, now
@@ -184,6 +187,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	if s.role == roleNone {
 		if previousRole != roleNone {
 			s.node.effects.WithdrawOrigin(s.name)
+			s.nextInspectAt = now.Add(recordRecheckDelay)
 		}
 		return
 	}

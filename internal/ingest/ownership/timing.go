@@ -43,7 +43,7 @@ const (
 	recordLifetime       = time.Second
 	metadataRetryDelay   = 250 * time.Millisecond
 	recordRecheckDelay   = 3 * time.Second
-	unsavedRecheckDelay  = 30 * time.Second
+	inspectionInterval   = 30 * time.Second
 	idleStateLifetime    = 10 * time.Second
 	prepareHedgeDelay    = 400 * time.Millisecond
 	prepareCopyDelay     = 1500 * time.Millisecond

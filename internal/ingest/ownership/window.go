@@ -151,7 +151,6 @@ func (s *stream) restoreEntry(record metadata.SegmentRecord, saved bool) {
 	s.window.addEntry(restored)
 	// An owner assigns a number only after the previous one is saved.
 	s.window.markSaved(s.node.now, entryKey{record.Epoch, record.Number - 1})
-	s.requestRead()
 }
 
 // expireThrough deletes all entries up to number.

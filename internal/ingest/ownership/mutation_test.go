@@ -1,0 +1,77 @@
+package ownership_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var runMutations = flag.Bool("mutations", false, "check that the simulation finds the bug when a safety rule is removed")
+
+// mutation removes one safety rule from the production code.
+type mutation struct {
+	rule, file, original, replacement string
+	// violation matches the reports that prove the bug.
+	violation string
+}
+
+func listMutations() []mutation {
+	const anySafetyViolation = "two contents|two numbers|false proof|false absence|early expiry"
+	return []mutation{
+		{"seal before the swap", "transition.go", "\t\ts.sealEpoch(reason)\n\t}\n", "\t}\n", anySafetyViolation},
+		{"keep the unacknowledged tail", "transition.go", "s.pending != nil && s.pending.replicating", "false", anySafetyViolation},
+		{"copy the tail before the swap", "transition.go", "s.selectHolders(tail)", "s.selectHolders(nil)", "not saved twice|not repaired"},
+		{"write on the owner first", "save.go", "!s.window.isDurable(pending.getKey())",
+			"(s.role == roleBackup && !s.window.isDurable(pending.getKey()))", "not saved twice"},
+		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
+		{"never testify alone", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries)",
+			"owner != nil || backup != nil", anySafetyViolation},
+		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
+		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
+		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
+		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
+	}
+}
+
+func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
+	for _, m := range listMutations() {
+		t.Run(m.rule, func(t *testing.T) {
+			source, err := os.ReadFile(m.file)
+			if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+				t.Fatalf("%s contains %q %d times (%v), expected once", m.file, m.original, count, err)
+			}
+			if !*runMutations {
+				t.Skip("-mutations compiles and simulates the mutated code")
+			}
+			output := simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1))
+			report := regexp.MustCompile("VIOLATION: (" + m.violation + ").*").Find(output)
+			if report == nil {
+				t.Fatalf("the simulation reported no violation that matches %q:\n%s", m.violation, output)
+			}
+			t.Logf("%s; %s", report, regexp.MustCompile(`-seed=\d+`).Find(output))
+		})
+	}
+}
+
+// simulateMutant runs TestFaultSchedules with source in place of file, and returns its output.
+func simulateMutant(t *testing.T, file, source string) []byte {
+	directory := t.TempDir()
+	mutantPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{file: mutantPath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, data := range map[string][]byte{mutantPath: []byte(source), overlayPath: overlay} {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".", "-schedules=5000")
+	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
+	return output
+}

@@ -1,0 +1,141 @@
+package ownership_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+)
+
+const (
+	segmentDuration = 500 * time.Millisecond
+	clientTimeout   = 2 * time.Second
+)
+
+// broadcaster uploads one segment after another. An erratic one also skips indexes, retries old
+// ones, retries with other bytes, and ends or abandons its broadcasts.
+type broadcaster struct {
+	sim       *simulation
+	name      string
+	isErratic bool
+	runCount  int
+	index     uint64
+	variant   int
+	target    *server
+	// attempt identifies the request that the broadcaster waits for.
+	attempt int
+}
+
+func (sim *simulation) startBroadcaster(index int, isErratic bool) {
+	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer()}
+	b.scheduleUpload(sim.drawDuration(time.Second))
+}
+
+func (b *broadcaster) drawDeviation(probability float64) bool {
+	return b.isErratic && b.sim.drawChance(probability)
+}
+
+func (b *broadcaster) scheduleUpload(delay time.Duration) {
+	b.attempt++
+	attempt := b.attempt
+	b.sim.schedule(delay, func() {
+		if b.attempt == attempt && !b.sim.stopped {
+			b.sendUpload()
+		}
+	})
+}
+
+func (b *broadcaster) startNewBroadcast() { b.runCount, b.index = b.runCount+1, 0 }
+
+func (b *broadcaster) sendUpload() {
+	sim := b.sim
+	switch {
+	case b.drawDeviation(0.02):
+		b.submitRequest(b.target, ownership.Request{End: true}, func(ownership.Outcome) {})
+	case b.drawDeviation(0.01):
+		b.startNewBroadcast()
+	case b.drawDeviation(0.05):
+		b.index++
+	case b.drawDeviation(0.2):
+		b.variant++
+	case b.drawDeviation(0.2):
+		b.submitUpload(b.target, uint64(sim.random.Int64N(int64(b.index)+1)), 0, func(ownership.Outcome) {})
+	}
+	target := b.target
+	b.target = sim.drawServer() // The target after a timeout.
+	b.scheduleUpload(clientTimeout)
+	attempt := b.attempt
+	b.submitUpload(target, b.index, b.variant, func(outcome ownership.Outcome) {
+		if b.attempt == attempt {
+			b.handleOutcome(target, outcome)
+		}
+	})
+}
+
+func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
+	delay := b.sim.drawDuration(2 * segmentDuration)
+	switch {
+	case outcome.Redirected:
+		// As a forwarding server does, the redirecting one checks that the holders run.
+		target.scheduleCall(0, func(node *ownership.Node) { node.Inspect(b.sim.now, streamName) })
+		b.target, delay = b.sim.findServer(outcome.Record.Owner.ID), b.sim.drawDuration(100*time.Millisecond)
+	case outcome.Problem == nil, outcome.Problem.Type == api.ProblemContentConflict, outcome.Problem.Type == api.ProblemIndexPassed:
+		b.target, b.index, b.variant = target, b.index+1, 0
+	case outcome.Problem.Type == api.ProblemBroadcastEnded:
+		b.startNewBroadcast()
+	}
+	b.scheduleUpload(delay)
+}
+
+func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
+
+func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
+	upload := fmt.Sprintf("%s/%d", b.getBroadcastID(), index)
+	body := fmt.Appendf(nil, "%s:%d", upload, variant)
+	request := ownership.Request{Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
+	b.submitRequest(target, request, func(outcome ownership.Outcome) {
+		if outcome.Problem == nil && !outcome.Redirected {
+			b.sim.checkAcknowledgement(target, outcome.Number, string(body))
+		}
+		respond(outcome)
+	})
+}
+
+func (b *broadcaster) submitRequest(target *server, request ownership.Request, respond func(ownership.Outcome)) {
+	request.Stream, request.BroadcastID, request.Respond = streamName, b.getBroadcastID(), respond
+	target.scheduleCall(b.sim.drawDuration(20*time.Millisecond), func(node *ownership.Node) {
+		request.Deadline = b.sim.now.Add(4 * time.Second)
+		node.Submit(b.sim.now, request)
+	})
+}
+
+// startReader keeps asking all servers about the newest numbers and about random older ones.
+func (sim *simulation) startReader() {
+	number := sim.newestNumber + uint64(sim.random.IntN(2))
+	if len(sim.exposures) > 0 && sim.drawChance(0.5) {
+		number = sim.exposures[sim.random.IntN(len(sim.exposures))].number
+	}
+	aboveTailCounts := make(map[uint64]int)
+	for _, s := range sim.servers {
+		if !s.isRunning() {
+			continue
+		}
+		switch response := s.node.LookUpSegment(sim.now, streamName, number); response.Status {
+		case ingestpb.ReadStatus_READ_STATUS_STORED:
+			if body, isReadable := s.readBody(response); isReadable {
+				sim.checkExposure(s, number, body)
+			}
+		case ingestpb.ReadStatus_READ_STATUS_EXPIRED:
+			sim.checkExpiry(string(s.member.ID), number)
+		case ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
+			if aboveTailCounts[response.Route.Epoch]++; aboveTailCounts[response.Route.Epoch] == 2 {
+				sim.checkNotSaved("both holders", number)
+			}
+		}
+	}
+	sim.checkRecord(number)
+	sim.schedule(sim.drawDuration(time.Second), sim.startReader)
+}

@@ -1,0 +1,190 @@
+package ownership_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/segmentlog"
+)
+
+// exposure is the first acknowledgement or delivery of a number. Its body is "broadcast/index:variant".
+type exposure struct {
+	number uint64
+	body   string
+	at     time.Time
+}
+
+type content struct {
+	number uint64
+	body   string
+}
+
+// history checks the promises against everything that clients could have observed.
+type history struct {
+	exposures      []*exposure
+	byNumber       map[uint64]*exposure
+	byUpload       map[string]uint64
+	writers        map[content][]cluster.NodeID
+	newestNumber   uint64
+	acknowledgedAt time.Time // The last acknowledgement of the newest number.
+	provedAt       time.Time
+}
+
+func newHistory() history {
+	return history{byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), writers: make(map[content][]cluster.NodeID)}
+}
+
+func (h *history) recordWrite(s *server, entry segmentlog.Entry) {
+	if key := (content{entry.Number, string(entry.Body)}); !slices.Contains(h.writers[key], s.member.ID) {
+		h.writers[key] = append(h.writers[key], s.member.ID)
+	}
+}
+
+func (sim *simulation) checkExposure(s *server, number uint64, body string) {
+	if first := sim.byNumber[number]; first != nil {
+		if first.body != body {
+			sim.reportViolation("two contents: %s exposes number %d as %q after %q", s.member.ID, number, body, first.body)
+		}
+		return
+	}
+	sim.logEvent("%s exposes number %d as %q", s.member.ID, number, body)
+	sim.byNumber[number] = &exposure{number, body, sim.now}
+	sim.exposures = append(sim.exposures, sim.byNumber[number])
+	sim.newestNumber = max(sim.newestNumber, number)
+	if writers := sim.writers[content{number, body}]; len(writers) < 2 {
+		sim.reportViolation("not saved twice: %s exposes number %d, which only %v have written", s.member.ID, number, writers)
+	}
+	upload, _, _ := strings.Cut(body, ":")
+	if earlier := sim.byUpload[upload]; earlier != 0 && !sim.isLossUnlimited {
+		sim.reportViolation("two numbers: upload %s has numbers %d and %d", upload, earlier, number)
+	}
+	sim.byUpload[upload] = number
+}
+
+func (sim *simulation) checkAcknowledgement(s *server, number uint64, body string) {
+	sim.checkExposure(s, number, body)
+	if number == sim.newestNumber {
+		sim.acknowledgedAt = sim.now
+	}
+}
+
+// checkOrder checks that numbers are skipped only by a marked jump.
+func (sim *simulation) checkOrder(info segment.Info) {
+	if info.PreviousNumber >= info.Number || (info.PreviousNumber+1 < info.Number && !info.Discontinuity) {
+		sim.reportViolation("unmarked gap: %+v", info)
+	}
+}
+
+func (sim *simulation) checkProof(s *server, proof segment.Proof) {
+	sim.provedAt = sim.now
+	// The end of a broadcast whose tail was lost cannot name its last number.
+	if proof.NewestNumber >= sim.newestNumber || (proof.Ended && sim.reasonCounts[ownership.ReasonJump] > 0) {
+		return
+	}
+	for _, exposed := range sim.exposures {
+		if exposed.number > proof.NewestNumber && exposed.at.Before(proof.ValidAt) && !sim.mayBeLost(exposed.number, proof) {
+			sim.reportViolation("false proof: %s states that %d was the newest number %v after the exposure of %d",
+				s.member.ID, proof.NewestNumber, proof.ValidAt.Sub(exposed.at), exposed.number)
+		}
+	}
+}
+
+// mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know.
+func (sim *simulation) mayBeLost(number uint64, proof segment.Proof) bool {
+	closed, found := sim.record.FindRange(number)
+	return number < sim.record.FirstNumber && ((!found && sim.isLossUnlimited) || (closed.Unresolved && proof.Ended))
+}
+
+func (sim *simulation) checkExpiry(witness string, number uint64) {
+	if exposed := sim.byNumber[number]; exposed != nil && sim.now.Sub(exposed.at) <= segment.WindowDuration && !sim.isLossUnlimited {
+		sim.reportViolation("early expiry: %s says that number %d is gone after %v", witness, number, sim.now.Sub(exposed.at))
+	}
+}
+
+func (sim *simulation) checkNotSaved(witness string, number uint64) {
+	if sim.byNumber[number] != nil {
+		sim.reportViolation("false absence: %s say that number %d is not saved", witness, number)
+	}
+}
+
+func (sim *simulation) checkRecord(number uint64) {
+	switch verdict := ownership.ClassifyNumber(sim.record, number); {
+	case errors.Is(verdict, segment.ErrExpired):
+		sim.checkExpiry("the record", number)
+	case errors.Is(verdict, segment.ErrNotSaved):
+		sim.checkNotSaved("the record's numbers", number)
+	}
+}
+
+func (s *server) readBody(response *ingestpb.ReadResponse) (string, bool) {
+	stored, found := s.disk[segmentlog.Key{Stream: streamName, Epoch: response.Segment.Epoch, Number: response.Segment.Number}]
+	return string(stored.Body), found
+}
+
+// findUnrepaired returns a segment of the window that the holders do not both serve, or nil.
+func (sim *simulation) findUnrepaired() *exposure {
+	for _, exposed := range sim.exposures {
+		if sim.isLossUnlimited || sim.now.Sub(exposed.at) > segment.WindowDuration {
+			continue
+		}
+		if closed, _ := sim.record.FindRange(exposed.number); closed.Unresolved {
+			sim.isLossUnlimited = true // Nothing repairs this range, so one more loss may be too many.
+			continue
+		}
+		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {
+			s := sim.findServer(id)
+			response := s.node.LookUpSegment(sim.now, streamName, exposed.number)
+			if response.Segment == nil {
+				return exposed
+			}
+			if body, _ := s.readBody(response); body != exposed.body {
+				return exposed
+			}
+		}
+	}
+	return nil
+}
+
+// checkRecovery checks that saves, proofs and two copies of the window return after the faults.
+func (sim *simulation) checkRecovery() {
+	// A server whose disk failed repeatedly waits for up to a minute before it tries again.
+	timeout, endedAt, endNumber := 2*recoveryTime, sim.now, sim.newestNumber
+	isSaving := func() bool {
+		return sim.newestNumber > endNumber+1 && sim.acknowledgedAt.After(endedAt) && sim.provedAt.After(sim.acknowledgedAt)
+	}
+	if !sim.runUntil(timeout, isSaving) {
+		sim.reportViolation("no progress: nothing was saved and proved within %v", timeout)
+	}
+	for deadline := sim.now.Add(recoveryTime); sim.violation == nil; sim.runFor(330 * time.Millisecond) {
+		unrepaired := sim.findUnrepaired()
+		if unrepaired == nil {
+			return
+		}
+		if sim.now.After(deadline) {
+			sim.reportViolation("not repaired: number %d is not on both holders", unrepaired.number)
+		}
+	}
+}
+
+// checkCleanup checks that an abandoned stream is retired, and leaves no state or entry behind.
+func (sim *simulation) checkCleanup() {
+	isClean := func() bool {
+		return sim.record.Retired && !slices.ContainsFunc(sim.servers, func(s *server) bool {
+			return len(s.disk) > 0 || s.node.GetSummary().StateCount > 0
+		})
+	}
+	for deadline := sim.now.Add(3 * segment.WindowDuration); sim.violation == nil && !isClean(); sim.runFor(20 * time.Second) {
+		if ownership.HasLostHolder(sim.roster, sim.record) && !sim.record.Retired {
+			sim.drawServer().node.Inspect(sim.now, streamName) // As the scan for abandoned streams does.
+		}
+		if sim.now.After(deadline) {
+			sim.reportViolation("leak: the stream is not retired, or a server keeps its state")
+		}
+	}
+}
