@@ -77,22 +77,22 @@ func listPolicies() map[string]configureFunc {
 	return map[string]configureFunc{
 		ProductPolicy: definePolicy(placement.DefaultSettings(), placement.NewPolicy),
 		"score": definePolicy(
-			scoreSettings{PollInterval: 5 * time.Second, HolderBonus: 50, MaxLoad: 1, Sources: SourcesRegional},
+			scoreSettings{PollInterval: time.Second, HolderBonus: 2, MaxLoad: 0.9, Sources: SourcesRegional},
 			func(self cluster.Member, settings scoreSettings) placement.Policy {
 				return newPolicy(self, settings.Sources, &scoreBalancer{settings})
 			}),
 		"bounded-load": definePolicy(
-			boundedLoadSettings{BalanceFactor: 110, Sources: SourcesRegional},
+			boundedLoadSettings{BalanceFactor: 101, Sources: SourcesRegional},
 			func(self cluster.Member, settings boundedLoadSettings) placement.Policy {
 				return newPolicy(self, settings.Sources, &boundedLoadBalancer{settings, hashRing{pointsPerServer: haproxyPointsPerServer}})
 			}),
 		"dispersion": definePolicy(
-			dispersionSettings{Dispersion: 0, PollInterval: 6 * time.Second, MaxLoad: 0.85, Sources: SourcesRegional},
+			dispersionSettings{Dispersion: 0, PollInterval: time.Second, MaxLoad: 0.8, Sources: SourcesRegional},
 			func(self cluster.Member, settings dispersionSettings) placement.Policy {
 				return newPolicy(self, settings.Sources, &dispersionBalancer{settings, hashRing{pointsPerServer: trafficRouterPointsPerServer}})
 			}),
 		"holder-first": definePolicy(
-			holderFirstSettings{PollInterval: 5 * time.Second, LowLoad: 0.5, HighLoad: 0.85, Sources: SourcesRegional},
+			holderFirstSettings{PollInterval: time.Second, LowLoad: 0.8, HighLoad: 0.85, Sources: SourcesRegional},
 			func(self cluster.Member, settings holderFirstSettings) placement.Policy {
 				return newPolicy(self, settings.Sources, &holderFirstBalancer{settings})
 			}),
