@@ -19,6 +19,10 @@ type commands struct {
 	Worker  workerCommand  `cmd:"" hidden:""`
 	Sim     simCommand     `cmd:"" help:"Run a workload in virtual time."`
 	Compare compareCommand `cmd:"" help:"Print tables of reports, and write a page with their plots."`
+
+	Bench     benchCommand     `cmd:"" help:"Measure one node beside other servers. Needs root."`
+	BenchHost benchHostCommand `cmd:"" hidden:""`
+	BenchLoad benchLoadCommand `cmd:"" hidden:""`
 }
 
 func main() {

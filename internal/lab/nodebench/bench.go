@@ -1,0 +1,155 @@
+// Package nodebench measures one Bitlark node beside other servers, on the same cores and over a
+// veth pair. docs/performance-node.md describes the method.
+package nodebench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/nodebench/load"
+)
+
+// minClientCoreCount keeps the load generator from being the bottleneck of a one-core server.
+const minClientCoreCount = 3
+
+// Options configures Run.
+type Options struct {
+	Scenarios         []string      `arg:"" help:"Scenarios to run, such as plain, tls, tls-25g or lookup-1."`
+	Server            []string      `required:"" placeholder:"KIND=PATH" help:"A server to measure: bitlark, nginx, varnish, haproxy or mediamtx, and its executable. Repeat it to compare."`
+	CongestionControl string        `default:"cubic" enum:"cubic,bbr" help:"TCP congestion control of the server."`
+	Repeats           int           `default:"3" help:"Runs of each server, in alternation."`
+	Warmup            time.Duration `default:"4s" help:"Time under load before each measurement."`
+	Duration          time.Duration `default:"6s" help:"Length of each measurement; a multiple of 2s."`
+	Report            string        `type:"path" help:"File that receives every run as JSON."`
+}
+
+// Commands are the argument vectors that run this program's other stages.
+type Commands struct {
+	// Host calls RunInNamespace and Load calls load.MeasureServer, each with JSON on standard input.
+	Host, Load []string
+}
+
+// hostInput is the standard input of Commands.Host.
+type hostInput struct {
+	Options     Options
+	Cores       coreSet
+	LoadCommand []string
+}
+
+// supportCoreCount cores run the publishers, the origin servers and etcd.
+const supportCoreCount = 1
+
+// Run executes the benchmark in private namespaces, on the cores that this process may use. It
+// needs root.
+func Run(ctx context.Context, options Options, commands Commands) error {
+	cores, err := listAllowedCores()
+	if err != nil {
+		return err
+	}
+	if options.Repeats < 1 || options.Duration < segmentDuration {
+		return fmt.Errorf("repeats is %d and duration is %v, expected at least 1 and %v", options.Repeats, options.Duration, segmentDuration)
+	}
+	for _, name := range options.Scenarios {
+		selected, err := findScenario(name)
+		if err != nil {
+			return err
+		}
+		if needed := supportCoreCount + selected.coreCount + minClientCoreCount; len(cores) < needed {
+			return fmt.Errorf("scenario %s needs %d cores, but this process may use %d", name, needed, len(cores))
+		}
+	}
+	argv := cores[:supportCoreCount].pinCommand(append([]string{"unshare", "--net", "--mount"}, commands.Host...)...)
+	return runStage(ctx, argv, hostInput{options, cores[supportCoreCount:], commands.Load}, os.Stdout)
+}
+
+// runStage runs argv with the JSON of input on its standard input.
+func runStage(ctx context.Context, argv []string, input any, output io.Writer) error {
+	encoded, err := json.Marshal(input)
+	if err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(encoded), output, os.Stderr
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	return command.Run()
+}
+
+// RunInNamespace is the stage of Run that owns the server's network namespace.
+func RunInNamespace(ctx context.Context, input io.Reader, output io.Writer) error {
+	var host hostInput
+	if err := json.NewDecoder(input).Decode(&host); err != nil {
+		return fmt.Errorf("read the options from standard input: %w", err)
+	}
+	if err := runScript(ctx, networkScript, host.Options.CongestionControl); err != nil {
+		return fmt.Errorf("create the veth pair: %w", err)
+	}
+	var rows []*row
+	for _, name := range host.Options.Scenarios {
+		scenarioRows, err := host.runScenario(ctx, name)
+		if err != nil {
+			return fmt.Errorf("scenario %s: %w", name, err)
+		}
+		rows = append(rows, scenarioRows...)
+	}
+	return writeReport(output, host.Options.Report, rows)
+}
+
+func (h *hostInput) runScenario(ctx context.Context, name string) ([]*row, error) {
+	selected, err := findScenario(name)
+	if err != nil {
+		return nil, err
+	}
+	serverCores, clientCores := h.Cores[:selected.coreCount], h.Cores[selected.coreCount:]
+	if err := runScript(ctx, steeringScript, serverCores.formatMask(), clientCores.formatMask()); err != nil {
+		return nil, fmt.Errorf("steer packets: %w", err)
+	}
+	selected.Address, selected.ServerCores = serverAddress, serverCores
+	selected.Warmup, selected.Duration = h.Options.Warmup, h.Options.Duration
+	var rows []*row
+	for _, server := range h.Options.Server {
+		if kind, _, _ := strings.Cut(server, "="); isSupported(kind, selected) {
+			rows = append(rows, &row{Scenario: name, Server: server, CongestionControl: h.Options.CongestionControl})
+		}
+	}
+	for range h.Options.Repeats {
+		for _, measured := range rows {
+			result, err := h.measureOnce(ctx, measured.Server, selected, clientCores)
+			if err != nil {
+				return nil, fmt.Errorf("server %s: %w", measured.Server, err)
+			}
+			measured.Runs = append(measured.Runs, result)
+			fmt.Fprintf(os.Stderr, "%s %s: %+v\n", name, measured.Server, result)
+		}
+	}
+	return rows, nil
+}
+
+// measureOnce starts server afresh. After a failure it keeps the server's files and logs.
+func (h *hostInput) measureOnce(ctx context.Context, server string, selected scenario, clientCores coreSet) (result load.Result, err error) {
+	directory, err := os.MkdirTemp("", "bitlark-bench-")
+	if err != nil {
+		return result, err
+	}
+	kind, executable, _ := strings.Cut(server, "=")
+	measured := &trial{scenario: selected, executable: executable, directory: directory}
+	measured.applyLoad = func(ctx context.Context) error {
+		var output bytes.Buffer
+		argv := slices.Concat([]string{"ip", "netns", "exec", clientNamespace}, clientCores.pinCommand(h.LoadCommand...))
+		if err := runStage(ctx, argv, measured.Spec, &output); err != nil {
+			return fmt.Errorf("load generator: %w", err)
+		}
+		return json.Unmarshal(output.Bytes(), &result)
+	}
+	if err := measured.runServer(ctx, kind); err != nil {
+		return result, fmt.Errorf("%w (logs: %s)", err, directory)
+	}
+	return result, os.RemoveAll(directory)
+}

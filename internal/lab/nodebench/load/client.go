@@ -1,0 +1,124 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// client is one simulated viewer.
+type client struct {
+	*connection
+	run         *run
+	streamIndex int
+	target      *url.URL
+}
+
+// cycle is the outcome of one repetition of a Protocol.
+type cycle struct {
+	bodyBytes int
+	// startedAt, unless zero, replaces the scheduled start in the latency.
+	startedAt time.Time
+	hasGap    bool
+}
+
+func (c *client) selectCycle() func() (cycle, error) {
+	switch c.run.spec.Protocol {
+	case ProtocolLive:
+		return c.followLink
+	case ProtocolHLS:
+		return c.fetchNewestListed
+	case ProtocolLookup:
+		return func() (cycle, error) {
+			_, err := c.fetchText(c.target, http.StatusTemporaryRedirect)
+			return cycle{}, err
+		}
+	default:
+		return func() (cycle, error) { return c.fetchSegment(c.target) }
+	}
+}
+
+func (c *client) fetchSegment(target *url.URL) (cycle, error) {
+	response, err := c.sendRequest(target)
+	if err != nil {
+		return cycle{}, err
+	}
+	body, err := c.verifySegment(target, response)
+	return cycle{bodyBytes: body.size}, err
+}
+
+func (c *client) verifySegment(target *url.URL, response *http.Response) (segmentBody, error) {
+	body, err := c.readSegment(response)
+	if err != nil {
+		return body, err
+	}
+	var expected uint32
+	if c.run.spec.SegmentBytes > 0 {
+		expected = c.run.checksums[c.streamIndex]
+	} else {
+		first, _ := c.run.firstChecksums.LoadOrStore(target.Path, body.checksum)
+		expected = first.(uint32)
+	}
+	if body.checksum != expected {
+		return body, fmt.Errorf("body of %d bytes has checksum %08x, expected %08x", body.size, body.checksum, expected)
+	}
+	return body, nil
+}
+
+func (c *client) followLink() (cycle, error) {
+	for {
+		response, err := c.sendRequest(c.target)
+		if err != nil {
+			return cycle{}, err
+		}
+		var body segmentBody
+		if response.StatusCode != http.StatusNoContent {
+			if body, err = c.verifySegment(c.target, response); err != nil {
+				return cycle{}, err
+			}
+		}
+		link, _, _ := strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+		if c.target, err = url.Parse(link); err != nil || body.size > 0 {
+			return cycle{bodyBytes: body.size, startedAt: body.stampedAt, hasGap: response.Header.Get(api.HeaderGap) != ""}, err
+		}
+	}
+}
+
+// fetchNewestListed replaces a multivariant playlist by its variant, as a player does.
+func (c *client) fetchNewestListed() (cycle, error) {
+	for {
+		playlist, err := c.fetchText(c.target, http.StatusOK)
+		if err != nil {
+			return cycle{}, err
+		}
+		playlist = strings.TrimSpace(playlist)
+		lastEntry, err := c.target.Parse(playlist[strings.LastIndexByte(playlist, '\n')+1:])
+		if err != nil {
+			return cycle{}, err
+		}
+		if !strings.Contains(playlist, "#EXT-X-STREAM-INF") {
+			return c.fetchSegment(lastEntry)
+		}
+		c.target = lastEntry
+	}
+}
+
+// fetchFromWindow gets the first segment of the stream. A refusal is a cycle without bytes.
+func (c *client) fetchFromWindow() (cycle, error) {
+	target := c.target.JoinPath("../segments/1")
+	response, err := c.sendRequest(target)
+	if err != nil {
+		return cycle{}, err
+	}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		_, err := io.Copy(io.Discard, response.Body)
+		return cycle{}, err
+	}
+	body, err := c.verifySegment(target, response)
+	return cycle{bodyBytes: body.size}, err
+}

@@ -1,0 +1,76 @@
+package nodebench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/nodebench/load"
+)
+
+const (
+	fullSegmentBytes = 1_500_000
+	segmentDuration  = 2 * time.Second
+)
+
+// scenario is one load. A server without a live endpoint gets load.ProtocolFetch for load.ProtocolLive.
+type scenario struct {
+	name      string
+	coreCount int
+	load.Spec
+}
+
+func listScenarios() []scenario {
+	var scenarios []scenario
+	add := func(name string, coreCount int, spec load.Spec) {
+		spec.StreamCount = max(spec.StreamCount, 1)
+		if spec.SegmentBytes == 0 {
+			spec.SegmentBytes = fullSegmentBytes
+		}
+		scenarios = append(scenarios, scenario{name, coreCount, spec})
+	}
+	for _, prefix := range []string{"plain", "tls"} {
+		closedLoop := load.Spec{TLS: prefix == "tls", Protocol: load.ProtocolFetch, ConnectionCount: 1000}
+		cadence := load.Spec{TLS: prefix == "tls", Protocol: load.ProtocolLive, ConnectionCount: 1500, Interval: segmentDuration}
+		for _, variant := range []struct {
+			name      string
+			coreCount int
+			spec      load.Spec
+		}{{prefix, 1, closedLoop}, {prefix + "-cadence", 2, cadence}} {
+			hls, tail := variant.spec, variant.spec
+			hls.Protocol, tail.StreamCount = load.ProtocolHLS, 100
+			add(variant.name, variant.coreCount, variant.spec)
+			add(variant.name+"-hls", variant.coreCount, hls)
+			add(variant.name+"-tail", variant.coreCount, tail)
+		}
+	}
+	add("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
+	add("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
+	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
+		add(fmt.Sprintf("small-%d-%d", size.viewerCount, size.streamCount), 1, load.Spec{
+			Protocol: load.ProtocolLive, ConnectionCount: size.viewerCount, StreamCount: size.streamCount,
+			SegmentBytes: 1000, Interval: segmentDuration,
+		})
+	}
+	for _, coreCount := range []int{1, 2, 4, 8} {
+		add(fmt.Sprintf("lookup-%d", coreCount), coreCount, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 200 * coreCount})
+	}
+	add("lookup-20k", 1, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 1000, Interval: 50 * time.Millisecond})
+	return scenarios
+}
+
+func findScenario(name string) (scenario, error) {
+	scenarios := listScenarios()
+	if index := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name }); index >= 0 {
+		return scenarios[index], nil
+	}
+	var names []string
+	for _, known := range scenarios {
+		names = append(names, known.name)
+	}
+	return scenario{}, fmt.Errorf("scenario is %q, expected one of %v", name, names)
+}
+
+func (s scenario) computeBitrateBps() int64 {
+	return int64(float64(s.SegmentBytes) * 8 / segmentDuration.Seconds())
+}
