@@ -36,9 +36,9 @@ func readChurnUsage(t *testing.T, c *testcluster.Cluster) map[string]churnUsage 
 	for _, node := range c.Nodes {
 		if node.Role != cluster.RoleMetadata {
 			usage[node.ID] = churnUsage{
-				readReplicaMetric(t, node, "go_goroutines"),
-				readReplicaMetric(t, node, "go_memstats_next_gc_bytes"),
-				readReplicaMetric(t, node, "process_resident_memory_bytes"),
+				readNodeMetric(t, node, "go_goroutines"),
+				readNodeMetric(t, node, "go_memstats_next_gc_bytes"),
+				readNodeMetric(t, node, "process_resident_memory_bytes"),
 			}
 			t.Logf("%s %s: %.0f goroutines, heap target %.1f MiB, resident %.1f MiB", time.Now().Format(time.TimeOnly),
 				node.ID, usage[node.ID].goroutineCount, usage[node.ID].heapTarget/(1<<20), usage[node.ID].residentBytes/(1<<20))

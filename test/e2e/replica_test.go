@@ -1,39 +1,14 @@
 package e2e
 
 import (
-	"bufio"
 	"fmt"
-	"net/http"
-	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/devcluster"
 	"bitlark.example/bitlark/internal/testcluster"
 )
-
-// readReplicaMetric returns the sum of all series of the metric bitlark_replica_<name> on node.
-func readReplicaMetric(t *testing.T, node devcluster.Node, name string) (sum float64) {
-	t.Helper()
-	response, err := http.Get(node.URL + "/metrics")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if line := lines.Text(); strings.HasPrefix(line, "bitlark_replica_"+name) {
-			value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
-			if err != nil {
-				t.Fatal(err)
-			}
-			sum += value
-		}
-	}
-	return sum
-}
 
 // TestViewersOutliveTheSourceOfTheirReplica fails the first replica of a region, from which the
 // other servers of that region copy. Their viewers must not notice.
@@ -54,7 +29,7 @@ func TestViewersOutliveTheSourceOfTheirReplica(t *testing.T) {
 			startViewer(t, []string{source.URL}, broadcast.Stream, region).waitForMore(t, 2)
 			viewer := startViewer(t, []string{subscriber.URL}, broadcast.Stream, region)
 			viewer.waitForMore(t, 2)
-			if readReplicaMetric(t, source, "copy_bits_per_second") == 0 {
+			if readNodeMetric(t, source, "bitlark_replica_copy_bits_per_second") == 0 {
 				t.Fatalf("server %s has no subscriber, expected %s", source.ID, subscriber.ID)
 			}
 
@@ -80,7 +55,7 @@ func TestViewersOutliveTheSourceOfTheirReplica(t *testing.T) {
 			if retries := viewer.Retries.listEvents(); len(retries) != 0 {
 				t.Errorf("viewer retried after %v, expected no retry", retries)
 			}
-			if readReplicaMetric(t, subscriber, "source_failures_total") == 0 {
+			if readNodeMetric(t, subscriber, "bitlark_replica_source_failures_total") == 0 {
 				t.Errorf("server %s replaced no source", subscriber.ID)
 			}
 		})
