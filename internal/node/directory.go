@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/directory"
 	"bitlark.example/bitlark/internal/hls/playback"
+	"bitlark.example/bitlark/internal/web"
 )
 
 // RunDirectory runs a directory node until ctx ends.
@@ -38,6 +39,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	mux := newMux(m.Metrics, func() error { return nil })
 	service.RegisterRoutes(mux)
 	playback.RegisterSteering(mux, m.metadata, m.signer)
+	web.RegisterRoutes(mux, m.self, m.metadata)
 	m.addServices(service.Run)
 	return m.runServices(ctx, mux)
 }

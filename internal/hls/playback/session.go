@@ -121,7 +121,8 @@ func serveSegment(ctx context.Context, writer http.ResponseWriter, session Sessi
 		return err
 	}
 	session.SignToken() // Commits a slot that this request has created.
-	if isMP4(requested.Info) {
+	// VLC ignores a second EXT-X-MAP, and continues only if the segment itself has the new section.
+	if isMP4(requested.Info) && !hasDiscontinuityTag(requested.Info) {
 		if initialization, fragments, _ := media.SplitMP4(requested.Body); len(initialization) > 0 {
 			requested = &segment.Segment{Info: requested.Info, SavedAt: requested.SavedAt, Body: fragments}
 			writer = partialBodyWriter{writer}

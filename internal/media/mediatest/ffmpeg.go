@@ -9,8 +9,11 @@ import (
 	"testing"
 )
 
-// FrameRate is the frame rate of the video of BuildEncoderArguments.
-const FrameRate = 25
+// Properties of the video of BuildEncoderArguments. FrameBytes is the size of a 4:2:0 frame.
+const (
+	FrameRate  = 25
+	FrameBytes = 256 * 144 * 3 / 2
+)
 
 // RequireProgram returns the path of an installed program, and skips the test without it.
 func RequireProgram(t testing.TB, name string) string {

@@ -1,0 +1,34 @@
+package web
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+func TestRoutes(t *testing.T) {
+	self := cluster.Member{ID: "a", Role: cluster.RoleDirectory, Region: "east", PublicURL: "http://a", Live: true}
+	other := cluster.Member{ID: "b", Role: cluster.RoleDirectory, Region: "west", PublicURL: `http://b"><script>`, Live: true}
+	mux := http.NewServeMux()
+	RegisterRoutes(mux, self, cluster.NewRoster([]cluster.Member{self, other}))
+	for _, testCase := range []struct {
+		path    string
+		status  int
+		content string
+	}{
+		{"/watch/Chess", http.StatusOK, `data-stream="chess" data-fallbacks="http://b&#34;&gt;&lt;script&gt;"`},
+		{"/watch/%3Cscript%3E", http.StatusBadRequest, "stream name"},
+		{"/assets/player.js", http.StatusOK, "class Player"},
+		{"/assets/hlsjs/LICENSE", http.StatusOK, "Apache License"},
+		{"/assets/..%2Fwatch.html", http.StatusNotFound, "no asset"},
+	} {
+		recorder := httptest.NewRecorder()
+		mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, testCase.path, nil))
+		if recorder.Code != testCase.status || !strings.Contains(recorder.Body.String(), testCase.content) {
+			t.Errorf("GET %s = %d %.600s, expected %d with %q", testCase.path, recorder.Code, recorder.Body, testCase.status, testCase.content)
+		}
+	}
+}
