@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,6 +22,16 @@ const (
 	minHoldTime = 100 * time.Millisecond
 	// rejoinDelay follows an error of Next, and a refusal without a retry hint.
 	rejoinDelay = time.Second
+
+	// A directory answers from memory. A viewer that resumes has a deadline and allows only for a
+	// handshake and a round trip; a new viewer also allows for a queue.
+	resumeLookupTimeout = 700 * time.Millisecond
+	joinLookupTimeout   = 2 * time.Second
+	// urgentStallCount is the stalls of a resume in a paused region: a server and two directories.
+	urgentStallCount    = 3
+	maxTimeoutDoublings = 2
+	// stallBackoff is the longest delay after the first overload stall. It doubles like a timeout.
+	stallBackoff = 500 * time.Millisecond
 )
 
 // runStep performs one delay and one HTTP exchange. It returns only errors that end Next.
@@ -49,7 +60,7 @@ func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (D
 
 // selectTarget returns the next request and the timeout for its response headers.
 func (v *Viewer) selectTarget() (*url.URL, time.Duration) {
-	coldTimeout := v.options.StallTimeout + handshakeAllowance
+	coldTimeout := v.scaleTimeout(v.options.StallTimeout + handshakeAllowance)
 	switch {
 	case v.target != nil && v.isRedirected:
 		return v.target, coldTimeout
@@ -58,10 +69,27 @@ func (v *Viewer) selectTarget() (*url.URL, time.Duration) {
 	}
 	v.redirectCount = 0
 	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[v.rotation.index], ""), "://")
+	timeout := v.scaleTimeout(resumeLookupTimeout)
 	if len(v.options.DirectoryURLs) == 1 {
-		return v.buildLiveURL(scheme, host), coldTimeout
+		timeout = coldTimeout
+	} else if v.slotURL == nil {
+		timeout = v.scaleTimeout(joinLookupTimeout)
 	}
-	return v.buildLiveURL(scheme, host), min(v.rotation.getTimeout(), coldTimeout)
+	return v.buildLiveURL(scheme, host), timeout
+}
+
+// countOverloadStalls returns the stalls that suggest an overloaded cluster rather than a failed
+// region. Abandoning requests at a fixed timeout would keep such a cluster overloaded.
+func (v *Viewer) countOverloadStalls() int {
+	if v.slotURL == nil {
+		return v.stallCount
+	}
+	return max(v.stallCount-urgentStallCount, 0)
+}
+
+// scaleTimeout doubles timeout for each overload stall, up to maxTimeoutDoublings times.
+func (v *Viewer) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout << min(v.countOverloadStalls(), maxTimeoutDoublings)
 }
 
 // buildLiveURL returns the request that joins, resumes or switches to v.stream at host.
@@ -123,7 +151,7 @@ func (v *Viewer) followLink(target *url.URL, header http.Header) error {
 	}
 	v.setSlotURL(link)
 	v.target, v.isRedirected = link, false
-	v.rotation, v.failureCount, v.redirectCount, v.failedJoinCount = directoryRotation{}, 0, 0, 0
+	v.retryState = retryState{}
 	return nil
 }
 
@@ -157,6 +185,11 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	switch {
 	case isRefusal:
 		delay = max(problem.RetryAfter, rejoinDelay)
+	case errors.Is(err, ErrStalled):
+		v.stallCount++
+		if overloadCount := v.countOverloadStalls(); overloadCount > 0 {
+			delay += rand.N(stallBackoff << min(overloadCount-1, maxTimeoutDoublings+1))
+		}
 	case isTransient(err):
 	case problem.Status == http.StatusNotFound:
 		return v.endSession(fmt.Errorf("%w: %w", ErrStreamOffline, err))
@@ -171,7 +204,6 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	directoryCount := len(v.options.DirectoryURLs)
 	switch {
 	case isLookup && errors.Is(err, ErrStalled):
-		v.rotation.timeoutCount++
 		v.rotation.skipAhead(directoryCount)
 	case isLookup && !isRefusal:
 		v.rotation.advanceIndex(directoryCount)
@@ -193,7 +225,7 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 // endSession makes the next request a new join, and returns err.
 func (v *Viewer) endSession(err error) error {
 	v.setSlotURL(nil)
-	v.rotation, v.failureCount, v.failedJoinCount = directoryRotation{}, 0, 0
+	v.retryState = retryState{}
 	v.retryAt = time.Now().Add(rejoinDelay)
 	return err
 }

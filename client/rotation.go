@@ -1,21 +1,11 @@
 package client
 
-import "time"
-
-const (
-	// A directory answers from memory, so its timeout only has to cover a handshake and a round
-	// trip. It grows with each expiry so that a distant or loaded directory is still usable.
-	initialDirectoryTimeout   = 700 * time.Millisecond
-	directoryTimeoutIncrement = 150 * time.Millisecond
-)
-
 // directoryRotation selects the directory for each attempt of one join or resume. Neighbors in
 // the preference list tend to share a region, and therefore its faults.
 type directoryRotation struct {
-	index        int
-	skipCount    int
-	timeoutCount int
-	hasWrapped   bool
+	index      int
+	skipCount  int
+	hasWrapped bool
 }
 
 // advanceIndex selects the next of directoryCount directories. It follows a failure that cost no time.
@@ -33,8 +23,4 @@ func (r *directoryRotation) skipAhead(directoryCount int) {
 	}
 	r.index = min(r.index+1<<r.skipCount, directoryCount-1)
 	r.skipCount++
-}
-
-func (r *directoryRotation) getTimeout() time.Duration {
-	return initialDirectoryTimeout + time.Duration(r.timeoutCount)*directoryTimeoutIncrement
 }

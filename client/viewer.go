@@ -53,14 +53,11 @@ type Viewer struct {
 	options ViewerOptions // Immutable after construction.
 
 	// Owned by the caller of Next.
-	stream          string
-	target          *url.URL // The next request, or nil to ask a directory.
-	isRedirected    bool     // target came from a Location header.
-	retryAt         time.Time
-	rotation        directoryRotation
-	failureCount    int // Since the last delivery or completed hold.
-	redirectCount   int // Since the last directory request or delivery.
-	failedJoinCount int // Joins in this rotation that a reachable directory did not get served.
+	stream       string
+	target       *url.URL // The next request, or nil to ask a directory.
+	isRedirected bool     // target came from a Location header.
+	retryAt      time.Time
+	retryState
 	quickReplyCount int // Consecutive 204 responses that were not held.
 	lastNumber      uint64
 	watchdog        watchdog
@@ -70,6 +67,15 @@ type Viewer struct {
 	pendingStream string
 	isClosed      bool
 	cancelStep    context.CancelCauseFunc
+}
+
+// retryState counts the events since a server last served the viewer.
+type retryState struct {
+	rotation        directoryRotation
+	failureCount    int
+	stallCount      int
+	redirectCount   int // Restarts at each directory request.
+	failedJoinCount int // Attempts that a directory answered and no server served.
 }
 
 // NewViewer validates options. It sends no request; the first call of Next joins.

@@ -27,7 +27,7 @@ func startViewer(t *testing.T, nodes map[string]fakeNode, directories ...string)
 // expectDelivery returns the delivery and the time that Next took.
 func expectDelivery(t *testing.T, viewer *Viewer, server string, number uint64) (Delivery, time.Duration) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	startedAt := time.Now()
 	delivery, err := viewer.Next(ctx)
@@ -127,6 +127,25 @@ func TestViewerReachesEveryDirectory(t *testing.T) {
 			expectDelivery(t, viewer, "a", 10)
 		})
 	}
+}
+
+func TestViewerJoinsOverloadedCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		delayNode := func(node fakeNode) fakeNode {
+			return func(request *http.Request) (*http.Response, error) {
+				if err := sleepFor(request.Context(), 5*time.Second); err != nil {
+					return nil, err
+				}
+				return node(request)
+			}
+		}
+		directory := delayNode(newRedirectingNode("a"))
+		viewer, transport := startViewer(t, map[string]fakeNode{"d0": directory, "d1": directory, "a": delayNode(serveNextSegment)}, "d0", "d1")
+		expectDelivery(t, viewer, "a", 10)
+		if requestCount := len(transport.requests); requestCount != 4 {
+			t.Errorf("%d requests, expected 2 abandoned lookups, a lookup and a join", requestCount)
+		}
+	})
 }
 
 func TestViewerHonorsRetryAfter(t *testing.T) {
