@@ -1,0 +1,27 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+)
+
+// QuerySignature authorizes the playback of a private stream. Nodes copy it to every URL that they
+// give to the viewer.
+const QuerySignature = "signature"
+
+// signatureSeparator occurs in neither a token nor a signature.
+const signatureSeparator = "~"
+
+// JoinTokenAndSignature returns the {token} element of RouteHLSSession. signature may be "".
+func JoinTokenAndSignature(token, signature string) string {
+	if signature == "" {
+		return token
+	}
+	return token + signatureSeparator + signature
+}
+
+// SplitTokenAndSignature reverses JoinTokenAndSignature for a request to RouteHLSSession.
+func SplitTokenAndSignature(request *http.Request) (token, signature string) {
+	token, signature, _ = strings.Cut(request.PathValue("token"), signatureSeparator)
+	return token, signature
+}
