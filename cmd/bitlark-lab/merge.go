@@ -8,9 +8,10 @@ import (
 )
 
 type mergeCommand struct {
-	Results    []string      `arg:"" type:"existingfile" help:"Result file of each host."`
-	Report     string        `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
-	ClockError time.Duration `default:"50ms" help:"Bound on the difference between the clocks of any two hosts. Time limits that span hosts are relaxed by it."`
+	Results    []string               `arg:"" type:"existingfile" help:"Result file of each host."`
+	Report     string                 `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
+	ClockError time.Duration          `default:"50ms" help:"Bound on the difference between the clocks of any two hosts. Time limits that span hosts are relaxed by it."`
+	Fault      []result.ExternalFault `placeholder:"START-END[:outage]" help:"Time of the measured period in which a fault from outside the lab was in effect, such as 30s-45s. Add :outage if no server was left."`
 }
 
 func (c *mergeCommand) Run() error {
@@ -21,12 +22,12 @@ func (c *mergeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return writeReport(merger, c.ClockError, c.Report)
+	return writeReport(merger, result.Conditions{ClockError: c.ClockError, ExternalFaults: c.Fault}, c.Report)
 }
 
 // writeReport prints the report, and saves it unless path is empty. It fails if a promise is violated or a process failed.
-func writeReport(merger *result.Merger, clockError time.Duration, path string) error {
-	outcome, err := merger.BuildOutcome(clockError)
+func writeReport(merger *result.Merger, conditions result.Conditions, path string) error {
+	outcome, err := merger.BuildOutcome(conditions)
 	if err != nil {
 		return err
 	}

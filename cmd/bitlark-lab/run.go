@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/baseline"
 	"bitlark.example/bitlark/internal/lab/runner"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/result"
 )
 
 const minSecretLength = 16
@@ -37,6 +38,8 @@ type runCommand struct {
 
 	Hosts     []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
 	HostIndex int      `group:"Several hosts" help:"Index of this host in --hosts."`
+	LoadHosts int      `group:"Several hosts" help:"Run only load on this many leading hosts, and only nodes on the others. Default: both on every host."`
+	Rejoin    bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
 	StartAt   int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
 	Result    string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
 }
@@ -53,16 +56,16 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if c.Result != "" {
 		return merger.WriteFile(c.Result)
 	}
-	return writeReport(merger, 0, c.Report)
+	return writeReport(merger, result.Conditions{}, c.Report)
 }
 
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags,
-		SegmentBytes: c.SegmentBytes, WarmUp: c.WarmUp, Hosts: []string{drawLoopbackAddress()},
+		SegmentBytes: c.SegmentBytes, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{
-		HostIndex: c.HostIndex, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,
+		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,
 		RecordHistory: c.RecordHistory, Profile: c.Profile, Progress: os.Stderr,
 	}
 	if len(c.Hosts) > 0 {
@@ -84,7 +87,7 @@ func (c *runCommand) checkFlags(spec plan.Spec, options runner.Options) error {
 		return errors.New("--record-history and --profile require --log-dir")
 	case len(options.Secret) < minSecretLength:
 		return fmt.Errorf("BITLARK_LAB_SECRET has %d characters, expected at least %d and the same on every host", len(options.Secret), minSecretLength)
-	case len(c.Hosts) > 0 && time.Until(spec.LoadStart) <= 0:
+	case len(c.Hosts) > 0 && !c.Rejoin && time.Until(spec.LoadStart) <= 0:
 		return fmt.Errorf("--start-at is %d, expected a time after %d", c.StartAt, time.Now().Unix())
 	}
 	if _, err := os.Stat(filepath.Dir(cmp.Or(c.Report, c.Result))); err != nil {

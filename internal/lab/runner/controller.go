@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// startTimeout bounds the start of the nodes in a run without a fixed start time.
+	// startTimeout bounds the start of the nodes in a run without a start time ahead.
 	startTimeout       = 90 * time.Second
 	healthPollInterval = 50 * time.Millisecond
 	requestTimeout     = 2500 * time.Millisecond
@@ -88,7 +88,7 @@ func (c *controller) checkHealth(ctx context.Context, node plan.Node) error {
 func (h *host) startNodes(ctx context.Context) error {
 	startedAt := time.Now()
 	deadline := h.plan.LoadStart
-	if deadline.IsZero() {
+	if deadline.IsZero() || h.options.Rejoin {
 		deadline = startedAt.Add(startTimeout)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)

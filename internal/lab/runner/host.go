@@ -3,10 +3,12 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -36,6 +38,8 @@ type Options struct {
 	Secret string
 	// DataDirectory is where the run creates, and finally removes, a directory of its own.
 	DataDirectory string
+	// Rejoin restarts the nodes of a run in progress, on the data that an earlier process has left.
+	Rejoin bool
 	// LogDirectory, if not empty, receives the log of each process.
 	LogDirectory string
 	// RecordHistory and Profile add the workers' exchanges, and profiles of the measured period,
@@ -63,6 +67,9 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 	if options.HostIndex < 0 || options.HostIndex >= len(p.Hosts) {
 		return nil, fmt.Errorf("host-index is %d, expected 0 to %d", options.HostIndex, len(p.Hosts)-1)
 	}
+	if options.Rejoin && len(p.ListWorkers(options.HostIndex)) > 0 {
+		return nil, fmt.Errorf("host %d runs load workers, so it cannot rejoin", options.HostIndex)
+	}
 	h := &host{options: options, plan: p}
 	defer func() { err = errors.Join(err, h.releaseResources()) }()
 	if err := h.createDirectories(); err != nil {
@@ -89,15 +96,18 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 	return h.mergeResults(part)
 }
 
-func (h *host) createDirectories() (err error) {
+func (h *host) createDirectories() error {
 	if h.options.LogDirectory != "" {
 		if err := os.MkdirAll(h.options.LogDirectory, 0o755); err != nil {
 			return fmt.Errorf("create log directory: %w", err)
 		}
 	}
-	if h.directory, err = os.MkdirTemp(h.options.DataDirectory, "bitlark-lab-"); err != nil {
+	name := fmt.Sprintf("bitlark-lab-%s-%d", h.plan.Hosts[h.options.HostIndex], max(h.plan.LoadStart.Unix(), 0))
+	directory := filepath.Join(cmp.Or(h.options.DataDirectory, os.TempDir()), name)
+	if err := os.Mkdir(directory, 0o700); err != nil && (!h.options.Rejoin || !errors.Is(err, fs.ErrExist)) {
 		return fmt.Errorf("create data directory: %w", err)
 	}
+	h.directory = directory
 	h.secretFile = filepath.Join(h.directory, "secret")
 	return os.WriteFile(h.secretFile, []byte(h.options.Secret), 0o600)
 }
@@ -139,7 +149,7 @@ func (h *host) buildProfile(name string) *telemetry.Profile {
 }
 
 func (h *host) startWorkers() error {
-	for index := h.options.HostIndex; index < h.plan.WorkerCount; index += len(h.plan.Hosts) {
+	for _, index := range h.plan.ListWorkers(h.options.HostIndex) {
 		worker := h.addProcess(fmt.Sprintf("worker-%d", index), result.RoleWorker)
 		h.workers = append(h.workers, worker)
 		config := load.Config{

@@ -62,7 +62,7 @@ func (i *Injector) Run(ctx context.Context) ([]result.Fault, error) {
 		})
 	})
 	for index, event := range i.Plan.Scenario.Events {
-		if plan.HasNodeTarget(event) {
+		if plan.HasNodeTarget(event) && event.At > clock.GetElapsed() { // A host that rejoins skips past events.
 			events.Go(func() {
 				if err := i.runEvent(ctx, clock, index); err != nil {
 					i.recordFailure(fmt.Errorf("%s at %v: %w", event.Type, event.At, err))

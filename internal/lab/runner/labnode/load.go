@@ -13,7 +13,7 @@ import (
 const (
 	metricViewers     = "bitlark_delivery_viewers"
 	metricReservedBps = "bitlark_delivery_reserved_bps"
-	metricReplicas    = "bitlark_replica_count"
+	metricReplicas    = "bitlark_replica_streams"
 	metricUnrepaired  = "bitlark_ingest_unrepaired_segments"
 )
 

@@ -146,7 +146,7 @@ func (m *meter) recordResume(event int, resumedAt time.Duration) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	recordLatency(latency, &m.figures.Measurements.DisplacedResume, &m.figures.GetRecovery(event).Resume)
+	report.RecordLatency(latency, &m.figures.Measurements.DisplacedResume, &m.figures.GetRecovery(event).Resume)
 }
 
 func (m *meter) recordUpload(upload measuredUpload) {
@@ -157,7 +157,7 @@ func (m *meter) recordUpload(upload measuredUpload) {
 	switch {
 	case !m.isMeasured(upload.startedAt):
 	case upload.outageEvent != workload.None:
-		recordLatency(upload.latency, &measurements.FailoverAcknowledgement, &m.figures.GetRecovery(upload.outageEvent).Acknowledgement)
+		report.RecordLatency(upload.latency, &measurements.FailoverAcknowledgement, &m.figures.GetRecovery(upload.outageEvent).Acknowledgement)
 	case upload.latency == workload.Never:
 		measurements.UploadAcknowledgement.RecordInfinite()
 	default:
@@ -168,7 +168,7 @@ func (m *meter) recordUpload(upload measuredUpload) {
 func (m *meter) recordLookup(latency time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	recordLatency(latency, &m.figures.Measurements.Lookup)
+	report.RecordLatency(latency, &m.figures.Measurements.Lookup)
 }
 
 // recordRetry counts a failure after which the client of operation tries again.
@@ -217,14 +217,4 @@ func classifyFailure(cause error) string {
 		}
 	}
 	return "other"
-}
-
-func recordLatency(latency time.Duration, histograms ...*report.Histogram) {
-	for _, histogram := range histograms {
-		if latency == workload.Never {
-			histogram.RecordInfinite()
-		} else {
-			histogram.RecordDuration(latency, 1)
-		}
-	}
 }

@@ -76,7 +76,7 @@ func (p *Plan) placeNodes() error {
 	}
 	nodeCounts := make([]int, len(p.Hosts))
 	addNode := func(role cluster.Role, region, ordinal, adjacentServer int) {
-		host := (firstServers[region] + adjacentServer) * len(p.Hosts) / firstServers[len(regions)]
+		host := p.LoadHostCount + (firstServers[region]+adjacentServer)*(len(p.Hosts)-p.LoadHostCount)/firstServers[len(regions)]
 		p.Nodes = append(p.Nodes, Node{
 			ID: cluster.NodeID(fmt.Sprintf("%s-%s-%d", role, regions[region].Name, ordinal)), Role: role,
 			Region: region, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],

@@ -30,6 +30,9 @@ type Spec struct {
 	// WarmUp is the time from LoadStart to the measured period, or 0 to derive it from the counts.
 	WarmUp time.Duration
 	Hosts  []string
+	// LoadHostCount is the number of leading hosts that run the workers and no node. If it is 0,
+	// every host runs both.
+	LoadHostCount int
 	// LoadStart is when the workers begin, in whole seconds. All nodes are ready by then.
 	LoadStart time.Time
 }
@@ -40,7 +43,7 @@ type Plan struct {
 	Scenario *workload.Scenario
 	// Nodes holds the metadata nodes, then the directory nodes, then the servers.
 	Nodes []Node
-	// WorkerCount is a multiple of the host count. Worker i runs on host i modulo the host count.
+	// WorkerCount is a multiple of the number of hosts with workers.
 	WorkerCount int
 	Timeline    Timeline
 }
@@ -49,6 +52,9 @@ type Plan struct {
 func New(spec Spec) (*Plan, error) {
 	if len(spec.Hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(spec.Hosts)))) != len(spec.Hosts) {
 		return nil, fmt.Errorf("hosts are %q, expected one or more distinct names", spec.Hosts)
+	}
+	if spec.LoadHostCount < 0 || spec.LoadHostCount >= len(spec.Hosts) {
+		return nil, fmt.Errorf("load-hosts is %d, expected 0 to %d", spec.LoadHostCount, len(spec.Hosts)-1)
 	}
 	if spec.SegmentBytes < linksim.MinBodyBytes || spec.SegmentBytes > ReferenceSegmentBytes {
 		return nil, fmt.Errorf("segment-bytes is %d, expected %d to %d", spec.SegmentBytes, linksim.MinBodyBytes, ReferenceSegmentBytes)
@@ -79,7 +85,7 @@ func New(spec Spec) (*Plan, error) {
 	if err := p.checkHostTargets(); err != nil {
 		return nil, err
 	}
-	p.WorkerCount = computeWorkerCount(p.Scenario, len(spec.Hosts))
+	p.WorkerCount = computeWorkerCount(p.Scenario, p.countWorkerHosts())
 	p.Timeline, err = buildTimeline(p.Scenario, len(spec.Hosts), spec.WarmUp)
 	return p, err
 }
@@ -96,8 +102,8 @@ func (p *Plan) checkScaledUnits() error {
 
 func (p *Plan) checkHostTargets() error {
 	for _, event := range p.Scenario.Events {
-		if event.Target.Host >= len(p.Hosts) {
-			return fmt.Errorf("the event at %v targets host %d, expected an index below %d", event.At, event.Target.Host, len(p.Hosts))
+		if host := event.Target.Host; host != workload.None && (host < p.LoadHostCount || host >= len(p.Hosts)) {
+			return fmt.Errorf("the event at %v targets host %d, expected %d to %d", event.At, host, p.LoadHostCount, len(p.Hosts)-1)
 		}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package plan
 
-import "bitlark.example/bitlark/internal/lab/workload"
+import (
+	"cmp"
+
+	"bitlark.example/bitlark/internal/lab/workload"
+)
 
 const (
 	// connectionsPerWorker leaves slack below a limit of 20,000 open files.
@@ -10,6 +14,19 @@ const (
 	// viewersPerShard bounds the deliveries that one segment causes in one worker at one instant.
 	viewersPerShard = 400
 )
+
+func (p *Plan) countWorkerHosts() int { return cmp.Or(p.LoadHostCount, len(p.Hosts)) }
+
+// ListWorkers returns the indexes of the workers of host. Consecutive workers are on different hosts.
+func (p *Plan) ListWorkers(host int) []int {
+	var workers []int
+	for worker := range p.WorkerCount {
+		if worker%p.countWorkerHosts() == host {
+			workers = append(workers, worker)
+		}
+	}
+	return workers
+}
 
 func computeWorkerCount(scenario *workload.Scenario, hostCount int) int {
 	connectionCount := scenario.Scaling.ViewerCount + connectionsPerStream*scenario.Scaling.StreamCount

@@ -10,12 +10,13 @@ import (
 
 // The default warm-up follows from these rates.
 const (
-	broadcastStartsPerSecond = 1500
-	joinsPerSecondPerHost    = 6000
-	joinsPerSecond           = 80_000
+	broadcastStartsPerSecond        = 1500
+	broadcastStartsPerSecondPerHost = 300
+	joinsPerSecondPerHost           = 2000
+	joinsPerSecond                  = 80_000
 
 	// firstSaveAllowance separates the last key request from the first join.
-	firstSaveAllowance = 2 * time.Second
+	firstSaveAllowance = 3 * time.Second
 	minRampDuration    = time.Second
 	settleDuration     = 3 * time.Second
 	minWarmUp          = 5 * time.Second
@@ -41,7 +42,7 @@ func buildTimeline(scenario *workload.Scenario, hostCount int, warmUp time.Durat
 	computeRamp := func(count, rate int) time.Duration {
 		return max(minRampDuration, time.Duration(count)*time.Second/time.Duration(rate))
 	}
-	broadcastRamp := computeRamp(scenario.Scaling.StreamCount, broadcastStartsPerSecond)
+	broadcastRamp := computeRamp(scenario.Scaling.StreamCount, min(hostCount*broadcastStartsPerSecondPerHost, broadcastStartsPerSecond))
 	viewerRamp := computeRamp(scenario.Scaling.ViewerCount, min(hostCount*joinsPerSecondPerHost, joinsPerSecond))
 	defaultWarmUp := broadcastRamp + firstSaveAllowance + viewerRamp + settleDuration
 	if warmUp == 0 {

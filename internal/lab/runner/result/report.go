@@ -53,18 +53,14 @@ type Details struct {
 // DetailsKey is the key of Details in report.Run.Details.
 const DetailsKey = "run"
 
-// BuildOutcome checks the merged history and derives the report. clockError bounds the difference
-// between the clocks of any two hosts.
-func (m *Merger) BuildOutcome(clockError time.Duration) (*Outcome, error) {
+// BuildOutcome checks the merged history and derives the report.
+func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	policy, err := m.plan.Policy.Resolve()
 	if err != nil {
 		return nil, err
 	}
-	if len(m.plan.Hosts) == 1 {
-		clockError = 0
-	}
-	client, clock := m.sum.Client, m.plan.NewClock()
-	intervals := m.listFaultIntervals(clock)
+	client, clock, clockError := m.sum.Client, m.plan.NewClock(), conditions.ClockError
+	intervals := m.listFaultIntervals(clock, conditions.ExternalFaults)
 	details := Details{
 		HostCount: len(m.plan.Hosts), WorkerCount: m.plan.WorkerCount, MeasuredFrom: clock.ConvertToTime(0).Round(0),
 		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.Summarize(), Failures: m.sum.Failures,
@@ -81,7 +77,7 @@ func (m *Merger) BuildOutcome(clockError time.Duration) (*Outcome, error) {
 	for clause, count := range details.History.ViolationCounts {
 		run.ViolationCounts[string(clause)] = int64(count)
 	}
-	run.InvalidReasons = m.listInvalidReasons(details)
+	run.InvalidReasons = m.listInvalidReasons(details, conditions)
 	run.Details = map[string]any{DetailsKey: details}
 
 	measurements := *client.Measurements
@@ -94,12 +90,15 @@ func (m *Merger) BuildOutcome(clockError time.Duration) (*Outcome, error) {
 
 // listFaultIntervals returns the times at which the checker excuses skips and dropped viewers. A
 // broadcaster's restart excuses nothing.
-func (m *Merger) listFaultIntervals(clock plan.Clock) []history.Interval {
+func (m *Merger) listFaultIntervals(clock plan.Clock, externalFaults []ExternalFault) []history.Interval {
 	var intervals []history.Interval
 	addInterval := func(start, end time.Duration, isOutage bool) {
 		intervals = append(intervals, history.Interval{
 			Start: clock.ConvertToTime(start).Round(0), End: clock.ConvertToTime(end).Round(0), IsOutage: isOutage,
 		})
+	}
+	for _, fault := range externalFaults {
+		addInterval(fault.Start, fault.End, fault.IsOutage)
 	}
 	for _, fault := range m.sum.Faults {
 		survivors := m.plan.ListNodes(func(node plan.Node) bool {
@@ -115,7 +114,7 @@ func (m *Merger) listFaultIntervals(clock plan.Clock) []history.Interval {
 	return intervals
 }
 
-func (m *Merger) listInvalidReasons(details Details) []string {
+func (m *Merger) listInvalidReasons(details Details, conditions Conditions) []string {
 	reasons := slices.Clone(m.sum.Failures)
 	addReason := func(isInvalid bool, format string, arguments ...any) {
 		if isInvalid {
@@ -131,7 +130,15 @@ func (m *Merger) listInvalidReasons(details Details) []string {
 	addReason(float64(client.LateInitialViewerCount) > maxLateInitialShare*float64(m.plan.Scenario.Scaling.ViewerCount),
 		"%d of %d initial viewers had no segment when the measured period began",
 		client.LateInitialViewerCount, m.plan.Scenario.Scaling.ViewerCount)
-	addReason(len(m.sum.Hosts) < len(m.plan.Hosts), "only %d of %d hosts have a result", len(m.sum.Hosts), len(m.plan.Hosts))
+	var missingHosts []int
+	for host := range m.plan.Hosts {
+		// An external fault may destroy a host, but the history of its workers cannot be replaced.
+		isRequired := len(conditions.ExternalFaults) == 0 || len(m.plan.ListWorkers(host)) > 0
+		if isRequired && !slices.Contains(m.sum.Hosts, host) {
+			missingHosts = append(missingHosts, host)
+		}
+	}
+	addReason(len(missingHosts) > 0, "hosts %v have no result", missingHosts)
 	addReason(details.History.AcknowledgementCount == 0, "no upload was acknowledged")
 	for index, event := range m.plan.Scenario.Events {
 		isApplied := slices.ContainsFunc(m.sum.Faults, func(fault Fault) bool { return fault.Event == index })
