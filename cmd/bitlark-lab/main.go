@@ -12,6 +12,9 @@ import (
 
 // commands lists the subcommands. Each has a method Run(context.Context) error.
 type commands struct {
+	ValidateLinks validateLinksCommand `cmd:"" help:"Compare joins on emulated links with joins on real TCP. Needs root."`
+	PeerRaid      peerRaidCommand      `cmd:"" help:"Run one raid on real TCP against Bitlark and against HAProxy over nginx. Needs root."`
+
 	Run     runCommand     `cmd:"" help:"Run a workload on real processes."`
 	Merge   mergeCommand   `cmd:"" help:"Combine the results of a run on several hosts into a report."`
 	Check   checkCommand   `cmd:"" help:"Check recorded client histories against the promises."`

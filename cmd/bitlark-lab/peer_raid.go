@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+
+	"bitlark.example/bitlark/internal/lab/realnet/peerraid"
+)
+
+type peerRaidCommand struct {
+	peerraid.Options `embed:""`
+
+	Bitlark        string   `help:"The bitlark binary." default:"bitlark"`
+	BalanceFactors []int    `help:"Values of HAProxy's hash-balance-factor." default:"110,150"`
+	CacheLock      bool     `help:"Let nginx coalesce concurrent misses." default:"true" negatable:""`
+	Seeds          []uint64 `help:"One run of each stack for each seed." default:"1,2,3"`
+}
+
+func (c peerRaidCommand) Run(ctx context.Context) error {
+	for _, program := range []string{c.Bitlark, "haproxy", "nginx"} {
+		if _, err := exec.LookPath(program); err != nil {
+			return err
+		}
+	}
+	names, stacks := []string{"Bitlark"}, []peerraid.Stack{&peerraid.Bitlark{Executable: c.Bitlark}}
+	for _, factor := range c.BalanceFactors {
+		if factor <= 100 {
+			return fmt.Errorf("balance-factors has %d, expected more than 100", factor)
+		}
+		names = append(names, fmt.Sprintf("HAProxy %d + nginx", factor))
+		stacks = append(stacks, peerraid.HAProxy{BalanceFactor: factor, CacheLock: c.CacheLock})
+	}
+	fmt.Print("Times in ms. Lag is from the encoder to a viewer's last byte.\n\n",
+		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Deliveries | Late packets |\n|---|---|---|---|---|---|---|---|---|\n")
+	for _, seed := range c.Seeds {
+		for index, stack := range stacks {
+			directory, err := os.MkdirTemp("", "bitlark-peer-raid-")
+			if err != nil {
+				return err
+			}
+			result, err := peerraid.RunRaid(ctx, c.Options, stack, seed, directory)
+			if err != nil {
+				return fmt.Errorf("run %s, with logs in %s: %w", names[index], directory, err)
+			}
+			joins, lags := &result.RaidJoins, &result.Lags
+			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %d | %.1f%% |\n", names[index], seed,
+				joins.ComputeQuantile(0.5), joins.ComputeQuantile(0.9), joins.ComputeQuantile(0.99),
+				lags.ComputeQuantile(0.5), lags.ComputeQuantile(0.99), lags.GetCount(), result.Forwarder.ComputeLatePercent())
+			if err := os.RemoveAll(directory); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

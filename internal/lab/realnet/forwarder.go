@@ -1,0 +1,131 @@
+package realnet
+
+import (
+	"context"
+	"encoding/binary"
+	"syscall"
+	"time"
+)
+
+const (
+	mtuBytes = 1500
+	// segmentPayloadBytes is the TCP payload of a full packet with timestamps.
+	segmentPayloadBytes = 1448
+	// MaxBurstPackets is the most packets that segmentation offload may join. At 100 Mbit/s they
+	// take 1 ms.
+	MaxBurstPackets = 8
+	// offloadHeaderBytes is the virtio-net header before each packet.
+	offloadHeaderBytes = 10
+	bufferBytes        = offloadHeaderBytes + MaxBurstPackets*mtuBytes
+	// accessBufferDuration is the drop-tail buffer of a client's link.
+	accessBufferDuration = 100 * time.Millisecond
+
+	slotDuration = 200 * time.Microsecond
+	readsPerPass = 64
+)
+
+// Indexes of forwarder.descriptors.
+const (
+	routerSide = iota
+	clientSide
+)
+
+type delayedPacket struct {
+	data     []byte
+	sideTo   int
+	arriveAt time.Duration
+}
+
+// ForwarderStatistics shows whether the forwarder distorted a measurement.
+type ForwarderStatistics struct {
+	PacketCount int64 `json:"packet_count"`
+	// LatePacketCount counts packets that left more than 2 ms after their time.
+	LatePacketCount int64 `json:"late_packet_count"`
+	// DroppedPacketCount counts overflows of a client's buffer, which are part of the model.
+	DroppedPacketCount int64 `json:"dropped_packet_count"`
+}
+
+// ComputeLatePercent returns the share of late packets.
+func (s ForwarderStatistics) ComputeLatePercent() float64 {
+	return 100 * float64(s.LatePacketCount) / float64(max(s.PacketCount, 1))
+}
+
+// forwarder moves IP packets between one queue of each of two TUN devices. It delays both
+// directions, and gives each client port a downstream link of its own.
+type forwarder struct {
+	descriptors  [2]int
+	delay        time.Duration
+	byteDuration float64 // Nanoseconds per payload byte on a client's link.
+
+	slots       [][]delayedPacket // A timing wheel.
+	nextSlot    int64
+	linkFreeAt  [1 << 16]time.Duration // By client port.
+	freeBuffers [][]byte
+	statistics  ForwarderStatistics
+}
+
+func newForwarder(descriptors [2]int, options Options) *forwarder {
+	delay := options.RoundTrip / 2
+	return &forwarder{
+		descriptors:  descriptors,
+		delay:        delay,
+		byteDuration: 8 * float64(time.Second) / float64(options.ClientRateBps),
+		slots:        make([][]delayedPacket, (delay+2*accessBufferDuration)/slotDuration),
+	}
+}
+
+func (f *forwarder) forwardPackets(ctx context.Context) {
+	startedAt := time.Now()
+	for ctx.Err() == nil {
+		// Writing first keeps every pending packet within one turn of the wheel.
+		now := time.Since(startedAt)
+		f.writeDuePackets(now, startedAt)
+		if max(f.readPackets(routerSide, now), f.readPackets(clientSide, now)) < readsPerPass {
+			sleepPrecisely(slotDuration) // Cheaper than a wake-up for each packet.
+		}
+	}
+}
+
+func (f *forwarder) readPackets(side int, now time.Duration) (packetCount int) {
+	for ; packetCount < readsPerPass; packetCount++ {
+		if len(f.freeBuffers) == 0 {
+			f.freeBuffers = append(f.freeBuffers, make([]byte, bufferBytes))
+		}
+		buffer := f.freeBuffers[len(f.freeBuffers)-1][:bufferBytes]
+		length, err := syscall.Read(f.descriptors[side], buffer)
+		if err != nil {
+			break // The queue is empty.
+		}
+		packet := delayedPacket{data: buffer[:length], sideTo: 1 - side, arriveAt: now + f.delay}
+		if side == routerSide {
+			// The destination port, after an IPv4 header without options.
+			linkFreeAt := &f.linkFreeAt[binary.BigEndian.Uint16(buffer[offloadHeaderBytes+22:])]
+			if *linkFreeAt > now+accessBufferDuration {
+				f.statistics.DroppedPacketCount++
+				continue
+			}
+			payloadBytes := max(length-offloadHeaderBytes-(mtuBytes-segmentPayloadBytes), 0)
+			*linkFreeAt = max(*linkFreeAt, now) + time.Duration(float64(payloadBytes)*f.byteDuration)
+			packet.arriveAt = *linkFreeAt + f.delay
+		}
+		f.freeBuffers = f.freeBuffers[:len(f.freeBuffers)-1]
+		slot := &f.slots[max(int64(packet.arriveAt/slotDuration), f.nextSlot)%int64(len(f.slots))]
+		*slot = append(*slot, packet)
+	}
+	return packetCount
+}
+
+func (f *forwarder) writeDuePackets(now time.Duration, startedAt time.Time) {
+	for ; f.nextSlot <= int64(now/slotDuration); f.nextSlot++ {
+		slot := &f.slots[f.nextSlot%int64(len(f.slots))]
+		for _, packet := range *slot {
+			_, _ = syscall.Write(f.descriptors[packet.sideTo], packet.data) // A failure is a lost packet.
+			f.statistics.PacketCount++
+			if time.Since(startedAt)-packet.arriveAt > 2*time.Millisecond {
+				f.statistics.LatePacketCount++
+			}
+			f.freeBuffers = append(f.freeBuffers, packet.data)
+		}
+		*slot = (*slot)[:0]
+	}
+}

@@ -1,0 +1,168 @@
+package realnet
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	routerAddress = "10.77.0.254"
+	clientAddress = "10.77.1.1"
+	maxHostCount  = 253
+	queueCount    = 4
+	// ethernetHeaderBytes is counted by tc besides the IP packet.
+	ethernetHeaderBytes = 14
+)
+
+// Options describes a Network.
+type Options struct {
+	// RoundTrip is between the clients and every host.
+	RoundTrip time.Duration
+	// ClientRateBps is the downstream payload rate of each client connection.
+	ClientRateBps int64
+	// CongestionControl is the algorithm of every TCP sender, such as cubic or bbr.
+	CongestionControl string
+	// BurstPackets, from 1 to MaxBurstPackets, is how many packets a sender's segmentation offload
+	// joins. The forwarder keeps time up to about 0.3 Gbit/s with 1, and 2.5 Gbit/s with 8.
+	BurstPackets int
+}
+
+// Network is one region: hosts on a bridge, and clients behind a link with real delay and a
+// 1,500-byte MTU. A user-space forwarder adds the delay, because netem is not in every kernel.
+type Network struct {
+	// Clients is the namespace of all clients.
+	Clients *Namespace
+
+	options        Options
+	router         *Namespace
+	hosts          []*Host
+	descriptors    []int
+	forwarders     []*forwarder
+	stopForwarders context.CancelFunc
+	goroutines     sync.WaitGroup
+}
+
+// Host is a namespace on the bridge of a Network.
+type Host struct {
+	*Namespace
+	IP string
+}
+
+// FormatAddress returns the host:port of port on h.
+func (h *Host) FormatAddress(port int) string { return net.JoinHostPort(h.IP, strconv.Itoa(port)) }
+
+// NewNetwork returns a Network without hosts. The caller must call Close.
+func NewNetwork(options Options) (*Network, error) {
+	if options.RoundTrip < 0 || options.ClientRateBps < 2e6 || options.BurstPackets < 1 || options.BurstPackets > MaxBurstPackets {
+		return nil, fmt.Errorf("options are %+v, expected RoundTrip >= 0, ClientRateBps >= 2000000 and BurstPackets from 1 to %d",
+			options, MaxBurstPackets)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	network := &Network{options: options, stopForwarders: cancel}
+	if err := network.connectClients(ctx); err != nil {
+		network.Close()
+		return nil, err
+	}
+	return network, nil
+}
+
+func (n *Network) connectClients(ctx context.Context) (err error) {
+	if n.router, err = NewNamespace(); err != nil {
+		return err
+	}
+	if n.Clients, err = NewNamespace(); err != nil {
+		return err
+	}
+	for range queueCount {
+		var descriptors [2]int
+		for side, namespace := range []*Namespace{routerSide: n.router, clientSide: n.Clients} {
+			if descriptors[side], err = openTunnelQueue(namespace.file, "tunnel"); err != nil {
+				return err
+			}
+			n.descriptors = append(n.descriptors, descriptors[side])
+		}
+		n.forwarders = append(n.forwarders, newForwarder(descriptors, n.options))
+	}
+	startTunnel := fmt.Sprintf("ip link set tunnel mtu %d gso_max_segs %d txqueuelen 20000 up", mtuBytes, n.options.BurstPackets)
+	if err := n.router.RunCommands(startTunnel, "ip route add "+clientAddress+" dev tunnel",
+		"ip link add name hosts up type bridge", "ip address add "+routerAddress+"/24 dev hosts"); err != nil {
+		return err
+	}
+	if err := n.Clients.RunCommands(startTunnel, "ip address add "+clientAddress+" dev tunnel",
+		"ip route add default dev tunnel congctl "+n.options.CongestionControl); err != nil {
+		return err
+	}
+	for _, forwarder := range n.forwarders {
+		n.goroutines.Go(func() { runWithRealTimePriority(func() { forwarder.forwardPackets(ctx) }) })
+	}
+	return n.router.SetParameters(map[string]string{"ipv4/ip_forward": "1"})
+}
+
+// AddHost adds a host with the TCP settings of a deployed server. The kernel shapes its egress to
+// a payload rate of rateBps, unless that is 0.
+func (n *Network) AddHost(rateBps int64) (*Host, error) {
+	if len(n.hosts) == maxHostCount {
+		return nil, fmt.Errorf("network already has the maximum of %d hosts", maxHostCount)
+	}
+	namespace, err := NewNamespace()
+	if err != nil {
+		return nil, err
+	}
+	host := &Host{Namespace: namespace, IP: fmt.Sprintf("10.77.0.%d", len(n.hosts)+1)}
+	n.hosts = append(n.hosts, host)
+	if err := n.router.RunCommands(fmt.Sprintf("ip link add name host%d up master hosts type veth peer name uplink netns %s",
+		len(n.hosts), host.GetPath())); err != nil {
+		return nil, err
+	}
+	commands := []string{
+		"ip address add " + host.IP + "/24 dev uplink noprefixroute",
+		fmt.Sprintf("ip link set uplink gso_max_segs %d up", n.options.BurstPackets),
+		"ip route add 10.77.0.0/24 dev uplink congctl " + n.options.CongestionControl,
+		"ip route add default via " + routerAddress + " congctl " + n.options.CongestionControl,
+	}
+	if rateBps > 0 {
+		wireBps := rateBps * (mtuBytes + ethernetHeaderBytes) / segmentPayloadBytes
+		commands = append(commands, fmt.Sprintf("tc qdisc add dev uplink root tbf rate %dbit burst %d latency 100ms",
+			wireBps, max(wireBps/8/1000, 2*bufferBytes)))
+	}
+	if err := host.RunCommands(commands...); err != nil {
+		return nil, err
+	}
+	return host, host.SetParameters(map[string]string{
+		"ipv4/tcp_slow_start_after_idle": "0",
+		"ipv4/tcp_min_tso_segs":          strconv.Itoa(n.options.BurstPackets),
+		// All clients have one address, and must not inherit each other's slow-start threshold.
+		"ipv4/tcp_no_metrics_save": "1",
+		"ipv4/tcp_wmem":            "4096 16384 16777216",
+		"ipv4/tcp_rmem":            "4096 131072 16777216",
+	})
+}
+
+// Close removes the network, and returns the totals of its forwarder.
+func (n *Network) Close() (total ForwarderStatistics) {
+	n.stopForwarders()
+	n.goroutines.Wait()
+	for _, forwarder := range n.forwarders {
+		total.PacketCount += forwarder.statistics.PacketCount
+		total.LatePacketCount += forwarder.statistics.LatePacketCount
+		total.DroppedPacketCount += forwarder.statistics.DroppedPacketCount
+	}
+	for _, descriptor := range n.descriptors {
+		syscall.Close(descriptor)
+	}
+	n.descriptors = nil
+	for _, host := range n.hosts {
+		host.Close()
+	}
+	for _, namespace := range []*Namespace{n.router, n.Clients} {
+		if namespace != nil {
+			namespace.Close()
+		}
+	}
+	return total
+}

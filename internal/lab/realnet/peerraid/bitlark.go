@@ -1,0 +1,101 @@
+package peerraid
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"path/filepath"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/realnet"
+)
+
+// Bitlark runs the real binary with its default settings: one directory node and one etcd member
+// on the front host, and a server on each shaped host. The servers' links also carry saves and
+// copies.
+type Bitlark struct {
+	// Executable is the path of the bitlark binary.
+	Executable string
+
+	adminToken string
+}
+
+func formatStreamName(stream int) string { return fmt.Sprintf("stream-%d", stream) }
+
+func (b *Bitlark) startStack(ctx context.Context, run *run) error {
+	b.adminToken = rand.Text()
+	secretPath, err := run.writeFile("cluster-secret", rand.Text())
+	if err != nil {
+		return err
+	}
+	tokenPath, err := run.writeFile("admin-token", b.adminToken)
+	if err != nil {
+		return err
+	}
+	etcdURL, etcdPeerURL := "https://"+run.front.FormatAddress(2379), "https://"+run.front.FormatAddress(2380)
+	startNode := func(host *realnet.Host, role, id string, flags ...string) error {
+		argv := []string{b.Executable, role, "--id=" + id, "--secret-file=" + secretPath}
+		if role != "metadata" {
+			argv = append(argv, "--listen="+host.FormatAddress(httpPort), "--public-url="+formatURL(host), "--region=region",
+				"--peer-address="+host.FormatAddress(7070), "--etcd-endpoints="+etcdURL)
+		}
+		if role != "directory" {
+			argv = append(argv, "--data-dir="+filepath.Join(run.directory, id))
+		}
+		return run.startProcess(host, id, append(argv, flags...)...)
+	}
+	if err := startNode(run.front, "metadata", "metadata", "--client-url="+etcdURL, "--peer-url="+etcdPeerURL); err != nil {
+		return err
+	}
+	if err := startNode(run.front, "directory", "directory", "--admin-token-file="+tokenPath); err != nil {
+		return err
+	}
+	for index, host := range run.servers {
+		// All clients have one address.
+		if err := startNode(host, "server", fmt.Sprintf("server-%d", index),
+			fmt.Sprintf("--capacity-mbps=%d", run.ServerMbps), "--max-slots-per-address=0"); err != nil {
+			return err
+		}
+	}
+	return run.waitUntilHealthy(ctx)
+}
+
+func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error {
+	transport := realnet.NewTransport(run.front.Dial)
+	defer transport.CloseIdleConnections()
+	urls := []string{formatURL(run.front)}
+	admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: urls, Token: b.adminToken, Transport: transport})
+	if err != nil {
+		return err
+	}
+	key, err := admin.RotateKey(ctx, formatStreamName(stream))
+	if err != nil {
+		return err
+	}
+	publisher, err := client.NewPublisher(client.PublisherOptions{
+		URLs: urls, Stream: formatStreamName(stream), Key: key, Transport: transport,
+		BitrateBps: int64(float64(8*run.SegmentBytes) / segmentDuration.Seconds()),
+	})
+	for index := 0; err == nil; index++ {
+		body := run.generateBody(stream, index)
+		if !realnet.WaitUntilTime(ctx, run.getSegmentTime(stream, index)) {
+			return ctx.Err()
+		}
+		_, err = publisher.Publish(ctx, client.Segment{Body: body})
+	}
+	return err
+}
+
+func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
+	viewer, err := client.NewViewer(client.ViewerOptions{
+		DirectoryURLs: []string{formatURL(run.front)}, Stream: formatStreamName(stream), Transport: transport,
+	})
+	for err == nil {
+		var delivery client.Delivery
+		if delivery, err = viewer.Next(ctx); err == nil {
+			err = deliver(delivery.Body)
+		}
+	}
+	return err
+}

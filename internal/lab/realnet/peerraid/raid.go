@@ -1,0 +1,196 @@
+// Package peerraid runs one raid on real TCP against Bitlark and against HAProxy over nginx
+// caches, on the same kernel-shaped server links.
+package peerraid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/realnet"
+	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/subprocess"
+)
+
+const (
+	segmentDuration = 2 * time.Second
+	// Background viewers join during rampDuration, which starts after two segments.
+	rampStart    = 2 * segmentDuration
+	rampDuration = 8 * time.Second
+	raidStart    = rampStart + rampDuration + 2*segmentDuration
+	// tailDuration follows the last arrival. A join that outlasts it counts as never served.
+	tailDuration = 8 * time.Second
+	zipfExponent = 1.1
+	stopTimeout  = time.Second
+)
+
+// Options describes the fleet and the raid.
+type Options struct {
+	Servers           int           `help:"Servers, or nginx caches." default:"8"`
+	ServerMbps        int64         `help:"Payload rate of each server's link." default:"400"`
+	SegmentBytes      int           `help:"Size of a 2 s segment." default:"1500000"`
+	Streams           int           `help:"Background streams." default:"12"`
+	Viewers           int           `help:"Background viewers, spread over the streams by a Zipf law." default:"240"`
+	RaidViewers       int           `help:"Viewers that join one more stream, which had none." default:"160"`
+	RaidDuration      time.Duration `help:"Period over which they arrive." default:"10s"`
+	CongestionControl string        `help:"Congestion control of all senders." default:"cubic"`
+}
+
+func (o Options) validateOptions() error {
+	if o.Servers < 2 || o.ServerMbps < 1 || o.SegmentBytes < linksim.MinBodyBytes || o.SegmentBytes > 16<<20 ||
+		o.Streams < 2 || o.Viewers < 0 || o.RaidViewers < 1 || o.RaidDuration <= 0 {
+		return fmt.Errorf("options are %+v, expected positive values, at least 2 servers and streams, and segments of 32 bytes to 16 MiB", o)
+	}
+	return nil
+}
+
+// Result is the measurement of one run.
+type Result struct {
+	// RaidJoins is the time from each scheduled arrival to the last byte of the first segment.
+	RaidJoins report.Histogram
+	// Lags is the time from the end of a segment at the encoder to its last byte at a viewer, for
+	// deliveries after the first, from the start of the raid.
+	Lags      report.Histogram
+	Forwarder realnet.ForwarderStatistics
+}
+
+// Stack is a delivery system under test.
+type Stack interface {
+	// startStack starts the processes, and returns when they accept requests.
+	startStack(ctx context.Context, run *run) error
+	// publishStream makes each segment available at run.getSegmentTime, until ctx ends.
+	publishStream(ctx context.Context, run *run, stream int) error
+	// watchStream calls deliver with each segment of one viewer, until ctx ends.
+	watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func(body []byte) error) error
+}
+
+type run struct {
+	Options
+	directory string
+	network   *realnet.Network
+	// front is an unshaped host for everything but the servers.
+	front     *realnet.Host
+	servers   []*realnet.Host
+	processes []*subprocess.Process
+
+	startedAt time.Time
+	phases    []time.Duration // By stream. The last stream is the raid's.
+
+	mu     sync.Mutex // Guards result.
+	result *Result
+}
+
+// RunRaid measures stack once. The seed determines the arrivals. directory receives the
+// configuration, data and logs.
+func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, directory string) (*Result, error) {
+	if err := options.validateOptions(); err != nil {
+		return nil, err
+	}
+	network, err := realnet.NewNetwork(realnet.Options{
+		RoundTrip: linksim.ClientRoundTrip, ClientRateBps: linksim.ReferenceRateBps,
+		CongestionControl: options.CongestionControl, BurstPackets: realnet.MaxBurstPackets,
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &run{Options: options, directory: directory, network: network, result: new(Result)}
+	defer func() {
+		subprocess.StopProcesses(stopTimeout, r.processes...)
+		r.result.Forwarder = network.Close()
+	}()
+	if r.front, err = network.AddHost(0); err != nil {
+		return nil, err
+	}
+	for range options.Servers {
+		server, err := network.AddHost(options.ServerMbps * 1e6)
+		if err != nil {
+			return nil, err
+		}
+		r.servers = append(r.servers, server)
+	}
+	if err := stack.startStack(ctx, r); err != nil {
+		return nil, err
+	}
+	return r.result, r.driveLoad(ctx, stack, rand.New(rand.NewPCG(seed, 0)))
+}
+
+func (r *run) driveLoad(parent context.Context, stack Stack, random *rand.Rand) error {
+	for range r.Streams + 1 {
+		r.phases = append(r.phases, time.Duration(random.Int64N(int64(segmentDuration))))
+	}
+	r.startedAt = time.Now()
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	errFinished := errors.New("run has finished")
+	timer := time.AfterFunc(raidStart+r.RaidDuration+tailDuration, func() { cancel(errFinished) })
+	defer timer.Stop()
+
+	// The first failure ends the run. Errors after its end come from the cancellation.
+	var clients sync.WaitGroup
+	for stream := range r.phases {
+		clients.Go(func() { cancel(stack.publishStream(ctx, r, stream)) })
+	}
+	startViewer := func(stream int, start, duration time.Duration) {
+		arriveAt := r.startedAt.Add(start + time.Duration(random.Int64N(int64(duration))))
+		clients.Go(func() { cancel(r.runViewer(ctx, stack, stream, arriveAt)) })
+	}
+	popularity := rand.NewZipf(random, zipfExponent, 1, uint64(r.Streams-1))
+	for range r.Viewers {
+		startViewer(int(popularity.Uint64()), rampStart, rampDuration)
+	}
+	for range r.RaidViewers {
+		startViewer(r.Streams, raidStart, r.RaidDuration)
+	}
+	clients.Wait()
+	if cause := context.Cause(ctx); !errors.Is(cause, errFinished) {
+		return cause
+	}
+	return nil
+}
+
+func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt time.Time) error {
+	if !realnet.WaitUntilTime(ctx, arriveAt) {
+		return ctx.Err()
+	}
+	transport := realnet.NewTransport(r.network.Clients.Dial)
+	defer transport.CloseIdleConnections()
+	isRaid, lastIndex := stream == r.Streams, -1
+	err := stack.watchStream(ctx, r, stream, transport, func(body []byte) error {
+		now := time.Now()
+		spec, isIntact := linksim.ParseBody(body)
+		if !isIntact || int(spec.Series) != stream || int(spec.Index) <= lastIndex {
+			return fmt.Errorf("viewer of stream %d received %+v after index %d, expected an intact later segment", stream, spec, lastIndex)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if lastIndex < 0 && isRaid {
+			r.result.RaidJoins.RecordDuration(now.Sub(arriveAt), 1)
+		} else if lastIndex >= 0 && now.Sub(r.startedAt) > raidStart {
+			r.result.Lags.RecordDuration(now.Sub(r.getSegmentTime(stream, int(spec.Index))), 1)
+		}
+		lastIndex = int(spec.Index)
+		return nil
+	})
+	if lastIndex < 0 && isRaid {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.result.RaidJoins.RecordInfinite()
+	}
+	return err
+}
+
+// getSegmentTime returns when the encoder finishes a segment.
+func (r *run) getSegmentTime(stream, index int) time.Time {
+	return r.startedAt.Add(r.phases[stream] + time.Duration(index)*segmentDuration)
+}
+
+func (r *run) generateBody(stream, index int) []byte {
+	return linksim.GenerateBody(linksim.BodySpec{Series: uint32(stream), Index: uint32(index), Bytes: r.SegmentBytes, FullBytes: r.SegmentBytes})
+}

@@ -1,0 +1,191 @@
+// Package validation measures the same joins on emulated links and on real TCP.
+package validation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/realnet"
+)
+
+const (
+	fullSegmentBytes   = 1_500_000
+	scaledSegmentBytes = 1500
+	segmentDuration    = 2 * time.Second
+	regionRoundTrip    = 500 * time.Microsecond
+	// warmUpSegmentCount lets the windows of the existing viewers open before the first join.
+	warmUpSegmentCount = 3
+)
+
+// Scenario is one server whose existing viewers all fetch each new segment at the same instant,
+// and reference clients that join it through a redirect.
+type Scenario struct {
+	ServerRateBps int64
+	ViewerCount   int
+	// JoinCount joins start at evenly spaced phases of the segment duration.
+	JoinCount int
+	// BurstPackets is realnet.Options.BurstPackets.
+	BurstPackets int
+}
+
+// Joins holds the ascending durations from a dial to the last byte of the first segment.
+type Joins []time.Duration
+
+// GetQuantile returns the duration below which a share of quantile lies.
+func (j Joins) GetQuantile(quantile float64) time.Duration {
+	return j[min(int(quantile*float64(len(j))), len(j)-1)]
+}
+
+// ComputeMean returns the mean duration.
+func (j Joins) ComputeMean() time.Duration {
+	var sum time.Duration
+	for _, duration := range j {
+		sum += duration
+	}
+	return sum / time.Duration(len(j))
+}
+
+type testbed struct {
+	listenDirectory, listenServer func(address string) (net.Listener, error)
+	directoryAddress              string
+	serverAddress                 string
+	dial                          realnet.DialFunc
+	segmentBytes                  int
+}
+
+// MeasureEmulated runs scenario as the lab does: on loopback, with scaled segments.
+func MeasureEmulated(ctx context.Context, scenario Scenario) (Joins, error) {
+	var emulators []*linksim.Emulator
+	for _, self := range []linksim.Endpoint{
+		{Kind: linksim.KindDirectory},
+		{Kind: linksim.KindServer, RateBps: scenario.ServerRateBps},
+		{},
+	} {
+		emulator, err := linksim.New(linksim.Options{RoundTrips: [][]time.Duration{{regionRoundTrip}}, Self: self})
+		if err != nil {
+			return nil, err
+		}
+		emulators = append(emulators, emulator)
+	}
+	return measureJoins(ctx, scenario, testbed{
+		listenDirectory: emulators[0].Listen, directoryAddress: "127.0.0.1:0",
+		listenServer: emulators[1].Listen, serverAddress: "127.0.0.1:0",
+		dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return emulators[2].DialAs(ctx, linksim.Endpoint{Kind: linksim.KindClient, RateBps: linksim.ReferenceRateBps}, address)
+		},
+		segmentBytes: scaledSegmentBytes,
+	})
+}
+
+// MeasureReal runs scenario on real TCP with congestionControl, real delay, a 1,500-byte MTU and
+// full-size segments.
+func MeasureReal(ctx context.Context, scenario Scenario, congestionControl string) (joins Joins, statistics realnet.ForwarderStatistics, err error) {
+	network, err := realnet.NewNetwork(realnet.Options{
+		RoundTrip: linksim.ClientRoundTrip + regionRoundTrip, ClientRateBps: linksim.ReferenceRateBps, CongestionControl: congestionControl,
+		BurstPackets: scenario.BurstPackets,
+	})
+	if err != nil {
+		return nil, statistics, err
+	}
+	defer func() { statistics = network.Close() }()
+	directory, err := network.AddHost(0)
+	if err != nil {
+		return nil, statistics, err
+	}
+	server, err := network.AddHost(scenario.ServerRateBps)
+	if err != nil {
+		return nil, statistics, err
+	}
+	joins, err = measureJoins(ctx, scenario, testbed{
+		listenDirectory: directory.Listen, directoryAddress: directory.FormatAddress(80),
+		listenServer: server.Listen, serverAddress: server.FormatAddress(80),
+		dial: network.Clients.Dial, segmentBytes: fullSegmentBytes,
+	})
+	return joins, statistics, err
+}
+
+func startServer(listen func(string) (net.Listener, error), address string, handler http.Handler) (url string, stop func() error, err error) {
+	listener, err := listen(address)
+	if err != nil {
+		return "", nil, err
+	}
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }() // A failure shows as a failed fetch.
+	return "http://" + listener.Addr().String(), server.Close, nil
+}
+
+func measureJoins(ctx context.Context, scenario Scenario, bed testbed) (Joins, error) {
+	if scenario.JoinCount < 1 || scenario.ViewerCount < 0 {
+		return nil, fmt.Errorf("JoinCount is %d and ViewerCount is %d, expected at least 1 and 0", scenario.JoinCount, scenario.ViewerCount)
+	}
+	body := linksim.GenerateBody(linksim.BodySpec{Bytes: bed.segmentBytes, FullBytes: fullSegmentBytes})
+	serverURL, stopServer, err := startServer(bed.listenServer, bed.serverAddress,
+		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+			_, _ = writer.Write(body)
+		}))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stopServer() }()
+	directoryURL, stopDirectory, err := startServer(bed.listenDirectory, bed.directoryAddress,
+		http.RedirectHandler(serverURL, http.StatusTemporaryRedirect))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stopDirectory() }()
+
+	// Four joins start in each segment duration, and the phases shift to cover it evenly.
+	const joinsPerSegment = 4
+	segmentCount := (scenario.JoinCount + joinsPerSegment - 1) / joinsPerSegment
+	group, ctx := errgroup.WithContext(ctx)
+	startedAt := time.Now()
+	fetchAt := func(transport http.RoundTripper, url string, offset time.Duration) (time.Duration, error) {
+		if !realnet.WaitUntilTime(ctx, startedAt.Add(offset)) {
+			return 0, ctx.Err()
+		}
+		actual, err := realnet.FetchBody(ctx, transport, url)
+		duration := time.Since(startedAt) - offset
+		if err == nil && !slices.Equal(actual, body) {
+			err = errors.New("segment differs from the one that was sent")
+		}
+		return duration, err
+	}
+	for range scenario.ViewerCount {
+		group.Go(func() error {
+			transport := realnet.NewTransport(bed.dial)
+			defer transport.CloseIdleConnections()
+			for index := range warmUpSegmentCount + segmentCount + 1 {
+				if _, err := fetchAt(transport, serverURL, time.Duration(index)*segmentDuration); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	joins := make(Joins, scenario.JoinCount)
+	for index := range joins {
+		offset := time.Duration(index%segmentCount)*segmentDuration + segmentDuration*time.Duration(index)/time.Duration(len(joins))
+		if scenario.ViewerCount > 0 {
+			offset += warmUpSegmentCount * segmentDuration
+		}
+		group.Go(func() (err error) {
+			transport := realnet.NewTransport(bed.dial)
+			defer transport.CloseIdleConnections()
+			joins[index], err = fetchAt(transport, directoryURL, offset)
+			return err
+		})
+	}
+	err = group.Wait()
+	slices.Sort(joins)
+	return joins, err
+}
