@@ -13,6 +13,10 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 )
 
+// locateBarrierTimeout lets LocateStream answer for an ended stream, without etcd, before its
+// caller gives up.
+const locateBarrierTimeout = 800 * time.Millisecond
+
 // rpcServer answers servers and other directory nodes.
 type rpcServer struct {
 	directorypb.UnimplementedDirectoryServer
@@ -24,7 +28,9 @@ func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.Locat
 		return nil, err
 	}
 	location := r.findLocation(request.Stream)
-	if location == nil {
+	if location == nil || !location.Live { // The watch may have missed a new broadcast.
+		ctx, cancel := context.WithTimeout(ctx, locateBarrierTimeout)
+		defer cancel()
 		var err error
 		if location, err = r.confirmLocation(ctx, request.Stream); location == nil {
 			return &directorypb.LocateResponse{}, err

@@ -77,6 +77,9 @@ func (p *regionPolicy) applyReplicaReport(now instant, server *serverState, repo
 		stream.demand.growthSum += float32(report.ViewerCount - replica.viewerCount)
 		stream.demand.admittedSum += float32(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))
 	}
+	if replica.viewerCount == 0 && report.ViewerCount > 0 {
+		p.addPrefetchCredits(firstViewerCredits)
+	}
 	replica.viewerCount, replica.admittedCount = report.ViewerCount, report.AdmittedCount
 	replica.subscriberCount = report.SubscriberCount
 	if report.Current || report.Source != "" {

@@ -36,20 +36,30 @@ func (b *budget) isAvailable(now instant) bool {
 
 func (b *budget) isContended(now instant) bool { return now < instant(b.contendedUntil.Load()) }
 
-// estimateFreeBps returns the capacity left for a viewer of kind, or 0 if bitrateBps does not fit.
-func (b *budget) estimateFreeBps(now instant, kind ViewerKind, bitrateBps int64) int64 {
-	reportedBps := b.newViewerFreeBps.Load()
-	if kind == ViewerDisplaced {
+// estimateMode selects how cautious an estimate of free capacity is.
+type estimateMode struct {
+	kind       ViewerKind
+	bitrateBps int64
+	// reserveShare of the server's capacity counts as taken.
+	reserveShare float64
+	// lenient lets a server with ample reported capacity take a viewer whatever is pending.
+	lenient bool
+}
+
+// estimateFreeBps returns the capacity left for a viewer, or 0 if the viewer does not fit.
+func (b *budget) estimateFreeBps(now instant, mode estimateMode) int64 {
+	reportedBps, capacityBps := b.newViewerFreeBps.Load(), float64(b.capacityBps.Load())
+	if mode.kind == ViewerDisplaced {
 		reportedBps = b.displacedFreeBps.Load()
 	}
-	if reportedBps < bitrateBps || !b.isAvailable(now) {
+	if reportedBps < mode.bitrateBps || !b.isAvailable(now) {
 		return 0
 	}
-	if freeBps := reportedBps - b.pendingBps.Load(); freeBps >= bitrateBps {
+	if freeBps := reportedBps - b.pendingBps.Load() - int64(mode.reserveShare*capacityBps); freeBps >= mode.bitrateBps {
 		return freeBps
 	}
-	if float64(reportedBps) > ampleCapacityShare*float64(b.capacityBps.Load()) && !b.isContended(now) {
-		return bitrateBps
+	if mode.lenient && float64(reportedBps) > ampleCapacityShare*capacityBps && !b.isContended(now) {
+		return mode.bitrateBps
 	}
 	return 0
 }

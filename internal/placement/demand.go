@@ -23,6 +23,8 @@ type demand struct {
 	// Lookups use these without a lock.
 	redirectCount         atomic.Int32 // This node's redirects in the current PlanInterval.
 	previousRedirectCount atomic.Int32
+	// spillCount is a moving sum of this node's redirects to servers of other regions.
+	spillCount atomic.Int32
 	// weight is the region's admissions per redirect of this node, in parts per shareScale. It is
 	// near the number of directory nodes in a raid, and near 0 if nobody follows the redirects.
 	weight atomic.Int32
@@ -42,6 +44,7 @@ func (d *demand) advance(settings *Settings, directoryCount int) int {
 	weight := (d.admittedSum + priorRedirectCount) / (d.redirectSum + priorRedirectCount)
 	d.weight.Store(int32(min(weight, float32(directoryCount)) * shareScale))
 	growthPerInterval := float64(max(d.growthSum, 0)) * (1 - demandDecay)
+	d.spillCount.Store(int32(float64(d.spillCount.Load()) * demandDecay))
 	d.redirectSum *= demandDecay
 	d.admittedSum *= demandDecay
 	d.growthSum *= demandDecay
@@ -51,7 +54,7 @@ func (d *demand) advance(settings *Settings, directoryCount int) int {
 // resetIfIdle clears the moving sums and returns true if they no longer affect any decision.
 func (d *demand) resetIfIdle() bool {
 	const negligibleSum = 1.5
-	if d.previousRedirectCount.Load() > 0 || max(d.redirectSum, d.admittedSum, d.growthSum) > negligibleSum {
+	if d.previousRedirectCount.Load() > 0 || d.spillCount.Load() > 0 || max(d.redirectSum, d.admittedSum, d.growthSum) > negligibleSum {
 		return false
 	}
 	d.redirectSum, d.admittedSum, d.growthSum = 0, 0, 0
@@ -65,6 +68,12 @@ func (d *demand) computeSpeculativeTarget(settings *Settings) int {
 	recentCount := int64(d.redirectCount.Load() + d.previousRedirectCount.Load())
 	followedCount := int(recentCount * int64(min(d.weight.Load(), shareScale)) / shareScale)
 	return min(1+followedCount/settings.RedirectsPerReplica, int(d.replicaTarget.Load())+settings.MaxSpeculativeReplicas)
+}
+
+// computeSpillSpread returns the number of servers of one other region over which the stream's
+// spilled viewers are spread.
+func (d *demand) computeSpillSpread(settings *Settings) int {
+	return max(int(d.replicaTarget.Load()), 1+int(d.spillCount.Load())/settings.RedirectsPerReplica)
 }
 
 // computeReplicaCount returns the replicas that viewerCount viewers of bitrateBps need on servers

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -15,6 +16,10 @@ const (
 	preferredShare = 0.6
 	// minFollowedWeight is the redirect weight below which a redirect starts no replica.
 	minFollowedWeight = shareScale / 8
+	// A replica that starts before its first viewer costs one prefetch credit. Each plan interval
+	// earns one, and the first viewer of any replica earns firstViewerCredits.
+	minPrefetchCredits = 32
+	firstViewerCredits = 2
 )
 
 // scaleMeanFreeBps returns factor times the free capacity that server would have at the region's
@@ -29,7 +34,7 @@ func (l *lookup) chooseNewHolder(holders []*replicaState, holder *replicaState) 
 	if len(holders) >= len(l.topology.servers) {
 		return nil
 	}
-	if holder != nil && !l.needsReplica(len(holders), holder) {
+	if holder != nil && (len(holders) >= int(l.policy.availableServerCount.Load()) || !l.needsReplica(len(holders), holder)) {
 		return nil
 	}
 	isHolder := make(map[*serverState]bool, len(holders))
@@ -38,20 +43,26 @@ func (l *lookup) chooseNewHolder(holders []*replicaState, holder *replicaState) 
 		isHolder[replica.server] = true
 		hasUsableHolder = hasUsableHolder || replica.server.isAvailable(l.now)
 	}
-	key := l.stream.hash
 	if !hasUsableHolder {
-		// All streams of one origin enter the region through one server, so the connection
-		// between the two is warm and their freshness proofs share messages.
-		origin := l.topology.listOrigins(l.policy.self.Region, l.location)[0]
-		if server := l.topology.serversByID[origin]; server != nil && l.estimateFreeBps(server) > 0 {
-			return server
-		}
-		key = xxh3.HashString(string(origin))
+		return l.chooseEntryServer(l.policy.self.Region, l.topology.servers)
 	}
-	server, preferred := l.rankServers(key, isHolder)
+	server, preferred := l.rankServers(l.stream.hash, l.topology.servers, isHolder)
 	if holder != nil && !preferred && !l.isBelowTarget(len(holders)) {
 		return nil
 	}
+	return server
+}
+
+// chooseEntryServer returns the one of servers that takes the stream's first replica in region, or
+// nil. All streams of one origin enter a region through one server, so the connection between the
+// two is warm and their freshness proofs share messages.
+func (l *lookup) chooseEntryServer(region string, servers []*serverState) *serverState {
+	origin := l.topology.listOrigins(region, l.location)[0]
+	if index := slices.IndexFunc(servers, func(server *serverState) bool { return server.id == origin }); index >= 0 &&
+		l.estimateFreeBps(servers[index]) > 0 {
+		return servers[index]
+	}
+	server, _ := l.rankServers(xxh3.HashString(string(origin)), servers, nil)
 	return server
 }
 
@@ -68,9 +79,9 @@ func (l *lookup) needsReplica(holderCount int, holder *replicaState) bool {
 
 // rankServers returns the first server with free capacity in the rendezvous order of key, weighted
 // by capacity, so that all directory nodes agree. Preferred servers precede the others.
-func (l *lookup) rankServers(key uint64, isHolder map[*serverState]bool) (best *serverState, bestPreferred bool) {
+func (l *lookup) rankServers(key uint64, servers []*serverState, isHolder map[*serverState]bool) (best *serverState, bestPreferred bool) {
 	bestScore := 0.0
-	for _, server := range l.topology.servers {
+	for _, server := range servers {
 		freeBps := l.estimateFreeBps(server)
 		if freeBps == 0 || isHolder[server] {
 			continue
@@ -79,8 +90,7 @@ func (l *lookup) rankServers(key uint64, isHolder map[*serverState]bool) (best *
 		if bestPreferred && !preferred {
 			continue
 		}
-		uniform := (float64(mixHashes(key, server.hash)>>11) + 0.5) / (1 << 53)
-		score := float64(server.capacityBps.Load()) / -math.Log(uniform)
+		score := float64(server.capacityBps.Load()) / -math.Log(server.computeUniformScore(key))
 		if score > bestScore || preferred != bestPreferred {
 			best, bestScore, bestPreferred = server, score, preferred
 		}
@@ -88,11 +98,26 @@ func (l *lookup) rankServers(key uint64, isHolder map[*serverState]bool) (best *
 	return best, bestPreferred
 }
 
-// startReplica records a replica on server and returns the command that starts it. It does
-// neither for a stream whose redirects nobody follows: a viewer that does arrive starts it.
+// computeUniformScore returns the rendezvous score of s for key, strictly between 0 and 1.
+func (s *serverState) computeUniformScore(key uint64) float64 {
+	return (float64(mixHashes(key, s.hash)>>12) + 0.5) / (1 << 52)
+}
+
+// addPrefetchCredits keeps the credits below a limit that lets two raids reach every server at once.
+func (p *regionPolicy) addPrefetchCredits(count int) {
+	limit := int32(minPrefetchCredits + 2*len(p.topology.Load().servers))
+	if excess := p.prefetchCredits.Add(int32(count)) - limit; excess > 0 {
+		p.prefetchCredits.Add(-excess)
+	}
+}
+
+// startReplica records a replica on server and returns the command that starts it. It does neither
+// while redirects are not followed, for this stream or across streams: a viewer that does arrive
+// starts the replica itself.
 func (l *lookup) startReplica(server *serverState) []Command {
 	stream := l.stream
-	if stream.demand.weight.Load() < minFollowedWeight && stream.demand.replicaTarget.Load() == 0 {
+	if stream.demand.weight.Load() < minFollowedWeight && stream.demand.replicaTarget.Load() == 0 ||
+		l.policy.prefetchCredits.Load() <= 0 && stream.demand.replicaTarget.Load() <= 1 {
 		return nil
 	}
 	stream.mutex.Lock()
@@ -107,6 +132,9 @@ func (l *lookup) startReplica(server *serverState) []Command {
 		return []Command{command}
 	}
 	command.Sources = l.policy.assignSources(l.now, l.topology, l.location, stream.addReplica(l.now, server))
+	if l.policy.prefetchCredits.Add(-1) < 0 {
+		l.policy.prefetchCredits.Add(1)
+	}
 	if !l.policy.settings.Prefetch {
 		return nil
 	}

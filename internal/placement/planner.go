@@ -71,6 +71,8 @@ func (r *planningRound) measureRegion() {
 		}
 	}
 	p := r.policy
+	p.availableServerCount.Store(int32(serverCount))
+	p.addPrefetchCredits(1)
 	r.meanCapacityBps = capacityBps / max(serverCount, 1)
 	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
 	if p.degradedTickCount++; float64(staleCount) <= degradedShare*float64(replicaCount) {

@@ -14,6 +14,8 @@ const (
 	// staleWeightDivisor makes a stale holder a rare choice while another is current. If all are
 	// stale the cause is upstream, and they stay as good as any other server.
 	staleWeightDivisor = 64
+	// recentViewerCount is the size of the direct-mapped table that recognizes replayed tokens.
+	recentViewerCount = 4093
 )
 
 // lookup is the context of one RouteViewer call.
@@ -25,6 +27,9 @@ type lookup struct {
 	topology *topology
 	stream   *streamState
 	location *cluster.StreamLocation
+	mode     estimateMode
+	// repeated is true if this node has recently routed the same token.
+	repeated bool
 }
 
 func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision {
@@ -33,14 +38,9 @@ func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request Rou
 		l.location = l.stream.location.Load()
 	}
 	var decision Decision
-	switch {
-	case l.location == nil:
-	case request.Kind == ViewerMoving:
-		if holder := l.chooseHolder(l.stream.listHolders()); holder != nil {
-			decision.Target = l.recordRedirect(holder.server)
-		}
-	default:
-		decision = l.routeToNearestRegion()
+	if l.location != nil {
+		l.mode = estimateMode{kind: request.Kind, bitrateBps: l.location.BitrateBps}
+		decision = l.chooseTarget()
 	}
 	if decision.Target == "" {
 		decision.RetryAfter = minRetryAfter
@@ -51,39 +51,80 @@ func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request Rou
 	return decision
 }
 
-// routeToNearestRegion tries the regions in order of their distance from the viewer.
-func (l *lookup) routeToNearestRegion() Decision {
+func (l *lookup) chooseTarget() Decision {
+	switch l.Kind {
+	case ViewerMoving:
+		if holder := l.chooseHolder(l.stream.listHolders()); holder != nil {
+			return Decision{Target: l.recordRedirect(holder.server)}
+		}
+		return Decision{}
+	case ViewerDisplaced:
+		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
+		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
+	}
+	decision, hasSummary := l.routeToNearestRegion(false)
+	if decision.Target != "" {
+		return decision
+	}
+	if !hasSummary && !l.Forwarded && (l.policy.degraded.Load() || !l.hasReportingServer()) {
+		if target := l.chooseOtherDirectory(); target != "" {
+			return Decision{Target: target}
+		}
+	}
+	decision, _ = l.routeToNearestRegion(true)
+	return decision
+}
+
+// routeToNearestRegion tries the regions in order of their distance from the viewer. The last
+// resort before a refusal uses reserves, doubts pending redirects, and accepts a degraded region:
+// if no other region is better, the cause is probably at the streams' owners.
+func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSummary bool) {
 	ownRegion := l.policy.self.Region
 	regions := l.topology.regionsByDistance[l.Region]
 	if regions == nil {
 		regions = l.topology.regionsByDistance[ownRegion]
 	}
-	degraded := l.policy.degraded.Load()
-	hasSummary := false
 	for index, region := range regions {
-		if region.name == ownRegion {
-			if degraded {
-				continue
+		l.mode = l.selectMode(region.name == ownRegion, index == 0, lastResort)
+		if region.name != ownRegion {
+			if offer := region.getOffer(l.now); offer != nil {
+				hasSummary = true
+				decision.Target = l.routeToOffer(offer, index == 0)
 			}
-			if decision := l.routeInRegion(); decision.Target != "" {
-				return decision
+		} else if lastResort || !l.policy.degraded.Load() {
+			if index == 0 {
+				decision.Target = l.routeToNearbyRegion(regions[1:])
 			}
-		} else if offer := region.getOffer(l.now); offer != nil {
-			hasSummary = true
-			if target := l.routeToOffer(offer, index == 0); target != "" {
-				return Decision{Target: target}
+			if decision.Target == "" {
+				decision = l.routeInRegion()
 			}
 		}
-	}
-	if !hasSummary && !l.Forwarded && (degraded || !l.hasReportingServer()) {
-		if target := l.chooseOtherDirectory(); target != "" {
-			return Decision{Target: target}
+		if decision.Target != "" {
+			break
 		}
 	}
-	if degraded { // No region is better, so the cause is probably at the streams' owners.
-		return l.routeInRegion()
+	return decision, hasSummary
+}
+
+// selectMode returns how the lookup estimates the free capacity of one region's servers.
+func (l *lookup) selectMode(isOwnRegion, isViewerRegion, lastResort bool) estimateMode {
+	mode := estimateMode{kind: l.Kind, bitrateBps: l.location.BitrateBps, lenient: lastResort || l.repeated}
+	switch {
+	case lastResort:
+	case !isViewerRegion:
+		// The displaced viewers of a whole region come through many directory nodes at once.
+		// Their larger budget absorbs what these nodes overspend.
+		mode.kind = ViewerNew
+	case l.Kind == ViewerNew && isOwnRegion:
+		mode.lenient = true // Anybody can send lookups, whereas a token proves a viewer.
+		if l.stream.demand.replicaTarget.Load() > 1 {
+			mode.reserveShare = l.policy.settings.SmallStreamReserve
+		}
 	}
-	return Decision{}
+	if l.policy.settings.SlotCredits { // This node owns one of every len(directories) slots.
+		mode.lenient, mode.bitrateBps = false, mode.bitrateBps*int64(len(l.topology.directories))
+	}
+	return mode
 }
 
 // routeInRegion chooses a holder in this region, or a server that becomes one.
@@ -104,7 +145,7 @@ func (l *lookup) estimateFreeBps(server *serverState) int64 {
 	if server.id == l.ExcludedServer {
 		return 0
 	}
-	return server.estimateFreeBps(l.now, l.Kind, l.location.BitrateBps)
+	return server.estimateFreeBps(l.now, l.mode)
 }
 
 // chooseHolder returns a holder with free capacity, or nil.
@@ -148,8 +189,12 @@ func (l *lookup) chooseIndex(count int, getServer func(index int) (server *serve
 
 // recordRedirect charges server for the viewers that one redirect of this node stands for.
 func (l *lookup) recordRedirect(server *serverState) cluster.NodeID {
+	if l.repeated {
+		return server.id
+	}
 	weight := int64(l.stream.demand.weight.Load())
-	if server.isContended(l.now) { // Refused viewers have followed, but lower the weight.
+	// Viewers that a contended server refuses have followed, but lower the weight.
+	if l.Kind != ViewerNew || l.policy.settings.SlotCredits || server.isContended(l.now) {
 		weight = int64(len(l.topology.directories)) * shareScale
 	}
 	server.pendingBps.Add(l.location.BitrateBps * weight / shareScale)

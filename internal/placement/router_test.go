@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -58,6 +59,83 @@ func TestUnfollowedLookupsLeaveNoReplicaAndNoLoad(t *testing.T) {
 		f.advanceTime(PlanInterval)
 	}
 	f.checkReplicaCount(0, 0)
+}
+
+func TestUnfollowedLookupsOfManyStreamsStartFewReplicas(t *testing.T) {
+	f := newFixture(t, 8, DefaultSettings())
+	commandCount := 0
+	for index := range 5000 {
+		stream := fmt.Sprint("stream-", index)
+		f.policies[0].SetStream(f.now, cluster.StreamLocation{Stream: stream, Owner: "far-server", BitrateBps: testBitrateBps, Live: true})
+		decision := f.policies[0].RouteViewer(f.now, f.random, RouteRequest{Stream: stream})
+		if f.findServer(decision.Target) == nil {
+			t.Fatalf("target for %s = %q, expected a server of the region", stream, decision.Target)
+		}
+		commandCount += len(decision.Commands)
+	}
+	if commandCount > 50 {
+		t.Errorf("5000 unfollowed lookups started %d replicas, expected at most 50", commandCount)
+	}
+}
+
+func TestDisplacedViewersFillOneRegionAfterAnother(t *testing.T) {
+	f := newFixture(t, 1, DefaultSettings())
+	f.servers[0].silent = true
+	f.addSummary("near", 900)
+	f.addSummary("far", 3000)
+	f.advanceTime(time.Second)
+	counts := make(map[cluster.NodeID]int)
+	for viewerID := range uint64(3000) {
+		counts[f.lookUp(RouteRequest{Kind: ViewerDisplaced, ViewerID: viewerID + 1}).Target]++
+	}
+	if counts["near-server"] != 900 || counts["far-server"] != 2100 {
+		t.Errorf("targets = %v, expected 900 in the near region and the rest in the far one", counts)
+	}
+}
+
+func TestLargeStreamSpillsBeforeTheLastSlots(t *testing.T) {
+	settings := DefaultSettings()
+	settings.SmallStreamReserve = 0.01
+	f := newFixture(t, 1, settings)
+	f.addSummary("near", 4000)
+	f.joinViewers(100, 20)
+	if freeCount := f.servers[0].slotCount - f.servers[0].replica.ViewerCount; freeCount < 20 || freeCount > 40 {
+		t.Errorf("%d slots are left to small streams, expected 20 to 40", freeCount)
+	}
+	f.summaries = nil
+	f.joinViewers(50, 20)
+	if actual := f.servers[0].replica.ViewerCount; actual != f.servers[0].slotCount {
+		t.Errorf("viewer count without another region = %d, expected all %d slots", actual, f.servers[0].slotCount)
+	}
+}
+
+func TestSlotCreditsNeverOverbookAndAreSpentByUnfollowedLookups(t *testing.T) {
+	settings := DefaultSettings()
+	settings.SlotCredits = true
+	f := newFixture(t, 1, settings)
+	redirectCount := 0
+	for range 5000 {
+		if f.lookUp(RouteRequest{}).Target != "" {
+			redirectCount++
+		}
+	}
+	if expected := f.servers[0].slotCount; redirectCount != expected {
+		t.Errorf("redirect count = %d, expected the %d free slots", redirectCount, expected)
+	}
+}
+
+func TestNearbyHolderServesOnlyTheFirstViewers(t *testing.T) {
+	settings := DefaultSettings()
+	settings.NearbyHolderRoundTrip = 20 * time.Millisecond
+	f := newFixture(t, 1, settings)
+	f.policies = f.policies[:1]
+	f.addSummary("near", 1000)
+	f.addSummary("far", 1000)
+	f.advanceTime(PlanInterval)
+	for range maxNearbyRedirects {
+		f.checkTarget(RouteRequest{}, "near-server")
+	}
+	f.checkTarget(RouteRequest{}, f.servers[0].id)
 }
 
 func TestSilentServerGetsNoViewers(t *testing.T) {

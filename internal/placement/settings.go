@@ -17,6 +17,9 @@ type Settings struct {
 	RedirectsPerReplica int
 	// MaxSpeculativeReplicas limits the replicas that unconfirmed redirects can add.
 	MaxSpeculativeReplicas int
+	// SmallStreamReserve is the share of each server's capacity that streams with several replicas
+	// leave to small streams while another region has capacity.
+	SmallStreamReserve float64
 	// Prefetch starts a replica while the redirect to it is in flight.
 	Prefetch bool
 	// MaxFanOut is the number of subscribers from which a replica is a source of last resort.
@@ -26,6 +29,17 @@ type Settings struct {
 	MaxDepth int
 	// ShrinkDelay is how long a stream must have surplus replicas before any is drained.
 	ShrinkDelay time.Duration
+
+	// SlotCredits divides each server's free slots among the directory nodes, and a node never
+	// redirects beyond its share. It saves a redirect from full servers under overload. It is off
+	// because lookups that nobody follows spend the credits of real viewers. Turn it on only if all
+	// clients are trusted and the fleet is usually full. See journal/routing-credits.md.
+	SlotCredits bool
+	// NearbyHolderRoundTrip, if positive, sends the first viewers of a stream without a local
+	// replica to a region within this round trip. 30 ms saves about a fifth of the copy traffic. It
+	// is off because those viewers join about 100 ms later and their bytes cross regions instead.
+	// Turn it on if server egress is scarcer than that. See journal/small-stream-replicas.md.
+	NearbyHolderRoundTrip time.Duration
 }
 
 // DefaultSettings returns the production settings.
@@ -35,6 +49,7 @@ func DefaultSettings() Settings {
 		ForecastHorizon:        2 * time.Second,
 		RedirectsPerReplica:    10,
 		MaxSpeculativeReplicas: 48,
+		SmallStreamReserve:     0,
 		Prefetch:               true,
 		MaxFanOut:              8,
 		MaxDepth:               4,
@@ -66,10 +81,14 @@ func (s Settings) Validate() error {
 		{"MaxFanOut", int64(s.MaxFanOut), 1},
 		{"MaxDepth", int64(s.MaxDepth), 2},
 		{"ShrinkDelay", int64(s.ShrinkDelay), 0},
+		{"NearbyHolderRoundTrip", int64(s.NearbyHolderRoundTrip), 0},
 	} {
 		if setting.value < setting.minimum {
 			return fmt.Errorf("setting %s is %d, expected at least %d", setting.name, setting.value, setting.minimum)
 		}
+	}
+	if s.SmallStreamReserve < 0 || s.SmallStreamReserve > ampleCapacityShare {
+		return fmt.Errorf("setting SmallStreamReserve is %v, expected 0 to %v", s.SmallStreamReserve, ampleCapacityShare)
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxSummaryServers bounds the size of a summary.
-	maxSummaryServers = 64
+	maxSummaryServers = 256
 	// localReserveShare of each server's capacity is not offered to new viewers of other regions.
 	// Many directory nodes spend the same offer, so its last slots would mostly cause refusals.
 	localReserveShare = 0.01
@@ -29,10 +29,11 @@ type regionState struct {
 
 // regionOffer is the newest summary of another region. Only its servers' budgets change.
 type regionOffer struct {
+	region           string
 	directory        cluster.NodeID
 	expiresAt        instant
 	newViewerFreeBps int64
-	servers          []serverState
+	servers          []*serverState
 }
 
 // getOffer returns nil if the region has sent no summary within SummaryTimeout.
@@ -72,13 +73,16 @@ func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) Re
 func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 	roster := p.topology.Load().roster
 	offer := &regionOffer{
+		region:           summary.Region,
 		directory:        summary.Directory,
 		expiresAt:        p.convertTime(wallTime) + SummaryTimeout,
 		newViewerFreeBps: summary.NewViewerFreeBps,
-		servers:          make([]serverState, len(summary.ServerBudgets)),
+		servers:          make([]*serverState, len(summary.ServerBudgets)),
 	}
+	servers := make([]serverState, len(offer.servers))
 	for index, offered := range summary.ServerBudgets {
-		server := &offer.servers[index]
+		server := &servers[index]
+		offer.servers[index] = server
 		server.id = summary.Servers[index]
 		server.hash = xxh3.HashString(string(server.id))
 		member, _ := roster.GetMember(server.id)
@@ -94,19 +98,49 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 // goes straight to a server, which saves two long round trips. A new viewer of that region itself
 // goes to its directory node, which knows the holders.
 func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.NodeID {
-	if l.Kind == ViewerNew && offer.newViewerFreeBps < l.location.BitrateBps {
+	if l.mode.kind == ViewerNew && offer.newViewerFreeBps < l.location.BitrateBps {
 		return ""
 	}
-	index := l.chooseIndex(len(offer.servers), func(index int) (*serverState, bool) { return &offer.servers[index], false })
-	if index < 0 {
+	server := l.chooseOfferedServer(offer)
+	if server == nil {
 		return ""
 	}
 	if isViewerRegion && l.ExcludedServer == "" && !l.Forwarded {
 		return offer.directory
 	}
-	server := &offer.servers[index]
-	server.pendingBps.Add(l.location.BitrateBps * int64(len(l.topology.directories)))
+	if !l.repeated {
+		server.pendingBps.Add(l.location.BitrateBps * int64(len(l.topology.directories)))
+		l.stream.demand.spillCount.Add(1)
+		l.policy.activateStream(l.stream)
+	}
 	return server.id
+}
+
+// chooseOfferedServer guesses a holder without knowing any. The other region places replicas in
+// rendezvous order, so the first servers of that order probably have one. The more viewers the
+// stream has or spills, the more of them are used.
+func (l *lookup) chooseOfferedServer(offer *regionOffer) *serverState {
+	servers := offer.servers
+	if spread := l.stream.demand.computeSpillSpread(&l.policy.settings); spread < len(servers) {
+		if spread > 1 {
+			minScore := 1 - float64(spread)/float64(len(servers))
+			likelyHolders := slices.DeleteFunc(slices.Clone(servers), func(server *serverState) bool {
+				return server.computeUniformScore(l.stream.hash) < minScore
+			})
+			if server := l.chooseServer(likelyHolders); server != nil {
+				return server
+			}
+		}
+		return l.chooseEntryServer(offer.region, servers)
+	}
+	return l.chooseServer(servers)
+}
+
+func (l *lookup) chooseServer(servers []*serverState) *serverState {
+	if index := l.chooseIndex(len(servers), func(index int) (*serverState, bool) { return servers[index], false }); index >= 0 {
+		return servers[index]
+	}
+	return nil
 }
 
 func (l *lookup) hasReportingServer() bool {

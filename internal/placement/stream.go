@@ -21,6 +21,7 @@ type streamState struct {
 	location atomic.Pointer[cluster.StreamLocation] // Nil while only reports name the stream.
 	holders  atomic.Pointer[[]*replicaState]        // The replicas that are not draining.
 	demand   demand
+	nearby   nearbyUsage
 	active   atomic.Bool // True while the stream is in activeStreams.
 
 	// mutex guards the fields below and the plain fields of each replica. A lookup takes it only

@@ -20,9 +20,12 @@ type regionPolicy struct {
 	topology  atomic.Pointer[topology]
 	streams   sync.Map // Stream name to *streamState.
 	// meanFreeShare is the region's free capacity for new viewers in parts per shareScale.
-	meanFreeShare atomic.Int64
+	meanFreeShare        atomic.Int64
+	availableServerCount atomic.Int32
+	prefetchCredits      atomic.Int32
 	// degraded is true while most replicas of the region cannot prove their freshness.
-	degraded atomic.Bool
+	degraded      atomic.Bool
+	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.
 
 	activeMutex   sync.Mutex
 	activeStreams []*streamState // The streams that the next PlanReplicas examines.
@@ -112,7 +115,9 @@ func (p *regionPolicy) setTopology(roster *cluster.Roster) {
 		}
 		next.regionsByDistance[name] = regions
 	}
-	p.topology.Store(next)
+	if previous := p.topology.Swap(next); previous == nil || len(next.servers) > len(previous.servers) {
+		p.addPrefetchCredits(minPrefetchCredits + 2*len(next.servers))
+	}
 }
 
 func (p *regionPolicy) ensureServer(id cluster.NodeID) *serverState {
