@@ -4,4 +4,6 @@
 set -eu
 cd "$(dirname "$0")/.."
 go test -race "$@" $(go list ./... | grep -v /test/e2e)
+# The fault schedules are single-threaded, so they run many more times without the race detector.
+go test "$@" ./internal/ingest/ownership -schedules 3000 -mutations
 go test -race -timeout 40m "$@" ./test/e2e/...
