@@ -106,6 +106,9 @@ func (v *Viewer) buildLiveURL(scheme, host string) *url.URL {
 	if v.options.Region != "" {
 		query.Set(api.QueryRegion, v.options.Region)
 	}
+	if v.options.Signature != "" {
+		query.Set(api.QuerySignature, v.options.Signature)
+	}
 	return &url.URL{Scheme: scheme, Host: host, Path: "/v1/streams/" + v.stream + "/live", RawQuery: query.Encode()}
 }
 

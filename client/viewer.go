@@ -37,6 +37,8 @@ type ViewerOptions struct {
 	Stream        string
 	// Region overrides the region that the cluster derives from the viewer's address.
 	Region string
+	// Signature is the signature parameter of a signed playback URL, for a private stream.
+	Signature string
 	// Transport receives one RoundTrip call per HTTP exchange. Default: http.DefaultTransport.
 	Transport http.RoundTripper
 	// StallTimeout is how long a server may send no byte before the Viewer resumes elsewhere.

@@ -14,16 +14,17 @@ import (
 // WatchCommand receives a live stream.
 type WatchCommand struct {
 	StreamArguments
-	Region string `help:"The viewer's region. Default: chosen by the cluster."`
-	Output string `short:"o" placeholder:"FILE" help:"Write the segments to FILE, or with - to standard output."`
-	Count  uint   `help:"Exit after this many segments. Default: when the broadcast ends."`
-	Wait   bool   `help:"Wait for a broadcast when the stream is offline or its broadcast ends."`
+	Region    string `help:"The viewer's region. Default: chosen by the cluster."`
+	Signature string `env:"BITLARK_SIGNATURE" help:"The signature parameter of a signed playback URL, for a private stream."`
+	Output    string `short:"o" placeholder:"FILE" help:"Write the segments to FILE, or with - to standard output."`
+	Count     uint   `help:"Exit after this many segments. Default: when the broadcast ends."`
+	Wait      bool   `help:"Wait for a broadcast when the stream is offline or its broadcast ends."`
 }
 
 // Run watches until the broadcast or ctx ends. It prints one line per segment to standard error.
 func (c *WatchCommand) Run(ctx context.Context) error {
 	viewer, err := client.NewViewer(client.ViewerOptions{
-		DirectoryURLs: c.URLs, Stream: c.Stream, Region: c.Region,
+		DirectoryURLs: c.URLs, Stream: c.Stream, Region: c.Region, Signature: c.Signature,
 		OnRetry: func(cause error, delay time.Duration) {
 			fmt.Fprintf(os.Stderr, "retrying in %v: %v\n", delay.Round(time.Millisecond), cause)
 		},

@@ -20,6 +20,8 @@ const (
 	// restartWaitTime is how long a join waits on an ended broadcast. A directory node sends a
 	// viewer here only if it knows of a newer one.
 	restartWaitTime = time.Second
+	// maxSignatureBytes bounds a parameter that nothing verifies on a public stream.
+	maxSignatureBytes = 128
 )
 
 // handleEntry admits a viewer and returns its multivariant playlist.
@@ -39,6 +41,9 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		region = ""
 	}
 	path := sessionPath{stream: stream, region: cmp.Or(region, s.options.Self.Region)}
+	if signature := query.Get(api.QuerySignature); len(signature) <= maxSignatureBytes {
+		path.signature = signature
+	}
 	viewer := delivery.SessionRequest{Stream: stream, Region: path.region, Hops: parseHops(query)}
 	isRewind := request.Pattern == api.RouteHLSRewind
 	holdUntil := time.Now().Add(entryHoldTime)

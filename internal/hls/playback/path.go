@@ -25,13 +25,16 @@ const (
 type sessionPath struct {
 	stream string
 	token  string
+	// signature authorizes a private stream. It is verified before the request gets here.
+	signature string
 	// firstNumber is the lowest segment that the playlist lists, or 0 for the rewind playlist.
 	firstNumber uint64
 	region      string
 }
 
 func (p sessionPath) buildPath(file string) string {
-	return fmt.Sprintf("/hls/%s/s/%s/%d/%s/%s", p.stream, p.token, p.firstNumber, url.PathEscape(p.region), url.PathEscape(file))
+	return fmt.Sprintf("/hls/%s/s/%s/%d/%s/%s", p.stream,
+		url.PathEscape(api.JoinTokenAndSignature(p.token, p.signature)), p.firstNumber, url.PathEscape(p.region), url.PathEscape(file))
 }
 
 // parseSessionPath returns the path values of api.RouteHLSSession. The token must be authentic
@@ -41,7 +44,8 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	if err != nil {
 		return sessionPath{}, token.Claims{}, err
 	}
-	path := sessionPath{stream: stream, token: request.PathValue("token"), region: request.PathValue("region")}
+	path := sessionPath{stream: stream, region: request.PathValue("region")}
+	path.token, path.signature = api.SplitTokenAndSignature(request.PathValue("token"))
 	if path.firstNumber, err = strconv.ParseUint(request.PathValue("first"), 10, 64); err != nil {
 		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("first segment %q is not a number", request.PathValue("first"))
 	}

@@ -232,7 +232,7 @@ func (e *encoder) recoverInitialization(ctx context.Context) (initialization []b
 			return missing
 		}
 		initialization = bytes.Clone(initialization)
-		e.sequencer.setInitialization(initialization)
+		e.sequencer.restoreInitialization(initialization)
 		return nil
 	})
 	return initialization, err

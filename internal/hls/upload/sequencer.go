@@ -77,6 +77,15 @@ func (s *sequencer) setInitialization(initialization []byte) {
 	s.notifyWaiters()
 }
 
+// restoreInitialization sets the section of the current run, unless that of a new run has arrived.
+func (s *sequencer) restoreInitialization(initialization []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasNewInitialization {
+		s.initialization = initialization
+	}
+}
+
 // setNextIndex records which file should follow the current turn.
 func (s *sequencer) setNextIndex(index uint64) {
 	s.mu.Lock()

@@ -141,7 +141,7 @@ export class Player {
       this.#scheduleJoin("The stream is offline", OFFLINE_RETRY_MS, 0);
     } else if (isJoin && (statusCode === 401 || statusCode === 403)) {
       this.#leaveStream();
-      this.status = "This link is not authorized to watch the stream";
+      this.status = "The stream is private, and the signature of this link is missing, invalid or expired";
     } else {
       this.#directoryIndex += isJoin ? 1 : 0;
       const status = error.type === Hls.ErrorTypes.NETWORK_ERROR ? "Reconnecting" : `Cannot play the stream (${error.details}); retrying`;
