@@ -41,8 +41,13 @@ func (e effects) Send(to cluster.NodeID, message *ingestpb.Message, payload []by
 func (s *Service) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	var messenger *peer.Messenger
 	switch message.Kind.(type) {
-	case *ingestpb.Message_Append, *ingestpb.Message_Prepare, *ingestpb.Message_Testimony:
+	case *ingestpb.Message_Append, *ingestpb.Message_Testimony:
 		messenger = s.saves
+	case *ingestpb.Message_Prepare:
+		// The copy on the save connection opens it. The other does not wait behind segment bodies.
+		if messenger = s.saves; len(payload) == 0 {
+			s.control.Send(to, message, nil)
+		}
 	case *ingestpb.Message_Fetch, *ingestpb.Message_Fetched:
 		messenger = s.repairs
 	default:

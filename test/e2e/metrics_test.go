@@ -11,7 +11,7 @@ import (
 )
 
 // readNodeMetric returns the sum of all series of the metric name on node.
-func readNodeMetric(t *testing.T, node devcluster.Node, name string) (sum float64) {
+func readNodeMetric(t testing.TB, node devcluster.Node, name string) (sum float64) {
 	t.Helper()
 	response, err := http.Get(node.URL + "/metrics")
 	if err != nil {

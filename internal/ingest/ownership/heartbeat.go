@@ -132,7 +132,7 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		} else if s.pending != nil && s.pending.Number == status.SavedNumber {
 			s.commitPending()
 		}
-		s.publishProof(sentAt)
+		s.proveByPartner(sentAt)
 	case ingestpb.EpochState_EPOCH_STATE_SEALED:
 		if !s.partnerSealed {
 			s.partnerSealed, s.silentSince = true, now.Add(partnerGrace)

@@ -34,6 +34,7 @@ func listMutations() []mutation {
 		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
 		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
 		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
+		{"date a proof before the append", "save.go", "validAt = getEarlier(validAt, s.pending.replicatingAt)", "", "false proof"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }

@@ -41,10 +41,10 @@ type swapAttempt struct {
 
 func (s *stream) requestRead() { s.access.readNeeded = true }
 
-// scheduleRead requests a read after delay, unless one is scheduled already.
+// scheduleRead requests a read within delay.
 func (s *stream) scheduleRead(delay time.Duration) {
-	if s.access.recheckAt.IsZero() {
-		s.access.recheckAt = s.node.now.Add(delay)
+	if at := s.node.now.Add(delay); s.access.recheckAt.IsZero() || at.Before(s.access.recheckAt) {
+		s.access.recheckAt = at
 	}
 }
 
@@ -119,6 +119,9 @@ func (s *stream) handleMetadataAnswer(record metadata.StreamRecord, startedAt ti
 	s.access.answeredAt = s.node.now
 	s.node.isolation.contactAt = getLater(s.node.isolation.contactAt, startedAt)
 	s.adoptRecord(record, startedAt)
+	if s.role != roleNone && record.Epoch == s.record.Epoch {
+		s.proveByRecord(startedAt)
+	}
 }
 
 func (s *stream) handleMetadataError() {

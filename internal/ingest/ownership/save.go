@@ -102,7 +102,7 @@ func (s *stream) handleAppendAck(ack *ingestpb.AppendAck) {
 	}
 	s.commitPending()
 	// The backup accepted the append while its epoch was open, which confirms it like a pong.
-	s.publishProof(pending.replicatingAt)
+	s.proveByPartner(pending.replicatingAt)
 }
 
 // commitPending exposes the pending segment, which is durable on both holders.
@@ -118,12 +118,25 @@ func (s *stream) publishSegment(saved *unsavedSegment) {
 		&segment.Segment{Info: saved.Info, SavedAt: saved.replicatingAt, Body: saved.body})
 }
 
-// publishProof states that s.tail was the newest segment at validAt. The caller knows that the
-// partner had not sealed the epoch at validAt.
-func (s *stream) publishProof(validAt time.Time) {
-	if !s.isOpen() || !s.isTrusted() {
-		return
+// proveByPartner issues a proof if the partner had not sealed the epoch at validAt. Every later
+// epoch needs a seal on one of the two holders, or a jump.
+func (s *stream) proveByPartner(validAt time.Time) {
+	if s.isOpen() && s.isTrusted() {
+		s.publishProof(validAt)
 	}
+}
+
+// proveByRecord issues a proof if the epoch was still current at validAt. Nothing is saved in it
+// without this server, so viewers stay served while a takeover is slow or impossible.
+func (s *stream) proveByRecord(validAt time.Time) {
+	if s.role == roleOwner && s.pending != nil && s.pending.replicating {
+		validAt = getEarlier(validAt, s.pending.replicatingAt) // The backup may have exposed it since.
+	}
+	s.publishProof(validAt)
+}
+
+// publishProof states that s.tail was the newest segment at validAt.
+func (s *stream) publishProof(validAt time.Time) {
 	// After a jump the newest saved number is unknown until this epoch saves a segment.
 	if ranges := s.record.Ranges; s.record.Live && len(ranges) > 0 {
 		if last := ranges[len(ranges)-1]; last.Unresolved && s.tail.Number < last.Last {

@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/segmentlog"
 )
@@ -27,13 +28,14 @@ type content struct {
 
 // history checks the promises against everything that clients could have observed.
 type history struct {
-	exposures      []*exposure
-	byNumber       map[uint64]*exposure
-	byUpload       map[string]uint64
-	writers        map[content][]cluster.NodeID
-	newestNumber   uint64
-	acknowledgedAt time.Time // The last acknowledgement of the newest number.
-	provedAt       time.Time
+	exposures        []*exposure
+	byNumber         map[uint64]*exposure
+	byUpload         map[string]uint64
+	writers          map[content][]cluster.NodeID
+	newestNumber     uint64
+	acknowledgedAt   time.Time             // The last acknowledgement of the newest number.
+	unresolvedRanges []metadata.EpochRange // Those of all swapped records.
+	provedAt         time.Time
 }
 
 func newHistory() history {
@@ -83,8 +85,7 @@ func (sim *simulation) checkOrder(info segment.Info) {
 
 func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 	sim.provedAt = sim.now
-	// The end of a broadcast whose tail was lost cannot name its last number.
-	if proof.NewestNumber >= sim.newestNumber || (proof.Ended && sim.reasonCounts[ownership.ReasonJump] > 0) {
+	if proof.NewestNumber >= sim.newestNumber {
 		return
 	}
 	for _, exposed := range sim.exposures {
@@ -95,10 +96,12 @@ func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 	}
 }
 
-// mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know.
+// mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know. The end
+// of a broadcast after a jump cannot name the last number.
 func (sim *simulation) mayBeLost(number uint64, proof segment.Proof) bool {
-	closed, found := sim.record.FindRange(number)
-	return number < sim.record.FirstNumber && ((!found && sim.isLossUnlimited) || (closed.Unresolved && proof.Ended))
+	_, found := sim.record.FindRange(number)
+	_, isUnresolved := metadata.StreamRecord{Ranges: sim.unresolvedRanges}.FindRange(number)
+	return (isUnresolved && (proof.Ended || !found)) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
 }
 
 func (sim *simulation) checkExpiry(witness string, number uint64) {

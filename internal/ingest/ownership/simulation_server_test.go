@@ -219,6 +219,9 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 		if swapped = record.Revision == sim.record.Revision; swapped {
 			record.Revision++
 			sim.record = record
+			if last := len(record.Ranges) - 1; last >= 0 && record.Ranges[last].Unresolved {
+				sim.unresolvedRanges = append(sim.unresolvedRanges, record.Ranges[last])
+			}
 			sim.logEvent("%s swaps epoch %d: %v %v broadcast %q first %d ranges %v", s.member.ID, record.Epoch, record.Owner, record.Backup,
 				record.BroadcastID, record.FirstNumber, record.Ranges)
 		}

@@ -69,6 +69,9 @@ func (s *stream) advanceTransition() {
 	if s.access.swap != nil {
 		return
 	}
+	if s.role != roleNone && !s.access.reading && (reason == ReasonFailover || s.sealReason != reasonNone) {
+		s.scheduleRead(pingInterval) // Each answer is a proof, which the partner no longer gives.
+	}
 	if reason == ReasonRetire {
 		if s.ensureRecentRecord() && s.canSwap() {
 			s.sealEpoch(reason)
