@@ -21,6 +21,10 @@ const (
 	totalLogBytes = 24 << 20
 	// quotedLogLines is how much of its log the description of a crash quotes.
 	quotedLogLines = 12
+	maxThreadCount = 4
+	// workerGCPercent keeps a worker in garbage collection for under 1% of the time, so that its
+	// collections stay out of the 99th percentile. See journal/load-generator.md.
+	workerGCPercent = "400"
 )
 
 // supervisedProcess is a node or a worker, with its log and samples across restarts.
@@ -39,20 +43,16 @@ type supervisedProcess struct {
 func (h *host) addProcess(name string, role cluster.Role) *supervisedProcess {
 	supervised := &supervisedProcess{
 		name: name, role: role, series: &telemetry.Series{},
-		log: process.NewLog(totalLogBytes / (len(h.plan.Nodes) + h.plan.WorkerCount)),
+		log: process.NewLog(totalLogBytes / (len(h.plan.Nodes) + h.plan.GetWorkerCount())),
 	}
 	// Many processes share the host's cores, and idle threads that spin would take them from busy ones.
-	command, threadCount := "node", 2
+	command, environment := "node", []string{"GOMAXPROCS=" + strconv.Itoa(min(maxThreadCount, runtime.GOMAXPROCS(0)))}
 	if role == result.RoleWorker {
-		command = "worker"
-	}
-	if role != cluster.RoleServer {
-		threadCount = 4
+		command, environment = "worker", append(environment, "GOGC="+workerGCPercent)
 	}
 	supervised.options = process.Options{
 		Executable: h.options.Executable, Arguments: []string{command}, Directory: filepath.Join(h.directory, name),
-		Environment: []string{"GOMAXPROCS=" + strconv.Itoa(min(threadCount, runtime.GOMAXPROCS(0)))},
-		Output:      supervised.series, Log: supervised.log,
+		Environment: environment, Output: supervised.series, Log: supervised.log,
 	}
 	h.processes = append(h.processes, supervised)
 	return supervised

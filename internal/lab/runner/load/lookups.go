@@ -23,9 +23,9 @@ const (
 // sendLookups sends this worker's share of a lookups event over persistent connections. Each
 // lookup has a scheduled time, from which its latency counts.
 func (w *worker) sendLookups(ctx context.Context, event workload.Event) {
-	connectionsPerWorker := min(1+int(event.Rate*lookupConnectionInterval.Seconds())/w.plan.WorkerCount, maxLookupConnections)
-	connectionCount := connectionsPerWorker * w.plan.WorkerCount
-	for connection := w.config.Index; connection < connectionCount; connection += w.plan.WorkerCount {
+	connectionsPerWorker := min(1+int(event.Rate*lookupConnectionInterval.Seconds())/w.plan.BackgroundWorkers.Count, maxLookupConnections)
+	connectionCount := connectionsPerWorker * w.plan.BackgroundWorkers.Count
+	for connection := w.config.Index; connection < connectionCount; connection += w.plan.BackgroundWorkers.Count {
 		w.clients.Go(func() {
 			transport := wire.NewTransport(w.newDialer(event.LookupRegion, linksim.ReferenceRateBps))
 			defer transport.Close()

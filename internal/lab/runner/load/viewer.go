@@ -165,7 +165,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 		at: now, fullBytes: stream.GetSegmentBytes(), skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
 	}
 	// Only the broadcaster's worker knows when a segment was saved. Its viewers stand for all shards.
-	if shards.Home == w.config.Index && !s.isJoining && !s.schedule.Slow {
+	if shards.GetHome() == w.config.Index && !s.isJoining && !s.schedule.Slow {
 		if availableAt, found := w.recorder.GetAvailableAt(stream.Name, delivery.Number); found {
 			measured.lag, measured.lagWeight = now-w.clock.ConvertToElapsed(availableAt), int64(shards.Count)
 		}

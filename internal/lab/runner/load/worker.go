@@ -107,12 +107,12 @@ func (w *worker) runClients(ctx context.Context) {
 	})
 	fetcher := &fetcher{worker: w, ctx: ctx}
 	for stream, shard := range w.shards {
-		if shard.Home == w.config.Index {
+		if shard.GetHome() == w.config.Index {
 			w.clients.Go(func() { w.runBroadcaster(ctx, stream, fetcher) })
 		}
 	}
 	for _, event := range w.scenario.Events {
-		if event.Type == workload.EventLookups {
+		if event.Type == workload.EventLookups && w.config.Index < w.plan.BackgroundWorkers.Count {
 			w.clients.Go(func() { w.sendLookups(ctx, event) })
 		}
 	}
@@ -166,7 +166,7 @@ func (w *worker) newPooledTransport(region int) *http.Transport {
 func (w *worker) writeResult() error {
 	localStreams := make(map[string]bool)
 	for stream, shard := range w.shards {
-		isLocal := shard.Count == 1 && shard.Home == w.config.Index && !w.scenario.Streams[stream].Selected
+		isLocal := shard.Count == 1 && shard.GetHome() == w.config.Index && !w.scenario.Streams[stream].Selected
 		localStreams[w.scenario.Streams[stream].Name] = isLocal
 	}
 	var summary bytes.Buffer

@@ -42,10 +42,11 @@ type Plan struct {
 	Spec
 	Scenario *workload.Scenario
 	// Nodes holds the metadata nodes, then the directory nodes, then the servers.
-	Nodes []Node
-	// WorkerCount is a multiple of the number of hosts with workers.
-	WorkerCount int
-	Timeline    Timeline
+	Nodes    []Node
+	Timeline Timeline
+	// BackgroundWorkers run the lookups, and every stream except those that a raid goes to.
+	BackgroundWorkers WorkerPool
+	raidWorkers       WorkerPool
 }
 
 // New validates spec and derives its plan.
@@ -85,7 +86,7 @@ func New(spec Spec) (*Plan, error) {
 	if err := p.checkHostTargets(); err != nil {
 		return nil, err
 	}
-	p.WorkerCount = computeWorkerCount(p.Scenario, p.countWorkerHosts())
+	p.sizeWorkerPools()
 	p.Timeline, err = buildTimeline(p.Scenario, len(spec.Hosts), spec.WarmUp)
 	return p, err
 }

@@ -7,20 +7,30 @@ import (
 )
 
 const (
-	// connectionsPerWorker leaves slack below a limit of 20,000 open files.
-	connectionsPerWorker = 13_000
+	// connectionsPerWorker keeps a worker's garbage collections short, because they delay its
+	// clients. It also stays far below a limit of 20,000 open files.
+	connectionsPerWorker = 7000
 	// connectionsPerStream covers a broadcaster with a hedged upload.
 	connectionsPerStream = 2
 	// viewersPerShard bounds the deliveries that one segment causes in one worker at one instant.
 	viewersPerShard = 400
 )
 
+// WorkerPool is Count consecutive workers from First on. Both are multiples of the number of hosts
+// with workers, and consecutive workers are on different hosts.
+type WorkerPool struct {
+	First, Count int
+}
+
 func (p *Plan) countWorkerHosts() int { return cmp.Or(p.LoadHostCount, len(p.Hosts)) }
 
-// ListWorkers returns the indexes of the workers of host. Consecutive workers are on different hosts.
+// GetWorkerCount returns the number of workers on all hosts.
+func (p *Plan) GetWorkerCount() int { return p.BackgroundWorkers.Count + p.raidWorkers.Count }
+
+// ListWorkers returns the indexes of the workers of host.
 func (p *Plan) ListWorkers(host int) []int {
 	var workers []int
-	for worker := range p.WorkerCount {
+	for worker := range p.GetWorkerCount() {
 		if worker%p.countWorkerHosts() == host {
 			workers = append(workers, worker)
 		}
@@ -28,20 +38,36 @@ func (p *Plan) ListWorkers(host int) []int {
 	return workers
 }
 
-func computeWorkerCount(scenario *workload.Scenario, hostCount int) int {
-	connectionCount := scenario.Scaling.ViewerCount + connectionsPerStream*scenario.Scaling.StreamCount
-	for _, event := range scenario.Events {
-		connectionCount += event.ViewerCount
+// sizeWorkerPools gives the streams that raids go to workers of their own, so that the clients of
+// the background do not delay the joins of a raid.
+func (p *Plan) sizeWorkerPools() {
+	countWorkers := func(connectionCount int) int {
+		capacity := p.countWorkerHosts() * connectionsPerWorker
+		return p.countWorkerHosts() * ((connectionCount + capacity - 1) / capacity)
 	}
-	return hostCount * (1 + connectionCount/(hostCount*connectionsPerWorker))
+	raidConnectionCount := 0
+	for _, event := range p.Scenario.Events {
+		if event.Type == workload.EventRaid {
+			raidConnectionCount += event.ViewerCount + p.Scenario.Streams[event.Stream].ViewerCount
+		}
+	}
+	p.BackgroundWorkers.Count = countWorkers(p.Scenario.Scaling.ViewerCount + connectionsPerStream*p.Scenario.Scaling.StreamCount)
+	p.raidWorkers = WorkerPool{First: p.BackgroundWorkers.Count, Count: countWorkers(raidConnectionCount)}
 }
 
-// Shards names the workers of one stream: Count consecutive ones from Home on. A small stream has
-// its broadcaster and all of its viewers in one worker, which keeps the recorded history small.
+// Shards names the workers of one stream. A small stream has its broadcaster and all of its viewers
+// in one worker, which keeps the recorded history small.
 type Shards struct {
-	// Home runs the broadcaster.
-	Home  int
-	Count int
+	Count  int
+	pool   WorkerPool
+	offset int
+}
+
+// GetHome returns the worker that runs the broadcaster and the first shard.
+func (s Shards) GetHome() int { return s.getWorker(0) }
+
+func (s Shards) getWorker(viewerIndex int) int {
+	return s.pool.First + (s.offset+viewerIndex%s.Count)%s.pool.Count
 }
 
 // AssignViewers returns the shards of each stream, and the viewers of worker.
@@ -51,14 +77,19 @@ func (p *Plan) AssignViewers(worker int) ([]Shards, []workload.Viewer) {
 		audienceSizes[viewer.Stream]++
 	}
 	shards := make([]Shards, len(audienceSizes))
-	nextWorker := 0
+	offset := 0
 	for stream, audienceSize := range audienceSizes {
-		shards[stream] = Shards{Home: nextWorker, Count: min(1+audienceSize/viewersPerShard, p.WorkerCount)}
-		nextWorker = (nextWorker + shards[stream].Count) % p.WorkerCount
+		shards[stream] = Shards{Count: min(1+audienceSize/viewersPerShard, p.BackgroundWorkers.Count), pool: p.BackgroundWorkers, offset: offset}
+		offset += shards[stream].Count
+	}
+	for _, event := range p.Scenario.Events {
+		if event.Type == workload.EventRaid {
+			shards[event.Stream] = Shards{Count: p.raidWorkers.Count, pool: p.raidWorkers}
+		}
 	}
 	var viewers []workload.Viewer
 	for viewer := range p.Scenario.GenerateViewers(0, 1) {
-		if shard := shards[viewer.Stream]; (shard.Home+viewer.Index%shard.Count)%p.WorkerCount == worker {
+		if shards[viewer.Stream].getWorker(viewer.Index) == worker {
 			viewers = append(viewers, viewer)
 		}
 	}

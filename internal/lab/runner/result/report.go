@@ -62,7 +62,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	client, clock, clockError := m.sum.Client, m.plan.NewClock(), conditions.ClockError
 	intervals := m.listFaultIntervals(clock, conditions.ExternalFaults)
 	details := Details{
-		HostCount: len(m.plan.Hosts), WorkerCount: m.plan.WorkerCount, MeasuredFrom: clock.ConvertToTime(0).Round(0),
+		HostCount: len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
 		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.Summarize(), Failures: m.sum.Failures,
 		History: m.checker.Check(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
