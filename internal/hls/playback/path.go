@@ -45,7 +45,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 		return sessionPath{}, token.Claims{}, err
 	}
 	path := sessionPath{stream: stream, region: request.PathValue("region")}
-	path.token, path.signature = api.SplitTokenAndSignature(request.PathValue("token"))
+	path.token, path.signature = api.SplitTokenAndSignature(request)
 	if path.firstNumber, err = strconv.ParseUint(request.PathValue("first"), 10, 64); err != nil {
 		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("first segment %q is not a number", request.PathValue("first"))
 	}
