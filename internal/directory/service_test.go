@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ const (
 )
 
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Go 1.26's race detector crashes on parallel timers in a bubble.
 	synctest.Test(t, func(t *testing.T) { test(t, startFixture(t)) })
 }
 

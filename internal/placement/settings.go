@@ -49,7 +49,7 @@ func DefaultSettings() Settings {
 		ForecastHorizon:        2 * time.Second,
 		RedirectsPerReplica:    10,
 		MaxSpeculativeReplicas: 48,
-		SmallStreamReserve:     0,
+		SmallStreamReserve:     0.01,
 		Prefetch:               true,
 		MaxFanOut:              8,
 		MaxDepth:               4,
