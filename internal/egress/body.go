@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"bitlark.example/bitlark/internal/httpserver"
 )
 
 const (
@@ -31,7 +33,8 @@ func computeChunkSize(capacityBps int64) int {
 	return max(minChunkSize, int(float64(capacityBps)/8*chunkLinkTime.Seconds()))
 }
 
-// WriteBody sets Content-Length and sends body as a 200 response. After ErrLinkBusy nothing has
+// WriteBody sets Content-Length and sends body, which must never change, as a 200 response.
+// After ErrLinkBusy nothing has
 // been sent, and the caller may send an error response. After any other error it must not write.
 func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, class Class, body []byte, deadline time.Time) error {
 	_, err := s.WriteTransfer(ctx, writer, Transfer{Class: class, Deadline: deadline}, body)
@@ -64,7 +67,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		return startedAt, fmt.Errorf("set write deadline: %w", err)
 	}
 	for {
-		if _, err := writer.Write(chunk); err != nil {
+		if err := httpserver.WriteShared(writer, chunk); err != nil {
 			return startedAt, fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}
 		if body = body[len(chunk):]; len(body) == 0 {

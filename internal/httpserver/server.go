@@ -45,6 +45,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	if options.TLSConfig != nil {
 		listener = newTLSListener(listener, options.TLSConfig)
+	} else {
+		listener = newPlainListener(listener)
 	}
 	serveResult := make(chan error, 1)
 	go func() { serveResult <- server.Serve(listener) }()

@@ -25,6 +25,7 @@ type Options struct {
 	Scenarios         []string      `arg:"" help:"Scenarios to run, such as plain, tls, tls-25g or lookup-1."`
 	Server            []string      `required:"" placeholder:"KIND=PATH" help:"A server to measure: bitlark, nginx, varnish, haproxy or mediamtx, and its executable. Repeat it to compare."`
 	CongestionControl string        `default:"cubic" enum:"cubic,bbr" help:"TCP congestion control of the server."`
+	Loopback          bool          `help:"Connect over loopback instead of the veth pair. It flatters every server."`
 	Repeats           int           `default:"3" help:"Runs of each server, in alternation."`
 	Warmup            time.Duration `default:"4s" help:"Time under load before each measurement."`
 	Duration          time.Duration `default:"6s" help:"Length of each measurement; a multiple of 2s."`
@@ -142,7 +143,10 @@ func (h *hostInput) measureOnce(ctx context.Context, server string, selected sce
 	measured := &trial{scenario: selected, executable: executable, directory: directory}
 	measured.applyLoad = func(ctx context.Context) error {
 		var output bytes.Buffer
-		argv := slices.Concat([]string{"ip", "netns", "exec", clientNamespace}, clientCores.pinCommand(h.LoadCommand...))
+		argv := clientCores.pinCommand(h.LoadCommand...)
+		if !h.Options.Loopback {
+			argv = slices.Concat([]string{"ip", "netns", "exec", clientNamespace}, argv)
+		}
 		if err := runStage(ctx, argv, measured.Spec, &output); err != nil {
 			return fmt.Errorf("load generator: %w", err)
 		}

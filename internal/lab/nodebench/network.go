@@ -28,6 +28,7 @@ echo 0 > /proc/sys/net/ipv4/tcp_slow_start_after_idle
 echo 4096 16384 16777216 > /proc/sys/net/ipv4/tcp_wmem
 ip netns exec client sh -c 'echo 1024 65535 > /proc/sys/net/ipv4/ip_local_port_range; echo 1 > /proc/sys/net/ipv4/tcp_tw_reuse'
 ip route replace 192.0.2.0/24 dev veth-server congctl "$1"
+ip route replace local 192.0.2.1 dev veth-server table local congctl "$1"
 `
 
 // steeringScript keeps each side's packet processing on its own cores, as a network card does.

@@ -1,0 +1,75 @@
+package httpserver
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// plainListener accepts connections that send popular bodies with sendfile, from memory files.
+type plainListener struct {
+	net.Listener
+	files *fileCache
+}
+
+func newPlainListener(listener net.Listener) net.Listener {
+	return plainListener{listener, &fileCache{entries: make(map[fileKey]*cachedFile)}}
+}
+
+func (l plainListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+		return plainConn{tcpSocket, l.files}, nil
+	}
+	return socket, err
+}
+
+type plainConn struct {
+	*net.TCPConn
+	files *fileCache
+}
+
+// ReadFrom is called by net/http once it has sent the headers and the first bytes of source.
+func (c plainConn) ReadFrom(source io.Reader) (int64, error) {
+	shared, isShared := source.(*sharedReader)
+	if !isShared {
+		return c.TCPConn.ReadFrom(source)
+	}
+	file, release := c.files.acquireFile(shared.body)
+	defer release()
+	if file == nil {
+		return shared.WriteTo(c.TCPConn)
+	}
+	return c.sendFile(file, shared.Size()-int64(shared.Len()), shared.Size())
+}
+
+// sendFile passes its own offset, because many connections share file.
+func (c plainConn) sendFile(file *os.File, start, end int64) (int64, error) {
+	socket, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	offset := start
+	var sendErr error
+	err = socket.Write(func(descriptor uintptr) (isDone bool) {
+		for offset < end && sendErr == nil {
+			_, sendErr = unix.Sendfile(int(descriptor), int(file.Fd()), &offset, int(end-offset))
+			if errors.Is(sendErr, unix.EAGAIN) {
+				sendErr = nil
+				return false
+			} else if errors.Is(sendErr, unix.EINTR) {
+				sendErr = nil
+			}
+		}
+		return true
+	})
+	if err = cmp.Or(err, sendErr); err != nil {
+		return offset - start, fmt.Errorf("sendfile: %w", err)
+	}
+	return offset - start, nil
+}
