@@ -14,10 +14,14 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
+const maxSignatureLength = 128
+
 // liveQuery is the validated URL of a request to api.RouteLive.
 type liveQuery struct {
 	SessionRequest
 	after uint64
+	// signature is opaque here. The node checks it before the request reaches this package.
+	signature string
 }
 
 func parseLiveQuery(request *http.Request) (liveQuery, error) {
@@ -32,6 +36,9 @@ func parseLiveQuery(request *http.Request) (liveQuery, error) {
 	query := liveQuery{SessionRequest: SessionRequest{
 		Stream: stream, Token: values.Get(api.QueryToken), Region: values.Get(api.QueryRegion),
 	}}
+	if signature := values.Get(api.QuerySignature); len(signature) <= maxSignatureLength {
+		query.signature = signature
+	}
 	if len(query.Region) > api.MaxNameLength {
 		return liveQuery{}, api.NewInvalidRequest("region has %d bytes, expected at most %d", len(query.Region), api.MaxNameLength)
 	}
@@ -71,6 +78,9 @@ func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
 	}
 	if q.Region != "" {
 		appendParameter(api.QueryRegion, url.QueryEscape(q.Region))
+	}
+	if q.signature != "" {
+		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
 	}
 	if q.Hops > 0 {
 		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,15 +12,17 @@ import (
 )
 
 func runScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
+	// The race detector of Go 1.26 crashes when two threads fire timers of one bubble.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) { scenario(t, newFixture(t, 0)) })
 }
 
 func TestJoinPollAndEnd(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.saveSegment(testStream, testBitrateBps)
-		joined := f.expectSegment("http://a/v1/streams/CHESS/live?region=a%26b", 2, "")
-		if !strings.HasPrefix(joined.next, formatJoinURL("a")+"?after=2&token=") || !strings.HasSuffix(joined.next, "&region=a%26b") {
-			t.Errorf("Link = %s, expected after, token and the escaped region", joined.next)
+		joined := f.expectSegment("http://a/v1/streams/CHESS/live?region=a%26b&signature=%3E", 2, "")
+		if !strings.HasPrefix(joined.next, formatJoinURL("a")+"?after=2&token=") || !strings.HasSuffix(joined.next, "&region=a%26b&signature=%3E") {
+			t.Errorf("Link = %s, expected after, token and the escaped region and signature", joined.next)
 		}
 		held := f.expectStatus(joined.next, http.StatusNoContent)
 		if held.elapsed != holdTime {

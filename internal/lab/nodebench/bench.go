@@ -46,7 +46,7 @@ type hostInput struct {
 }
 
 // supportCoreCount cores run the publishers, the origin servers and etcd.
-const supportCoreCount = 1
+const supportCoreCount = 2
 
 // Run executes the benchmark in private namespaces, on the cores that this process may use. It
 // needs root.

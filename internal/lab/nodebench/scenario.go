@@ -38,7 +38,7 @@ func listScenarios() []scenario {
 			spec      load.Spec
 		}{{prefix, 1, closedLoop}, {prefix + "-cadence", 2, cadence}} {
 			hls, tail := variant.spec, variant.spec
-			hls.Protocol, tail.StreamCount = load.ProtocolHLS, 100
+			hls.Protocol, tail.StreamCount = load.ProtocolHLS, 50
 			add(variant.name, variant.coreCount, variant.spec)
 			add(variant.name+"-hls", variant.coreCount, hls)
 			add(variant.name+"-tail", variant.coreCount, tail)
