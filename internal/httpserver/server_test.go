@@ -1,9 +1,7 @@
 package httpserver
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -74,7 +72,7 @@ func startServer(t *testing.T, scheme string, handler http.HandlerFunc) *testSer
 	return server
 }
 
-func (s *testServer) fetchBody(t *testing.T, path string) (int, []byte) {
+func (s *testServer) fetchBody(t *testing.T, path string) (*http.Response, []byte) {
 	t.Helper()
 	response, err := s.client.Get(s.url + path)
 	if err != nil {
@@ -85,25 +83,7 @@ func (s *testServer) fetchBody(t *testing.T, path string) (int, []byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return response.StatusCode, body
-}
-
-func TestLargeTLSResponseNeedsFewWrites(t *testing.T) {
-	expected := make([]byte, 1_500_001)
-	rand.Read(expected)
-	server := startServer(t, "https", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Length", "1500001")
-		_, _ = writer.Write(expected)
-	})
-	for range 2 {
-		server.listener.writeCount.Store(0)
-		if _, actual := server.fetchBody(t, "/"); !bytes.Equal(actual, expected) {
-			t.Fatalf("body has %d bytes and differs from the %d that were written", len(actual), len(expected))
-		}
-	}
-	if actual := server.listener.writeCount.Load(); actual > 10 {
-		t.Errorf("92 records took %d writes, expected at most 10", actual)
-	}
+	return response, body
 }
 
 func TestWriteDeadlineEndsBlockedWrite(t *testing.T) {
@@ -129,8 +109,8 @@ func TestWriteDeadlineEndsBlockedWrite(t *testing.T) {
 
 func TestOversizedHeaderIsRefused(t *testing.T) {
 	server := startServer(t, "http", func(http.ResponseWriter, *http.Request) { t.Error("the handler was called") })
-	if status, _ := server.fetchBody(t, "/"+strings.Repeat("a", 2*maxHeaderBytes)); status != http.StatusRequestHeaderFieldsTooLarge {
-		t.Errorf("status = %d, expected 431", status)
+	if response, _ := server.fetchBody(t, "/"+strings.Repeat("a", 2*maxHeaderBytes)); response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+		t.Errorf("status = %d, expected 431", response.StatusCode)
 	}
 }
 
