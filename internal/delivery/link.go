@@ -9,6 +9,8 @@ const (
 	slowTransferTime = 2500 * time.Millisecond
 	// maxUnconfirmedTransferTime caps a single slow sample, which may be a pause of the client.
 	maxUnconfirmedTransferTime = 4500 * time.Millisecond
+	// minLinkShare is the lowest share of the declared bitrate that one sample can establish.
+	minLinkShare = 0.2
 	// maxSizeRatio bounds the scaling by segment size: a sample includes round trips and the
 	// client's own delay, which do not grow with the size.
 	maxSizeRatio = 2
@@ -43,8 +45,16 @@ func (e *linkEstimate) finishTransfer(now time.Time) {
 	}
 }
 
-// isSlow reports whether two consecutive samples show a slow link.
-func (e *linkEstimate) isSlow() bool { return e.slowCount >= 2 }
+// isConfirmedSlow reports whether two consecutive samples show a slow link.
+func (e *linkEstimate) isConfirmedSlow() bool { return e.slowCount >= 2 }
+
+// isProbablySlow also accepts a single sample, if it implies a link rate near bitrateBps for a
+// segment of size bytes. A far lower rate suggests that the client paused.
+func (e *linkEstimate) isProbablySlow(size int, bitrateBps int64) bool {
+	impliedBps := float64(size) * 8 / e.transferTime.Seconds()
+	isPlausible := e.transferTime >= slowTransferTime && e.transferTime < deliveryBudget && impliedBps >= minLinkShare*float64(bitrateBps)
+	return isPlausible || e.isConfirmedSlow()
+}
 
 // predictTransferTime returns the expected time for a segment of size bytes.
 func (e *linkEstimate) predictTransferTime(size int) time.Duration {
@@ -56,7 +66,7 @@ func (e *linkEstimate) predictTransferTime(size int) time.Duration {
 		ratio := float64(size) / float64(e.sampleSize)
 		prediction = time.Duration(float64(prediction) * min(max(ratio, 1.0/maxSizeRatio), maxSizeRatio))
 	}
-	if !e.isSlow() {
+	if !e.isConfirmedSlow() {
 		return min(prediction, maxUnconfirmedTransferTime)
 	}
 	return prediction

@@ -122,6 +122,24 @@ func TestSlowViewerMeetsEveryDeadline(t *testing.T) {
 	}
 }
 
+func TestSecondSegmentOfSlowViewerWaitsForLateUpload(t *testing.T) {
+	for uploadDelay, expectedStatus := range map[time.Duration]int{time.Second: http.StatusOK, time.Minute: http.StatusServiceUnavailable} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			time.Sleep(segmentDuration)
+			f.saveSegment(testStream, testBitrateBps)
+			time.Sleep(segmentDuration) // The viewer has needed 4 s, so segment 2 would arrive at age 6 s.
+			upload := time.AfterFunc(uploadDelay, func() { f.saveSegment(testStream, testBitrateBps) })
+			defer upload.Stop()
+			if expectedStatus == http.StatusOK {
+				f.expectSegment(link, 3, "2-2")
+			} else {
+				f.expectStatus(f.expectStatus(link, http.StatusNoContent).next, expectedStatus)
+			}
+		})
+	}
+}
+
 func TestCutOffServerGivesUpViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link, cutAt := f.joinViewers("a", 1)[0], time.Now()

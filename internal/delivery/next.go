@@ -79,7 +79,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
 	}
 	candidates := s.listCandidates(ctx, snapshot, after)
-	chosen := selectSegment(time.Now(), candidates, &s.link)
+	chosen := selectSegment(time.Now(), candidates, &s.link, s.bitrateBps)
 	if chosen.isRefused {
 		s.service.slots.resetLink(s.attachment)
 		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()

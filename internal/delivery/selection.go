@@ -11,7 +11,8 @@ const (
 	// deliveryBudget is the promised 6 s from a save to the last byte, less a margin for jitter.
 	deliveryBudget = 5750 * time.Millisecond
 	// uploadJitter is how late the next segment may be before the broadcast counts as stalled.
-	uploadJitter = 500 * time.Millisecond
+	// It includes the save and the copies, because SavedAt precedes both.
+	uploadJitter = 1500 * time.Millisecond
 )
 
 // selection is the decision about one request. At most one of segment, waitUntil and isRefused is set.
@@ -27,13 +28,14 @@ type selection struct {
 
 // selectSegment chooses among candidates: the segments that the viewer lacks, in ascending order,
 // ending with the newest. It returns the oldest one that the viewer can receive in time.
-func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstimate) selection {
+func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstimate, bitrateBps int64) selection {
 	newest := candidates[len(candidates)-1]
 	for _, candidate := range candidates {
 		if latestStart := computeLatestStart(candidate, newest, link); !now.After(latestStart) {
 			return selection{segment: candidate, latestStart: latestStart}
 		}
 	}
+	isSlow := link.isProbablySlow(len(newest.Body), bitrateBps)
 	// A marker travels with a later segment, so a segment that has begun can no longer be
 	// skipped. Wait for the next one, as long as the oldest open deadline allows.
 	for _, candidate := range candidates {
@@ -42,13 +44,13 @@ func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstim
 			continue
 		}
 		waitUntil := markerDeadline.Add(-defaultTransferTime)
-		if !link.isSlow() {
+		if !isSlow {
 			waitUntil = getEarlier(waitUntil, newest.SavedAt.Add(newest.Duration+uploadJitter))
 		}
 		if now.Before(waitUntil) {
 			return selection{waitUntil: waitUntil}
 		}
-		if link.isSlow() {
+		if isSlow {
 			return selection{isRefused: true}
 		}
 		break
