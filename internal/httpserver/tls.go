@@ -5,17 +5,15 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"bitlark.example/bitlark/internal/httpserver/tlsrecord"
 )
 
 const (
+	// maxRecordSize is the payload limit of one TLS record.
+	maxRecordSize = 16 << 10
 	// batchSize is the plaintext that one system call sends (journal/tls-write-path.md).
-	batchSize = 16 * tlsrecord.FullPayloadSize
+	batchSize = 256 << 10
 	// batchCapacity adds room for record headers and authentication tags.
 	batchCapacity = batchSize + batchSize/64
-	// closeTimeout bounds the write of the closing alert.
-	closeTimeout = time.Second
 )
 
 // tlsListener accepts TLS connections that send many records with one system call. crypto/tls
@@ -23,23 +21,15 @@ const (
 type tlsListener struct {
 	net.Listener
 	config  *tls.Config
-	buffers sync.Pool // Of *[]byte. A connection holds one only during a write.
+	buffers sync.Pool // Of *[]byte. A connection holds one only during a large write.
 }
 
-func newTLSListener(listener net.Listener, original *tls.Config) *tlsListener {
-	config := original.Clone()
+func newTLSListener(listener net.Listener, config *tls.Config) *tlsListener {
+	config = config.Clone()
 	// HTTP/2 would split a segment into frames that are written one by one.
 	config.NextProtos = []string{"http/1.1"}
 	// A player needs the whole segment, so small first records gain nothing.
 	config.DynamicRecordSizingDisabled = true
-	if tlsrecord.IsSupported() {
-		// Session tickets still use the keys of config, so clients can resume.
-		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			connectionConfig := config.Clone()
-			connectionConfig.KeyLogWriter = secretRecorder{hello.Conn.(*recordConn)}
-			return connectionConfig, nil
-		}
-	}
 	return &tlsListener{Listener: listener, config: config, buffers: sync.Pool{New: func() any {
 		return new(make([]byte, 0, batchCapacity))
 	}}}
@@ -52,18 +42,21 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	}
 	// The handshake runs in the first Read, for which net/http sets only a read deadline.
 	_ = socket.SetWriteDeadline(time.Now().Add(readHeaderTimeout)) // A closed socket fails that Read.
-	records := &recordConn{Conn: socket}
-	return &tlsConn{Conn: tls.Server(records, l.config), records: records, buffers: &l.buffers}, nil
+	transport := &batchingConn{Conn: socket}
+	return &tlsConn{Conn: tls.Server(transport, l.config), transport: transport, buffers: &l.buffers}, nil
 }
 
 // tlsConn is the plaintext side of a connection. Its Write is not safe for concurrent use.
 type tlsConn struct {
 	*tls.Conn
-	records *recordConn
-	buffers *sync.Pool
+	transport *batchingConn
+	buffers   *sync.Pool
 }
 
 func (c *tlsConn) Write(plaintext []byte) (int, error) {
+	if len(plaintext) <= maxRecordSize {
+		return c.Conn.Write(plaintext)
+	}
 	// A batch would hold back the handshake's own messages.
 	if err := c.Handshake(); err != nil {
 		return 0, err
@@ -71,20 +64,50 @@ func (c *tlsConn) Write(plaintext []byte) (int, error) {
 	buffer := c.buffers.Get().(*[]byte)
 	defer c.buffers.Put(buffer)
 	for offset := 0; offset < len(plaintext); offset += batchSize {
-		if err := c.records.sendBatch(c.Conn, *buffer, plaintext[offset:min(offset+batchSize, len(plaintext))]); err != nil {
-			_ = c.records.Close() // Records are lost, so the connection cannot continue.
+		c.transport.beginBatch((*buffer)[:0])
+		_, encryptErr := c.Conn.Write(plaintext[offset:min(offset+batchSize, len(plaintext))])
+		if err := c.transport.flushBatch(); err != nil {
+			// Records are lost, so the connection cannot continue.
+			_ = c.transport.Close()
 			return offset, err
+		}
+		if encryptErr != nil {
+			return offset, encryptErr
 		}
 	}
 	return len(plaintext), nil
 }
 
-func (c *tlsConn) CloseWrite() error {
-	c.records.sendCloseNotify()
-	return c.Conn.CloseWrite()
+// batchingConn is the ciphertext side of a connection.
+type batchingConn struct {
+	net.Conn
+
+	// mu is held during writes: it orders a batch with the alerts and key updates that
+	// crypto/tls sends from a concurrent Read.
+	mu    sync.Mutex
+	batch []byte // nil outside a batch.
 }
 
-func (c *tlsConn) Close() error {
-	c.records.sendCloseNotify()
-	return c.Conn.Close()
+func (c *batchingConn) Write(record []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.batch == nil {
+		return c.Conn.Write(record)
+	}
+	c.batch = append(c.batch, record...)
+	return len(record), nil
+}
+
+func (c *batchingConn) beginBatch(buffer []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.batch = buffer
+}
+
+func (c *batchingConn) flushBatch() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(c.batch)
+	c.batch = nil
+	return err
 }
