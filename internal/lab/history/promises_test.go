@@ -57,7 +57,11 @@ func TestOneContentPromise(t *testing.T) {
 	runScenarios(t, []scenarioTest{
 		{"retry keeps its number", newRetryScript("first", 1, 2), nil},
 		{"retry gets another number", newRetryScript("first", 1, 3), expectOne(ClauseRetryRenumbered)},
-		{"unacknowledged upload is saved twice", newRetryScript("first", 2, 4), expectOne(ClauseRetryRenumbered)},
+		{"restart leaves numbers unused", newRetryScript("first", 2, 2002), nil},
+		{"upload is delivered before a restart and saved again", func(s *scenario) {
+			newRetryScript("first", 2, 2002)(s)
+			s.watchStream(ViewerInfo{}, 4.5, newDelivery(4.5, 3))
+		}, expectOne(ClauseRetryRenumbered)},
 		{"later broadcast reuses a number", newRetryScript("second", 0, 1), expectOne(ClauseContentConflict)},
 		{"delivery differs", newWatchScript(3,
 			modifyExchange(newDelivery(2.2, 1), func(e *Exchange) { e.Content = 99 })), expectOne(ClauseContentConflict)},

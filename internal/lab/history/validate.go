@@ -76,7 +76,19 @@ func (v streamValidator) visitAcknowledged(visit func(previousNumber, number uin
 	}
 }
 
-// validateRetries checks that no upload has two numbers. A broadcast that used more numbers than
+// countSegments returns how many numbers in first..last a client has received. A restart may leave
+// other numbers unused.
+func (v streamValidator) countSegments(first, last uint64) (count uint64) {
+	index, _ := slices.BinarySearch(v.numbers, first)
+	for ; index < len(v.numbers) && v.numbers[index] <= last; index++ {
+		if v.stream.segments[v.numbers[index]].flags&flagHasContent != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// validateRetries checks that no upload has two numbers. A broadcast that has more segments than
 // indexes saved an upload twice, even if only one of the numbers was acknowledged.
 func (v streamValidator) validateRetries() {
 	numbersByUpload := make(map[uploadID]uint64)
@@ -85,7 +97,7 @@ func (v streamValidator) validateRetries() {
 		isSameBroadcast := previousNumber != 0 && previous.upload.broadcastHash == record.upload.broadcastHash
 		if otherNumber, found := numbersByUpload[record.upload]; found {
 			v.reportViolation(violation, "index %d was also acknowledged as number %d", record.upload.index, otherNumber)
-		} else if isSameBroadcast && record.upload.index < previous.upload.index+(number-previousNumber) {
+		} else if isSameBroadcast && record.upload.index < previous.upload.index+v.countSegments(previousNumber+1, number) {
 			v.reportViolation(violation, "index %d follows index %d, which has number %d",
 				record.upload.index, previous.upload.index, previousNumber)
 		}
