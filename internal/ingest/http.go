@@ -152,14 +152,15 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), time.Second)
+	deadline := time.Now().Add(readTimeout)
+	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()
 	if s.windowFetches.Acquire(ctx, 1) != nil {
 		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server is serving %d window fetches", maxWindowFetches)
 	}
 	defer s.windowFetches.Release(1)
 
-	saved, err := s.readSegment(request.Context(), &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
+	saved, err := s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
 	switch {
 	case errors.Is(err, segment.ErrNotSaved):
 		return api.NewProblem(http.StatusNotFound, api.ProblemSegmentNotSaved, "segment %d of stream %q is not saved yet", number, stream)
@@ -171,7 +172,7 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	api.SetSegmentHeaders(header, saved.Info)
 	header.Set("Cache-Control", "public, max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
-	err = s.options.Egress.WriteBody(request.Context(), writer, egress.ClassWindow, saved.Body, time.Now().Add(readTimeout))
+	err = s.options.Egress.WriteBody(request.Context(), writer, egress.ClassWindow, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
 		return nil // Any other error means that the response has begun and the client has left.
 	}

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// readTimeout covers one takeover.
-	readTimeout = 4 * time.Second
+	// readTimeout covers one takeover, and ends before a client treats this server as dead.
+	readTimeout = 2500 * time.Millisecond
 	// readHedgeDelay is the silence of one holder after which the next is asked too.
 	readHedgeDelay = 400 * time.Millisecond
 	readRetryDelay = 200 * time.Millisecond

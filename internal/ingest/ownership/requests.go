@@ -79,7 +79,7 @@ func (n *Node) Submit(now time.Time, request Request) {
 
 func (s *stream) advanceRequests() {
 	s.requests = slices.DeleteFunc(s.requests, func(request *queuedRequest) bool {
-		expired := s.node.now.After(request.Deadline)
+		expired := s.node.now.After(request.Deadline) || s.isCutOff()
 		if expired {
 			request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has no working pair of servers yet", s.name)})
 		}
@@ -95,6 +95,13 @@ func (s *stream) advanceRequests() {
 		outcome.Record = s.record
 		request.Respond(*outcome)
 	}
+}
+
+// isCutOff reports whether an owner hears neither its backup nor the metadata store. The backup
+// has then probably taken over, so the broadcaster should try another server at once.
+func (s *stream) isCutOff() bool {
+	return s.role == roleOwner && s.transition != nil && s.hasPartnerFailed() &&
+		s.node.now.Sub(getLater(s.transition.startedAt, s.access.answeredAt)) > cutOffDelay
 }
 
 // processRequest returns the outcome of the first queued request, or nil if it must wait.

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,6 +17,7 @@ const (
 
 // transition is the attempt of this server, the coordinator, to start the next epoch.
 type transition struct {
+	startedAt  time.Time
 	candidates []*candidate
 	// backupRankings caches rankBackups by owner, for roster.
 	roster         *cluster.Roster
@@ -63,7 +65,7 @@ func (s *stream) advanceTransition() {
 		return
 	}
 	if s.transition == nil {
-		s.transition = &transition{}
+		s.transition = &transition{startedAt: s.node.now}
 		s.ensureRecentRecord()
 	}
 	if s.access.swap != nil {
