@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/directory/wire"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -115,7 +116,7 @@ func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Req
 		body, err = readBody(stream)
 	}
 	if err == nil {
-		err = waitForClose(request.Context(), f.reported)
+		err = waitForClose(request.Context(), f.warm)
 	}
 	if err != nil {
 		writeError(writer, err)
@@ -144,10 +145,12 @@ func (f *forwarder) listServers(stream string) []cluster.NodeID {
 			servers = append(servers, server)
 		}
 	}
-	if location := f.findLocation(stream); location != nil && f.isHealthy(location.Owner) {
-		addServer(location.Owner)
-	}
 	roster, ownRegion := f.options.Metadata.GetRoster(), f.options.Self.Region
+	if location := f.findLocation(stream); location != nil {
+		if owner, _ := roster.GetMember(location.Owner); owner.Region == ownRegion && f.isHealthy(owner.ID) {
+			addServer(owner.ID)
+		}
+	}
 	for _, member := range wire.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)) {
 		if len(servers) == maxForwardAttempts {
 			return servers
@@ -157,17 +160,22 @@ func (f *forwarder) listServers(stream string) []cluster.NodeID {
 		}
 	}
 	for _, region := range roster.ListNearestRegions(ownRegion) {
-		if members := wire.RankMembers(stream, roster.ListMembers(cluster.RoleServer, region)); len(members) > 0 && members[0].Live {
+		if members := wire.RankMembers(stream, roster.ListMembers(cluster.RoleServer, region)); len(members) > 0 && f.isHealthy(members[0].ID) {
 			addServer(members[0].ID)
 		}
 	}
 	return servers
 }
 
-// isHealthy is false for every server of another region.
+// isHealthy reports whether server has reported recently. For a server of another region it
+// requires a lease and a recent summary of that region instead.
 func (s *Service) isHealthy(server cluster.NodeID) bool {
+	member, _ := s.options.Metadata.GetRoster().GetMember(server)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if member.Region != s.options.Self.Region {
+		return member.Live && time.Since(s.summaryTimes[member.Region]) < placement.SummaryTimeout
+	}
 	current := s.sessions[server]
 	return current != nil && current.isReporting(time.Now())
 }
@@ -183,6 +191,9 @@ type failoverTransport struct {
 func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	err := errors.New("no server is reachable")
 	for _, server := range t.servers {
+		if !t.isHealthy(server) {
+			continue
+		}
 		var response *http.Response
 		if response, err = t.sendAttempt(request, server); err == nil || request.Context().Err() != nil {
 			return response, err
@@ -193,17 +204,17 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 	return nil, err
 }
 
-// sendAttempt gives up as soon as a healthy server stops reporting.
+// sendAttempt gives up as soon as server is no longer healthy.
 func (t *failoverTransport) sendAttempt(request *http.Request, server cluster.NodeID) (*http.Response, error) {
 	ctx, abort := context.WithCancelCause(request.Context()) // It ends with the request's context.
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
-	wasHealthy, deadline := t.isHealthy(server), time.Now().Add(attemptTimeout)
+	deadline := time.Now().Add(attemptTimeout)
 	monitor.Go(func() {
 		for timing.SleepFor(monitorContext, healthPollInterval) {
-			if wasHealthy && !t.isHealthy(server) || time.Now().After(deadline) {
+			if !t.isHealthy(server) || time.Now().After(deadline) {
 				abort(errors.New("server does not respond"))
 			}
 		}

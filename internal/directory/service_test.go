@@ -122,6 +122,22 @@ func TestUploadFailsOverFromPausedServer(t *testing.T) {
 	})
 }
 
+func TestIsolatedNodeRefusesFetchQuickly(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+		for _, server := range f.servers {
+			server.pauseServer(t)
+		}
+		for _, limit := range []time.Duration{3 * time.Second, 0} {
+			startTime := time.Now()
+			f.lookUp(eastURL+"/v1/streams/chess/segments/4", http.StatusServiceUnavailable)
+			if actual := time.Since(startTime); actual > limit {
+				t.Errorf("503 came after %v, expected at most %v", actual, limit)
+			}
+		}
+	})
+}
+
 func TestForwardingChecksRequestsAndOutlivesUploader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const uploadURL = eastURL + "/v1/streams/chess/broadcasts/b/segments/0"
