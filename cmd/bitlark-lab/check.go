@@ -1,13 +1,11 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/history"
-	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 )
 
@@ -17,9 +15,13 @@ type checkCommand struct {
 }
 
 func (c *checkCommand) Run() error {
-	details, err := c.readDetails()
-	if err != nil {
-		return err
+	details := result.Details{MeasuredFrom: time.Unix(0, 0)}
+	if c.Report != "" {
+		outcome, err := result.ReadOutcome(c.Report)
+		if err != nil {
+			return err
+		}
+		details = outcome.Details
 	}
 	checker := history.NewChecker()
 	for _, path := range c.Histories {
@@ -36,22 +38,6 @@ func (c *checkCommand) Run() error {
 		return fmt.Errorf("%d violations of the promises", verdict.ViolationCount)
 	}
 	return nil
-}
-
-func (c *checkCommand) readDetails() (result.Details, error) {
-	details := result.Details{MeasuredFrom: time.Unix(0, 0)}
-	if c.Report == "" {
-		return details, nil
-	}
-	runReport, err := report.ReadFile(c.Report)
-	if err != nil {
-		return details, err
-	}
-	encoded, err := json.Marshal(runReport.Details[result.DetailsKey])
-	if err != nil {
-		return details, err
-	}
-	return details, json.Unmarshal(encoded, &details)
 }
 
 func replayHistory(checker *history.Checker, path string) error {

@@ -1,4 +1,4 @@
-// Package subprocess runs child processes that log to a file and do not outlive their parent.
+// Package subprocess runs child processes that do not outlive their parent.
 package subprocess
 
 import (
@@ -16,6 +16,8 @@ type Process struct {
 	*os.Process
 	// Exited is closed once the child has exited.
 	Exited <-chan struct{}
+	// ExitErr is the result of exec.Cmd.Wait. It is valid once Exited is closed.
+	ExitErr error
 }
 
 // StartProcess runs argv in its own process group, and appends its output to logPath.
@@ -30,16 +32,22 @@ func StartProcess(argv []string, logPath string) (*Process, error) {
 	defer logFile.Close()
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
+	return StartCommand(command)
+}
+
+// StartCommand runs command in its own process group.
+func StartCommand(command *exec.Cmd) (*Process, error) {
 	command.SysProcAttr = newProcessAttributes()
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("start %q: %w", argv[0], err)
+		return nil, fmt.Errorf("start %q: %w", command.Path, err)
 	}
 	exited := make(chan struct{})
+	process := &Process{Process: command.Process, Exited: exited}
 	go func() {
-		_ = command.Wait() // The log has the cause of a failure.
+		process.ExitErr = command.Wait()
 		close(exited)
 	}()
-	return &Process{Process: command.Process, Exited: exited}, nil
+	return process, nil
 }
 
 // StopProcesses interrupts all processes, paused ones too, and kills those that outlast timeout.

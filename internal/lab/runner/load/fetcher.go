@@ -52,17 +52,17 @@ func (f *fetcher) scheduleFetches(stream int, number uint64) {
 	}
 }
 
-// fetchSegment asks the directories of a random region first, and others after each failure.
+// fetchSegment asks a directory node of a random region, and one of the next region after each failure.
 func (f *fetcher) fetchSegment(stream string, number uint64) {
 	w := f.worker
 	region := rand.N(len(w.scenario.Regions))
 	connection := wire.NewTransport(w.newDialer(region, linksim.ReferenceRateBps))
 	defer connection.Close()
 	httpClient := &http.Client{Transport: connection}
-	directoryURLs := w.directories.GetURLs(region, int(number))
 	fetch := history.Fetch{Stream: stream, Number: number, StartedAt: w.clock.GetTime()}
 	deadline := w.clock.GetElapsed() + FetchRetryTime
-	for directoryURL := directoryURLs[0]; ; directoryURL = directoryURLs[rand.N(len(directoryURLs))] {
+	for attempt := 0; ; attempt++ {
+		directoryURL := w.directories.GetURLs((region+attempt)%len(w.scenario.Regions), rand.Int())[0]
 		status, body, err := f.requestSegment(httpClient, fmt.Sprintf("%s/v1/streams/%s/segments/%d", directoryURL, stream, number))
 		if fetch.Status = status; err == nil {
 			fetch.Content = history.IdentifyContent(body)

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"bitlark.example/bitlark/internal/subprocess"
 )
 
 // sendTimeout bounds a write to a child that does not read its input, such as a paused one.
@@ -29,11 +31,9 @@ type Options struct {
 
 // Child is a running or exited child process. It reads JSON values from its standard input.
 type Child struct {
-	command *exec.Cmd
+	process *subprocess.Process
 	input   *os.File
 	killed  atomic.Bool
-	exited  chan struct{}
-	exitErr error // Written before exited is closed.
 }
 
 // Start starts a child that the kernel kills when this process dies. The child has its own
@@ -48,47 +48,45 @@ func Start(options Options) (*Child, error) {
 	command.Dir = options.Directory
 	command.Env = append(os.Environ(), options.Environment...)
 	command.Stdin, command.Stdout, command.Stderr = inputReader, options.Output, options.Log
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := command.Start(); err != nil {
+	started, err := subprocess.StartCommand(command)
+	if err != nil {
 		inputWriter.Close()
-		return nil, fmt.Errorf("start %s %v: %w", options.Executable, options.Arguments, err)
+		return nil, err
 	}
-	child := &Child{command: command, input: inputWriter, exited: make(chan struct{})}
 	go func() {
-		child.exitErr = command.Wait()
+		<-started.Exited
 		inputWriter.Close()
-		close(child.exited)
 	}()
-	return child, nil
+	return &Child{process: started, input: inputWriter}, nil
 }
 
 // Send writes message to the child's standard input as one line of JSON.
 func (c *Child) Send(message any) error {
 	if err := c.input.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
-		return fmt.Errorf("send to process %d: %w", c.command.Process.Pid, err)
+		return fmt.Errorf("send to process %d: %w", c.process.Pid, err)
 	}
 	return json.NewEncoder(c.input).Encode(message)
 }
 
 // Pause stops the child with SIGSTOP.
-func (c *Child) Pause() error { return c.command.Process.Signal(syscall.SIGSTOP) }
+func (c *Child) Pause() error { return c.process.Signal(syscall.SIGSTOP) }
 
 // Resume continues a paused child.
-func (c *Child) Resume() error { return c.command.Process.Signal(syscall.SIGCONT) }
+func (c *Child) Resume() error { return c.process.Signal(syscall.SIGCONT) }
 
 // Kill sends SIGKILL and returns after the child has exited.
 func (c *Child) Kill() {
 	if !c.HasExited() {
 		c.killed.Store(true)
-		_ = c.command.Process.Kill() // It fails only if the child has exited meanwhile.
+		_ = c.process.Kill() // It fails only if the child has exited meanwhile.
 	}
-	<-c.exited
+	<-c.process.Exited
 }
 
 // HasExited reports whether the child has exited.
 func (c *Child) HasExited() bool {
 	select {
-	case <-c.exited:
+	case <-c.process.Exited:
 		return true
 	default:
 		return false
@@ -100,6 +98,6 @@ func (c *Child) HasExitedByItself() bool { return c.HasExited() && !c.killed.Loa
 
 // Wait returns the exit error after the child has exited.
 func (c *Child) Wait() error {
-	<-c.exited
-	return c.exitErr
+	<-c.process.Exited
+	return c.process.ExitErr
 }

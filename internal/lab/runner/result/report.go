@@ -1,6 +1,7 @@
 package result
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -50,8 +51,25 @@ type Details struct {
 	Processes []ProcessUsage             `json:"processes"`
 }
 
-// DetailsKey is the key of Details in report.Run.Details.
-const DetailsKey = "run"
+// detailsKey is the key of Details in report.Run.Details.
+const detailsKey = "run"
+
+// ReadOutcome loads the report of a run on real processes.
+func ReadOutcome(path string) (*Outcome, error) {
+	runReport, err := report.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if runReport.Mode != report.ModeRun {
+		return nil, fmt.Errorf("report %s has mode %q, expected %q", path, runReport.Mode, report.ModeRun)
+	}
+	outcome := &Outcome{Report: runReport}
+	encoded, _ := json.Marshal(runReport.Details[detailsKey]) // The value was decoded from JSON.
+	if err := json.Unmarshal(encoded, &outcome.Details); err != nil {
+		return nil, fmt.Errorf("decode details of report %s: %w", path, err)
+	}
+	return outcome, nil
+}
 
 // BuildOutcome checks the merged history and derives the report.
 func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
@@ -78,7 +96,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		run.ViolationCounts[string(clause)] = int64(count)
 	}
 	run.InvalidReasons = m.listInvalidReasons(details, conditions)
-	run.Details = map[string]any{DetailsKey: details}
+	run.Details = map[string]any{detailsKey: details}
 
 	measurements := *client.Measurements
 	measurements.DroppedViewerCount = int64(details.History.DroppedViewerCount)

@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/runner/result"
+)
+
+// These tests are short versions of workloads/faults. The lab exits 1 on any violated promise.
+
+// runFaultsDuringRaid adds events to a raid on the smallest stream that lasts for the whole run.
+func runFaultsDuringRaid(t *testing.T, duration time.Duration, events ...string) *result.Outcome {
+	t.Helper()
+	raid := "at: 0s, type: raid, to: {rank: 4}, viewers: 60, over: " + (duration - 4*time.Second).String()
+	outcome := newLabRun(t, duration, "", append([]string{raid}, events...)...).runWorkload()
+	checkAllServed(t, "raid join", outcome.Report.RaidJoin)
+	return outcome
+}
+
+func TestLabKeepsPromisesWhileNodesAreKilledAndPaused(t *testing.T) {
+	outcome := runFaultsDuringRaid(t, 34*time.Second,
+		"at: 2s, type: pause, target: {role: ingest_owner, of: {rank: 4}}, for: 10s",
+		"at: 4s, type: kill, target: {role: directory, region: 0, count: 1}, restart_after: 5s",
+		"at: 14s, type: kill, target: {role: ingest_backup, of: {rank: 4}}, restart_after: 2s, wipe_disk: true",
+		"at: 21s, type: pause, target: {role: replica_source, of: {rank: 4}}, for: 5s",
+		"at: 29s, type: kill, target: {role: full_server}",
+	)
+	checkAllServed(t, "displaced resume", outcome.Report.DisplacedResume)
+	checkAllServed(t, "failover acknowledgement", outcome.Report.FailoverAcknowledgement)
+}
+
+func TestLabKeepsPromisesDuringPartitions(t *testing.T) {
+	outcome := runFaultsDuringRaid(t, 34*time.Second,
+		"at: 1s, type: partition, target: {role: ingest_owner, of: {rank: 4}}, for: 8s, direction: outbound",
+		"at: 11s, type: partition, target: {role: full_server}, for: 8s, direction: inbound",
+		"at: 22s, type: partition, target: {region: 2}, for: 8s",
+		"at: 22s, type: link_delay, regions: [0, 1], rtt: 100ms, for: 8s",
+	)
+	if outcome.Report.MovedViewerCount == 0 && len(outcome.Details.AdmittedRefusalCounts) == 0 {
+		t.Error("no viewer was redirected or refused, expected the servers that were cut off to give up their viewers")
+	}
+}
+
+func TestLabViewersDoNotNoticeTheLossOfEtcdAndDirectories(t *testing.T) {
+	outcome := runFaultsDuringRaid(t, 14*time.Second,
+		"at: 1s, type: kill, target: {role: metadata}",
+		"at: 4s, type: kill, target: {role: directory, region: 0}",
+	)
+	if verdict := outcome.Details.History; len(verdict.ExcusedCounts) > 0 {
+		t.Errorf("admitted viewers noticed the faults: %v", verdict.ExcusedCounts)
+	}
+	checkAllServed(t, "upload acknowledgement", outcome.Report.UploadAcknowledgement)
+}
+
+func TestLabKeepsPromisesAcrossARestartOfEveryNode(t *testing.T) {
+	runFaultsDuringRaid(t, 24*time.Second, "at: 2s, type: kill, target: {role: host}, restart_after: 1s")
+}
+
+func TestLabDropsNoViewerInOverload(t *testing.T) {
+	figures := newLabRun(t, 16*time.Second, "slow_viewer_share: 0.05", "at: 1s, type: raid, to: {rank: 4}, viewers: 540, over: 10s").runWorkload().Report
+	if figures.RefusedRaidJoinCount == 0 || figures.SlowViewerSkippedSegmentCount == 0 {
+		t.Errorf("%d joins were refused and slow viewers skipped %d segments, expected some of each",
+			figures.RefusedRaidJoinCount, figures.SlowViewerSkippedSegmentCount)
+	}
+}
