@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -128,7 +129,7 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 		return 0, http.ErrBodyReadAfterClose
 	}
 	byteCount, err := b.content.Read(buffer)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		b.isComplete = true
 	} else if err != nil && b.ctx.Err() != nil {
 		err = b.ctx.Err()
