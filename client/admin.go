@@ -75,7 +75,10 @@ func (a *Admin) callStreamEndpoint(ctx context.Context, method, stream, pathSuff
 	if err != nil {
 		return err
 	}
-	path := "/v1/admin/streams/" + stream + pathSuffix
+	return a.callEndpoint(ctx, method, "/v1/admin/streams/"+stream+pathSuffix, result)
+}
+
+func (a *Admin) callEndpoint(ctx context.Context, method, path string, result any) error {
 	var failures []error
 	for _, baseURL := range a.options.DirectoryURLs {
 		target := joinURL(baseURL, path)

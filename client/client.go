@@ -26,7 +26,7 @@ var ErrClosed = errors.New("client is closed")
 
 const (
 	// maxDocumentBytes limits the JSON response bodies that the client reads.
-	maxDocumentBytes = 1 << 20
+	maxDocumentBytes = 4 << 20
 	minBackoff       = 50 * time.Millisecond
 	maxBackoff       = time.Second
 	maxRetryAfter    = time.Minute

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/demo"
@@ -49,15 +50,26 @@ func broadcastDemo(ctx context.Context, manifest devcluster.Manifest) error {
 }
 
 func (c *DevCommand) printInstructions(manifest devcluster.Manifest) {
-	url := manifest.DirectoryURLs[0]
-	fmt.Printf("Bitlark is running at %s with %d nodes. Data, logs and cluster.json are in %s.\n\n", url, len(manifest.Nodes), c.Options.DataDir)
+	url, tokenPath := manifest.DirectoryURLs[0], quoteForShell(devcluster.GetAdminTokenPath(c.Options.DataDir))
+	fmt.Printf(`Bitlark is running with %[3]d nodes. Data, logs and cluster.json are in %[4]s.
+
+Dashboard: %[1]s/dashboard  (sign in with the output of: cat %[2]s)
+`, url, tokenPath, len(manifest.Nodes), c.Options.DataDir)
 	if !c.NoDemo {
-		fmt.Printf("Watch the demo:\n  %[1]s/watch/%[2]s\n  ffplay %[1]s/hls/%[2]s/index.m3u8\n\n", url, demoStream)
+		fmt.Printf(`Demo:      %[1]s/watch/%[2]s  (or: ffplay %[1]s/hls/%[2]s/index.m3u8)
+
+Start a raid, and watch its replicas spread on the dashboard:
+  bitlark raid %[2]s --url %[1]s --regions %[3]s
+`, url, demoStream, strings.Join(manifest.ListRegions(), ","))
 	}
-	fmt.Printf(`Create a stream key, and publish a file with it:
-  curl -X POST -H "Authorization: Bearer $(cat '%[2]s/admin-token')" %[1]s/v1/admin/streams/mine/key
-  ffmpeg -re -i video.mp4 -c copy -f hls -hls_time 2 -method PUT %[1]s/ingest/mine/KEY/index.m3u8
+	fmt.Printf(`
+Show the cluster, create a stream key, and publish a file with it:
+  export BITLARK_URL=%[1]s BITLARK_ADMIN_TOKEN_FILE=%[2]s
+  bitlark status
+  ffmpeg -re -i video.mp4 -c copy -f hls -hls_time 2 -method PUT "%[1]s/ingest/mine/$(bitlark key mine)/index.m3u8"
 
 Press Ctrl-C to stop.
-`, url, c.Options.DataDir)
+`, url, tokenPath)
 }
+
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

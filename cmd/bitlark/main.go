@@ -3,11 +3,15 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"bitlark.example/bitlark/internal/node"
 )
 
 // commands lists the subcommands. Each has a method Run(context.Context) error.
@@ -15,10 +19,21 @@ type commands struct {
 	Dev       DevCommand       `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
 	Publish   PublishCommand   `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
 	Watch     WatchCommand     `cmd:"" help:"Receive a live stream."`
+	Key       KeyCommand       `cmd:"" help:"Create a stream key, and revoke the earlier one."`
+	Sign      SignCommand      `cmd:"" help:"Sign a playback URL of a private stream."`
+	Raid      RaidCommand      `cmd:"" help:"Send a crowd of viewers to a stream."`
+	Status    StatusCommand    `cmd:"" help:"Show the nodes and the top streams of a cluster."`
+	Drain     DrainCommand     `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`
+	Remove    RemoveCommand    `cmd:"" help:"Remove a stopped server or directory node from the cluster."`
 	Server    ServerCommand    `cmd:"" help:"Run a server, which saves and delivers segments."`
 	Directory DirectoryCommand `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
 	Metadata  MetadataCommand  `cmd:"" help:"Run an embedded etcd member."`
+	Etcd      EtcdCommand      `cmd:"" help:"Back up and restore etcd, and change its members."`
+	Version   VersionCommand   `cmd:"" help:"Print the version."`
 }
+
+// terminationSignal is closed on SIGTERM. A command's Run may take it as a second parameter.
+type terminationSignal <-chan struct{}
 
 func main() {
 	parsed := kong.Parse(&commands{},
@@ -27,16 +42,22 @@ func main() {
 		kong.DefaultEnvars("BITLARK"),
 		kong.ShortUsageOnError(),
 	)
-	ctx, stopSignals := signal.NotifyContext(context.Background(), listStopSignals(parsed.Command())...)
-	defer stopSignals()
+	ctx, stopInterrupts := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stopInterrupts()
+	terminated, stopTerminations := signal.NotifyContext(ctx, syscall.SIGTERM)
+	defer stopTerminations()
+	if command := parsed.Command(); command != "server" && command != "directory" {
+		ctx = terminated // Only those two have work to hand over.
+	}
 	parsed.BindTo(ctx, (*context.Context)(nil))
-	parsed.FatalIfErrorf(parsed.Run())
+	parsed.FatalIfErrorf(parsed.Run(terminationSignal(terminated.Done())))
 }
 
-// listStopSignals returns the signals that cancel command. SIGTERM drains a server instead.
-func listStopSignals(command string) []os.Signal {
-	if command == "server" {
-		return []os.Signal{os.Interrupt}
-	}
-	return []os.Signal{os.Interrupt, syscall.SIGTERM}
+// VersionCommand prints the version.
+type VersionCommand struct{}
+
+// Run prints one line.
+func (VersionCommand) Run() error {
+	fmt.Printf("bitlark %s (%s, %s/%s)\n", node.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return nil
 }

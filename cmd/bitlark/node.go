@@ -4,8 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/node"
@@ -17,8 +15,9 @@ type processFlags struct {
 	LogLevel slog.Level  `help:"Lowest level to log: debug, info, warn or error." default:"info"`
 }
 
-func (f processFlags) newEnvironment() node.Environment {
-	return node.Environment{Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))}
+func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+	return node.Environment{Logger: logger, StopRequested: terminated}
 }
 
 // ServerCommand runs a server.
@@ -28,15 +27,11 @@ type ServerCommand struct {
 }
 
 // Run serves until ctx ends, or until the drain that SIGTERM starts has finished.
-func (c *ServerCommand) Run(ctx context.Context) error {
+func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
 	}
-	terminated, stopSignals := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	defer stopSignals()
-	environment := c.Process.newEnvironment()
-	environment.DrainRequested = terminated.Done()
-	return node.RunServer(ctx, c.Settings, environment)
+	return node.RunServer(ctx, c.Settings, c.Process.newEnvironment(terminated))
 }
 
 // DirectoryCommand runs a directory node.
@@ -45,12 +40,12 @@ type DirectoryCommand struct {
 	Process  processFlags     `embed:""`
 }
 
-// Run serves until ctx ends.
-func (c *DirectoryCommand) Run(ctx context.Context) error {
+// Run serves until ctx ends, or until the requests that were running at SIGTERM have finished.
+func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
 	}
-	return node.RunDirectory(ctx, c.Settings, c.Process.newEnvironment())
+	return node.RunDirectory(ctx, c.Settings, c.Process.newEnvironment(terminated))
 }
 
 // MetadataCommand runs an embedded etcd member.
@@ -64,5 +59,5 @@ func (c *MetadataCommand) Run(ctx context.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
 	}
-	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment())
+	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment(nil))
 }

@@ -4,16 +4,13 @@ package config
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/credentials"
 )
-
-const minSecretLength = 16
 
 // Common holds the settings of every role.
 type Common struct {
@@ -47,6 +44,11 @@ type Node struct {
 
 	EtcdEndpoints []string       `help:"Client URLs of the etcd members, nearest first."`
 	EtcdTLS       MutualTLSFiles `embed:"" prefix:"etcd-"`
+
+	// PrivateStreams is empty by default because stock players then need no more than a stream's
+	// name. Set it on all servers and directory nodes. See journal/signed-playback.md.
+	PrivateStreams     []string `help:"Names or patterns, such as paid-*, of the streams that play only with a signed URL."`
+	PlaybackSecretFile string   `help:"File with the secrets that sign playback URLs, one on each line." type:"path"`
 }
 
 // Server holds the settings of a server.
@@ -57,6 +59,8 @@ type Server struct {
 	CapacityMbps       float64 `help:"Payload egress capacity in Mbit/s." default:"1000"`
 	MaxBitrateMbps     float64 `help:"Highest bitrate that a broadcast may declare, and the default, in Mbit/s." default:"10"`
 	MaxSlotsPerAddress int     `help:"Viewer slots that one client address may hold on this server; 0 is unlimited. Loopback is exempt." default:"256"`
+
+	DrainTimeout time.Duration `help:"How long SIGTERM waits for the handover before the server exits anyway." default:"90s"`
 }
 
 // Directory holds the settings of a directory node.
@@ -76,23 +80,6 @@ func NewDefault[T Server | Directory | Metadata]() T {
 	return settings
 }
 
-// ReadSecrets returns the cluster secrets.
-func (c Common) ReadSecrets() (credentials.Secrets, error) {
-	return readSecretFile("secret-file", c.SecretFile)
-}
-
-// ReadAdminToken returns the admin token.
-func (d Directory) ReadAdminToken() (string, error) {
-	tokens, err := readSecretFile("admin-token-file", d.AdminTokenFile)
-	if err != nil {
-		return "", err
-	}
-	if len(tokens) != 1 {
-		return "", fmt.Errorf("admin-token-file %q has %d tokens, expected 1", d.AdminTokenFile, len(tokens))
-	}
-	return string(tokens[0]), nil
-}
-
 // ReadRegionMap returns the address prefixes of each region. It is empty without RegionMapFile.
 func (d Directory) ReadRegionMap() (prefixesByRegion map[string][]string, err error) {
 	if d.RegionMapFile == "" {
@@ -108,31 +95,6 @@ func (d Directory) ReadRegionMap() (prefixesByRegion map[string][]string, err er
 	return prefixesByRegion, nil
 }
 
-func readSecretFile(key, path string) (credentials.Secrets, error) {
-	if path == "" {
-		return nil, fmt.Errorf("%s is required; create one with: head -c 32 /dev/urandom | base64", key)
-	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", key, err)
-	}
-	var secrets credentials.Secrets
-	for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
-		secret := strings.TrimSpace(line)
-		if secret == "" {
-			continue
-		}
-		if len(secret) < minSecretLength {
-			return nil, fmt.Errorf("%s %q has a line of %d characters, expected at least %d", key, path, len(secret), minSecretLength)
-		}
-		secrets = append(secrets, []byte(secret))
-	}
-	if len(secrets) == 0 {
-		return nil, fmt.Errorf("%s %q is empty", key, path)
-	}
-	return secrets, nil
-}
-
 func (n Node) checkNode() error {
 	problems := []error{
 		checkName("id", n.ID),
@@ -143,12 +105,16 @@ func (n Node) checkNode() error {
 		checkRange("max-segment-bytes", n.MaxSegmentBytes, 1, 128<<20),
 		n.PublicTLS.checkFiles("tls-"),
 		n.PeerTLS.checkFiles("peer-"),
-		n.EtcdTLS.checkFiles("etcd-"),
 		checkAddress("peer-address", n.PeerAddress),
-		checkRequired("etcd-endpoints", strings.Join(n.EtcdEndpoints, "")),
+		checkEtcdSettings(n.EtcdEndpoints, n.EtcdTLS),
 	}
-	for _, endpoint := range n.EtcdEndpoints {
-		problems = append(problems, checkBaseURL("etcd-endpoints", endpoint))
+	for _, pattern := range n.PrivateStreams {
+		if checkName("", strings.NewReplacer("*", "a", "?", "a").Replace(pattern)) != nil {
+			problems = append(problems, fmt.Errorf("private-streams has %q, expected a-z, 0-9, _ and -, with * or ? as wildcards", pattern))
+		}
+	}
+	if (len(n.PrivateStreams) == 0) != (n.PlaybackSecretFile == "") {
+		problems = append(problems, errors.New("private-streams and playback-secret-file must be set together"))
 	}
 	if n.PeerTLS.CAFile != "" && (n.PeerTLS.CertFile == "" || n.PeerPlaintext) {
 		problems = append(problems, errors.New("peer-ca-file needs peer-cert-file, and excludes peer-plaintext"))
@@ -170,6 +136,7 @@ func (s Server) CheckSettings() error {
 		checkRange("capacity-mbps", s.CapacityMbps, 1e-6, 1e7),
 		checkRange("max-bitrate-mbps", s.MaxBitrateMbps, 1e-6, 1e4),
 		checkRange("max-slots-per-address", s.MaxSlotsPerAddress, 0, 1<<30),
+		checkRange("drain-timeout", s.DrainTimeout, 0, 24*time.Hour),
 	)
 }
 

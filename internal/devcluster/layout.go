@@ -60,11 +60,11 @@ type layout struct {
 
 func (l *layout) buildManifest() (Manifest, error) {
 	secretPath := filepath.Join(l.options.DataDir, "cluster-secret")
-	tokenPath := filepath.Join(l.options.DataDir, "admin-token")
+	tokenPath := GetAdminTokenPath(l.options.DataDir)
 	if err := errors.Join(createSecretFile(secretPath), createSecretFile(tokenPath)); err != nil {
 		return Manifest{}, err
 	}
-	adminToken, err := config.Directory{AdminTokenFile: tokenPath}.ReadAdminToken()
+	adminToken, err := config.ReadAdminToken(tokenPath)
 	if err != nil {
 		return Manifest{}, err
 	}

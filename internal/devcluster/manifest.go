@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"bitlark.example/bitlark/internal/cluster"
 )
@@ -43,6 +44,20 @@ func ReadManifest(dataDirectory string) (Manifest, error) {
 		return manifest, fmt.Errorf("parse %q: %w", path, err)
 	}
 	return manifest, nil
+}
+
+// ListRegions returns the names of the regions in the order of their numbers.
+func (m Manifest) ListRegions() []string {
+	var regions []string
+	for _, node := range m.Nodes {
+		regions = append(regions, node.Region)
+	}
+	return slices.Compact(regions)
+}
+
+// GetAdminTokenPath returns the file that holds the admin token.
+func GetAdminTokenPath(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "admin-token")
 }
 
 // GetLogPath returns the file that receives the output of node id.

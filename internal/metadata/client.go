@@ -24,6 +24,7 @@ const (
 	retiredPrefix = keyRoot + "retired/"
 	digestPrefix  = keyRoot + "keys/"
 	revocationKey = keyRoot + "revocation" // Names the stream whose key was last replaced.
+	generationKey = keyRoot + "generation"
 )
 
 const retryDelay = 250 * time.Millisecond
@@ -37,18 +38,25 @@ type Options struct {
 	TLS    *tls.Config
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
+	// Position is the last result of GetPosition in an earlier process of this node, or zero.
+	Position Position
+	// IsRunning reports whether the process that registered member still answers. It may be nil.
+	IsRunning func(ctx context.Context, member cluster.Member) bool
 }
 
 // Client is one node's view of etcd. Run registers the node and keeps the view current.
 type Client struct {
 	logger    *slog.Logger
 	endpoints *endpointSet
+	isRunning func(context.Context, cluster.Member) bool
 
+	generation  atomic.Pointer[Generation] // Fixed once Run has read it.
 	self        atomic.Pointer[cluster.Member]
-	selfChanged chan struct{}
+	selfChanged chan struct{} // Makes the node register again.
 	lastContact atomic.Pointer[time.Time]
 	roster      atomic.Pointer[cluster.Roster]
 	registered  chan struct{} // Closed once the roster has this process.
+	resigned    chan struct{} // Closed by Resign.
 
 	keys    *keyCache
 	barrier *watchBarrier
@@ -63,11 +71,15 @@ func NewClient(options Options) (*Client, error) {
 	client := &Client{
 		logger:      options.Logger,
 		endpoints:   endpoints,
+		isRunning:   options.IsRunning,
 		selfChanged: make(chan struct{}, 1),
+		resigned:    make(chan struct{}),
 		registered:  make(chan struct{}),
 		keys:        newKeyCache(),
 		barrier:     newWatchBarrier(),
 	}
+	endpoints.history.observeRevision(options.Position.Revision)
+	client.generation.Store(&options.Position.Generation)
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
 	client.roster.Store(cluster.NewRoster(nil))
@@ -75,16 +87,21 @@ func NewClient(options Options) (*Client, error) {
 }
 
 // Run holds this node's lease and follows the membership and key revocations until ctx ends.
-// It retries every etcd failure.
+// It retries every etcd failure. It returns ErrDuplicateID if another process has this node's ID,
+// and ErrHistoryLost if etcd does not continue from Options.Position.
 func (c *Client) Run(ctx context.Context) error {
 	defer c.endpoints.closeClients()
+	if err := c.joinGeneration(ctx); err != nil {
+		return err
+	}
 	var loops sync.WaitGroup
-	loops.Go(func() { c.holdLease(ctx) })
+	defer loops.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	loops.Go(func() { c.followMembers(ctx) })
 	loops.Go(func() { c.followPrefix(ctx, revocationKey, c.keys, nil) })
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
-	loops.Wait()
-	return nil
+	return c.holdLease(ctx)
 }
 
 // WaitForRegistration returns once GetRoster includes this process.

@@ -31,6 +31,7 @@ type endpointSet struct {
 	preferred atomic.Int32
 	// hedgeLimiter keeps a slow etcd from receiving a multiple of its load.
 	hedgeLimiter *rate.Limiter
+	history      historyGuard
 }
 
 func newEndpointSet(options Options) (*endpointSet, error) {
@@ -77,6 +78,10 @@ func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[
 // callEtcdFrom sends request to member firstIndex, and to one more member after each error and
 // each hedgeDelay. It returns the first success, so request must be safe to repeat.
 func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
+	knownRevision, err := set.history.getRevision()
+	if err != nil {
+		return *new(T), err
+	}
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), requestTimeout)
 	defer cancel()
 	type outcome struct {
@@ -102,7 +107,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		case result := <-outcomes:
 			if result.err == nil {
 				set.preferred.Store(int32(result.index))
-				return result.response, nil
+				return result.response, set.history.checkResponse(result.response, knownRevision)
 			}
 			if failedCount++; failedCount == len(set.clients) || ctx.Err() != nil {
 				return result.response, fmt.Errorf("etcd is unavailable: %w", result.err)

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timing"
@@ -25,6 +23,9 @@ const (
 	// bounded share of each node's CPU on them: 0.6 s between rebuilds at 1,200 members.
 	rosterDelayPerMember = 500 * time.Microsecond
 )
+
+// ErrMemberLive indicates that a node is running, or has stopped within the lease TTL.
+var ErrMemberLive = errors.New("node holds its etcd lease")
 
 // GetRoster returns the last known membership. It stays unchanged while etcd is unreachable.
 func (c *Client) GetRoster() *cluster.Roster { return c.roster.Load() }
@@ -40,68 +41,20 @@ func (c *Client) SetDraining() {
 	signalChannel(c.selfChanged)
 }
 
-// RemoveMember deletes the registration of a node that has left the cluster for good.
+// RemoveMember deletes the registration of a node that has left the cluster for good. It returns
+// ErrMemberLive while the node holds its lease.
 func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
-	if _, err := c.endpoints.commitOperations(ctx, clientv3.OpDelete(memberPrefix+string(id))); err != nil {
+	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		hasNoLease := clientv3.Compare(clientv3.ModRevision(leasePrefix+string(id)), "=", 0)
+		return client.Txn(ctx).If(hasNoLease).Then(clientv3.OpDelete(memberPrefix + string(id))).Commit()
+	})
+	if err == nil && !response.Succeeded {
+		err = ErrMemberLive
+	}
+	if err != nil {
 		return fmt.Errorf("remove member %q: %w", id, err)
 	}
 	return nil
-}
-
-func (c *Client) holdLease(ctx context.Context) {
-	var lease clientv3.LeaseID
-	var published *cluster.Member
-	failureLog := rate.Sometimes{Interval: 30 * time.Second}
-	for {
-		sentAt := time.Now()
-		delay := LeaseRenewalInterval
-		renewed, err := c.renewLease(ctx, lease)
-		if err == nil {
-			c.lastContact.Store(&sentAt)
-			if renewed != lease {
-				lease, published = renewed, nil
-			}
-			if member := c.self.Load(); member != published {
-				if err = c.publishMember(ctx, member, lease); err == nil {
-					published = member
-				}
-			}
-		}
-		if err != nil && ctx.Err() == nil {
-			failureLog.Do(func() { c.logger.Warn("etcd lease renewal failed", "error", err) })
-			delay = retryDelay
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.selfChanged:
-		case <-time.After(delay):
-		}
-	}
-}
-
-// renewLease returns lease, or a new lease if it is absent or has expired. It always tries the
-// nearest member first, so requests return there after that member recovers.
-func (c *Client) renewLease(ctx context.Context, lease clientv3.LeaseID) (clientv3.LeaseID, error) {
-	return callEtcdFrom(ctx, c.endpoints, 0, func(ctx context.Context, client *clientv3.Client) (clientv3.LeaseID, error) {
-		if lease != clientv3.NoLease {
-			if _, err := client.KeepAliveOnce(ctx, lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-				return lease, err
-			}
-		}
-		granted, err := client.Grant(ctx, leaseTTLSeconds)
-		if err != nil {
-			return clientv3.NoLease, err
-		}
-		return granted.ID, nil
-	})
-}
-
-func (c *Client) publishMember(ctx context.Context, member *cluster.Member, lease clientv3.LeaseID) error {
-	_, err := c.endpoints.commitOperations(ctx,
-		clientv3.OpPut(memberPrefix+string(member.ID), encodeValue(member)),
-		clientv3.OpPut(leasePrefix+string(member.ID), encodeValue(member.BootID), clientv3.WithLease(lease)))
-	return err
 }
 
 // followMembers rebuilds the roster after each batch of membership changes.
@@ -123,6 +76,8 @@ func (c *Client) followMembers(ctx context.Context) {
 		c.roster.Store(roster)
 		if member, _ := roster.GetMember(self.ID); member.Live && member.BootID == self.BootID {
 			markRegistered()
+		} else if member.Live && c.isRegistered() {
+			signalChannel(c.selfChanged) // The next registration tells whether the ID is lost.
 		}
 		timing.SleepFor(ctx, time.Duration(len(members))*rosterDelayPerMember)
 	}

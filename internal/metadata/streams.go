@@ -20,13 +20,13 @@ type StreamObserver interface {
 }
 
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
-// A stream without a record has Revision 0.
+// A stream without a record has Revision 0, and continues above the generation's NumberFloor.
 func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
 	response, err := c.endpoints.commitOperations(ctx, buildStreamReads(stream)...)
 	if err != nil {
 		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
 	}
-	return decodeStreamReads(stream, response.Responses)
+	return c.decodeStreamReads(stream, response.Responses)
 }
 
 // ListStreams returns every record that is not retired.
@@ -73,7 +73,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 		record.Revision = response.Header.Revision
 		return record, true, nil
 	}
-	current, err = decodeStreamReads(record.Stream, response.Responses[0].GetResponseTxn().Responses)
+	current, err = c.decodeStreamReads(record.Stream, response.Responses[0].GetResponseTxn().Responses)
 	if err != nil || attemptCount.Load() == 1 {
 		return current, false, err
 	}
@@ -94,16 +94,19 @@ func (c *Client) WatchStreams(ctx context.Context, observer StreamObserver) erro
 }
 
 func buildStreamReads(stream string) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
+	return []clientv3.Op{clientv3.OpGet(generationKey), clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
 }
 
-func decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (StreamRecord, error) {
-	for _, response := range responses {
+func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (StreamRecord, error) {
+	if err := c.checkGeneration(responses[0]); err != nil {
+		return StreamRecord{}, err
+	}
+	for _, response := range responses[1:] {
 		if entries := response.GetResponseRange().Kvs; len(entries) > 0 {
 			return decodeStream(entries[0])
 		}
 	}
-	return StreamRecord{Stream: stream}, nil
+	return c.generation.Load().newStreamRecord(stream), nil
 }
 
 func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {

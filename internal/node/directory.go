@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"bitlark.example/bitlark/internal/admin"
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -15,11 +16,11 @@ import (
 func RunDirectory(ctx context.Context, settings config.Directory, environment Environment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m, err := newMember(ctx, cluster.RoleDirectory, 0, settings.Node, environment)
+	m, err := newMember(ctx, identity{role: cluster.RoleDirectory}, settings.Node, environment)
 	if err != nil {
 		return err
 	}
-	adminToken, err := settings.ReadAdminToken()
+	adminToken, err := config.ReadAdminToken(settings.AdminTokenFile)
 	if err != nil {
 		return err
 	}
@@ -40,6 +41,13 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	service.RegisterRoutes(mux)
 	playback.RegisterSteering(mux, m.metadata, m.signer)
 	web.RegisterRoutes(mux, m.self, m.metadata)
+	web.RegisterDashboard(mux)
+
+	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
+	defer adminTransport.CloseIdleConnections()
+	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service})
+	adminService.RegisterRoutes(mux)
+	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run)
-	return m.runServices(ctx, mux)
+	return m.runServices(ctx, mux, func(context.Context) error { return nil })
 }

@@ -23,10 +23,10 @@ type Environment struct {
 	Policy placement.PolicyFactory
 	// FairShare is egress.Options.FairShare.
 	FairShare bool
-	// DrainRequested is closed to make a server hand over its work and then return.
-	DrainRequested <-chan struct{}
-	Logger         *slog.Logger
-	Metrics        *prometheus.Registry
+	// StopRequested is closed to make a node hand over its work, finish its requests and return.
+	StopRequested <-chan struct{}
+	Logger        *slog.Logger
+	Metrics       *prometheus.Registry
 }
 
 func (e Environment) applyDefaults(id string) Environment {

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
@@ -29,25 +27,35 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 
-	publicListener net.Listener
-	publicTLS      *tls.Config
+	publicListener  net.Listener
+	publicTLS       *tls.Config
+	privateStreams  []string
+	playbackSecrets credentials.Secrets
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }
 
+// identity is what distinguishes the members of the two roles.
+type identity struct {
+	role        cluster.Role
+	capacityBps int64
+	// position is metadata.Options.Position.
+	position metadata.Position
+}
+
 // newMember opens the listeners of a node. They stay open until runServices returns or ctx ends.
-func newMember(ctx context.Context, role cluster.Role, capacityBps int64, settings config.Node, environment Environment) (*member, error) {
+func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
 		Environment: environment.applyDefaults(settings.ID),
 		self: cluster.Member{
 			ID:          cluster.NodeID(settings.ID),
-			Role:        role,
+			Role:        own.role,
 			Region:      settings.Region,
 			Coordinates: cluster.Coordinates{Latitude: settings.Latitude, Longitude: settings.Longitude},
 			BootID:      cluster.BootID(rand.Uint64()),
 			PublicURL:   strings.TrimSuffix(settings.PublicURL, "/"),
 			PeerAddress: settings.PeerAddress,
-			CapacityBps: capacityBps,
+			CapacityBps: own.capacityBps,
 			Live:        true,
 		},
 	}
@@ -58,10 +66,15 @@ func newMember(ctx context.Context, role cluster.Role, capacityBps int64, settin
 	if m.signer, err = token.NewSigner(m.secrets.DeriveKeys("viewer token")); err != nil {
 		return nil, err
 	}
+	if m.privateStreams = settings.PrivateStreams; len(m.privateStreams) > 0 {
+		if m.playbackSecrets, err = config.ReadSecretFile("playback-secret-file", settings.PlaybackSecretFile); err != nil {
+			return nil, err
+		}
+	}
 	if err = m.openPublicListener(ctx, settings); err != nil {
 		return nil, err
 	}
-	return m, m.connectCluster(ctx, settings)
+	return m, m.connectCluster(ctx, settings, own.position)
 }
 
 func (m *member) openPublicListener(ctx context.Context, settings config.Node) (err error) {
@@ -74,7 +87,7 @@ func (m *member) openPublicListener(ctx context.Context, settings config.Node) (
 	return err
 }
 
-func (m *member) connectCluster(ctx context.Context, settings config.Node) error {
+func (m *member) connectCluster(ctx context.Context, settings config.Node, position metadata.Position) error {
 	etcdTLS, err := m.loadMutualTLS("etcd-", settings.EtcdTLS)
 	if err != nil {
 		return err
@@ -87,19 +100,20 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node) error
 	if err != nil {
 		return err
 	}
+	if settings.PeerPlaintext {
+		peerTLS = nil
+	}
+	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: peerTLS, Logger: m.Logger}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: m.Dial, Logger: m.Logger,
+		Position: position, IsRunning: newBootProbe(peerOptions),
 	})
 	if err != nil {
 		return err
 	}
-	if settings.PeerPlaintext {
-		peerTLS = nil
-	}
-	m.network = peer.NewNetwork(peer.Options{
-		Self: m.self.ID, Roster: m.metadata, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: peerTLS, Logger: m.Logger,
-	})
-	m.addServices(m.network.Run)
+	peerOptions.Roster = m.metadata
+	m.network = peer.NewNetwork(peerOptions)
+	m.registerMetrics()
 	return nil
 }
 
@@ -117,19 +131,9 @@ func (m *member) addServices(services ...func(context.Context) error) {
 	m.services = append(m.services, services...)
 }
 
-// runServices registers the node in etcd, and then runs its services and serves handler.
-func (m *member) runServices(ctx context.Context, handler http.Handler) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.metadata.Run(ctx) })
-	if m.metadata.WaitForRegistration(ctx) != nil {
-		return group.Wait()
-	}
-	for _, service := range m.services {
-		group.Go(func() error { return service(ctx) })
-	}
-	group.Go(func() error {
-		return httpserver.Serve(ctx, m.publicListener, handler, httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
+// addInternalRoutes serves handler to other nodes, on protocol.
+func (m *member) addInternalRoutes(protocol string, handler http.Handler) {
+	m.addServices(func(ctx context.Context) error {
+		return httpserver.Serve(ctx, m.network.Listen(protocol), handler, httpserver.Options{Logger: m.Logger})
 	})
-	m.Logger.Info("node started", "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
-	return group.Wait()
 }

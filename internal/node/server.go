@@ -2,14 +2,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"bitlark.example/bitlark/internal/admin"
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -19,7 +16,6 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/hls/playback"
 	"bitlark.example/bitlark/internal/hls/upload"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
@@ -28,22 +24,25 @@ import (
 
 const bitsPerMegabit = 1e6
 
-// errDrained stops the services of a server that has handed over its work.
-var errDrained = errors.New("server is drained")
-
 // server holds the services of one server.
 type server struct {
 	*member
+	hub      *replica.Hub
 	ingest   *ingest.Service
 	delivery *delivery.Service
-	draining atomic.Bool
+	drain    *drainState
 }
 
-// RunServer runs a server until ctx ends or a requested drain has finished.
+// RunServer runs a server until ctx ends or the drain that environment.StopRequested starts is over.
 func RunServer(ctx context.Context, settings config.Server, environment Environment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m, err := newMember(ctx, cluster.RoleServer, int64(settings.CapacityMbps*bitsPerMegabit), settings.Node, environment)
+	positionPath := filepath.Join(settings.DataDir, positionFileName)
+	position, err := readPosition(positionPath)
+	if err != nil {
+		return err
+	}
+	m, err := newMember(ctx, identity{cluster.RoleServer, int64(settings.CapacityMbps * bitsPerMegabit), position}, settings.Node, environment)
 	if err != nil {
 		return err
 	}
@@ -52,15 +51,16 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	defer log.Close()
-	s := &server{member: m}
+	s := &server{member: m, drain: newDrainState()}
 	mux, err := s.assembleServices(settings, log)
 	if err != nil {
 		return err
 	}
-	if err := s.runServices(ctx, mux); !errors.Is(err, errDrained) {
-		return err
-	}
-	return nil
+	s.addServices(func(ctx context.Context) error {
+		s.savePositions(ctx, positionPath)
+		return nil
+	})
+	return s.runServices(ctx, mux, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
 }
 
 func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (*http.ServeMux, error) {
@@ -74,6 +74,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
 		ChargeEgress: scheduler.Charge, Logger: s.Logger, Metrics: s.Metrics,
 	})
+	s.hub = hub
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
@@ -100,12 +101,12 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
-	s.addServices(hlsPlayback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.drainOnRequest,
+	s.addServices(hlsPlayback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain,
 		func(ctx context.Context) error { return directoryAgent.Run(ctx, hub, s.delivery) },
-		func(ctx context.Context) error {
-			return httpserver.Serve(ctx, s.network.Listen(directory.HTTPProtocol), mux, httpserver.Options{Logger: s.Logger})
-		},
 	)
+	s.addInternalRoutes(directory.HTTPProtocol, mux)
+	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))
+	s.registerDrainMetric()
 	return mux, nil
 }
 
@@ -114,29 +115,5 @@ func (s *server) ReadSegment(ctx context.Context, stream string, number uint64) 
 	return s.ingest.ReadSegment(ctx, stream, number)
 }
 
-func (s *server) checkHealth() error {
-	if s.draining.Load() {
-		return errors.New("server is draining")
-	}
-	return nil
-}
-
-// drainOnRequest hands over viewers, ownership and the window once DrainRequested is closed.
-func (s *server) drainOnRequest(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-s.DrainRequested:
-	}
-	s.Logger.Info("drain started")
-	s.draining.Store(true)
-	s.metadata.SetDraining()
-	var drains errgroup.Group
-	drains.Go(func() error { return s.delivery.Drain(ctx) })
-	drains.Go(func() error { return s.ingest.Drain(ctx) })
-	if err := drains.Wait(); err != nil {
-		return fmt.Errorf("drain: %w", err)
-	}
-	s.Logger.Info("drain finished")
-	return errDrained
-}
+// CountReplicas implements admin.Server.
+func (s *server) CountReplicas() int { return len(s.hub.ListReplicas()) }

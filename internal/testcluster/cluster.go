@@ -16,6 +16,7 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/ports"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -49,8 +50,9 @@ type Cluster struct {
 	DataDirectory string
 	Admin         *client.Admin
 
-	t   testing.TB
-	dev *subprocess.Process
+	t         testing.TB
+	dev       *subprocess.Process
+	allocator ports.Allocator
 
 	mu        sync.Mutex // Guards restarted.
 	restarted map[string]*subprocess.Process
@@ -79,6 +81,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.checkError(err)
 	t.Cleanup(func() {
 		c.Stop()
+		c.allocator.Close()
 		c.checkLogs()
 	})
 	testwait.WaitUntil(t, startTimeout, func() (err error) {

@@ -15,7 +15,11 @@ import (
 // SignalNode sends signal to node id. SIGSTOP pauses it, SIGCONT resumes it, and SIGTERM drains it.
 func (c *Cluster) SignalNode(id string, signal syscall.Signal) {
 	c.t.Helper()
-	c.checkError(syscall.Kill(c.GetNode(id).PID, signal))
+	pid := c.GetNode(id).PID
+	if pid == 0 { // kill(0) would signal the test's own process group.
+		c.t.Fatalf("node %q has never been started", id)
+	}
+	c.checkError(syscall.Kill(pid, signal))
 }
 
 // KillNode sends SIGKILL to node id and waits for its exit.

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/node"
+)
+
+// EtcdCommand groups the maintenance of etcd. Each subcommand's Run also takes the EtcdCommand.
+type EtcdCommand struct {
+	Access config.EtcdAccess `embed:""`
+
+	Backup       BackupCommand       `cmd:"" help:"Write the stream key digests to a new file. Nodes may be running."`
+	Restore      RestoreCommand      `cmd:"" help:"Make an empty or rolled-back etcd safe to use."`
+	Members      MembersCommand      `cmd:"" help:"List the etcd members."`
+	AddMember    AddMemberCommand    `cmd:"" help:"Announce a new etcd member, and print its settings."`
+	RemoveMember RemoveMemberCommand `cmd:"" help:"Remove an etcd member."`
+}
+
+// useEtcd calls use with a connection.
+func (c *EtcdCommand) useEtcd(use func(*metadata.Maintenance) error) error {
+	etcd, err := node.OpenMaintenance(c.Access)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	return use(etcd)
+}
+
+// BackupCommand writes a backup.
+type BackupCommand struct {
+	File string `arg:"" type:"path" help:"File to create."`
+}
+
+// Run never replaces a file, so that a backup of an emptied etcd cannot destroy a good one.
+func (c *BackupCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
+		backup, err := etcd.CreateBackup(ctx, time.Now())
+		if err != nil {
+			return err
+		}
+		file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(json.NewEncoder(file).Encode(backup), file.Sync(), file.Close()); err != nil {
+			return errors.Join(err, os.Remove(c.File))
+		}
+		fmt.Printf("Saved %d stream keys to %s.\n", len(backup.KeyDigests), c.File)
+		return nil
+	})
+}
+
+// RestoreCommand starts a new generation of etcd's contents.
+type RestoreCommand struct {
+	File          string `arg:"" optional:"" type:"path" help:"Output of bitlark etcd backup."`
+	WithoutBackup bool   `help:"Keep only the stream keys that etcd already has." env:"-"`
+}
+
+// Help is shown by --help.
+func (*RestoreCommand) Help() string {
+	return "Stop all servers and directory nodes, start the etcd members, run this command, and start the nodes again. " +
+		"It ends all broadcasts and discards the 5-minute window. Every stream then continues above all numbers that it " +
+		"has ever used. The numbers come from this host's clock, which must be correct."
+}
+
+// Run restores the backup.
+func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	if (c.File == "") != c.WithoutBackup {
+		return errors.New("expected either a backup file or --without-backup")
+	}
+	backup := metadata.Backup{Version: metadata.FormatVersion}
+	if c.File != "" {
+		content, err := os.ReadFile(c.File)
+		if err != nil {
+			return err
+		}
+		backup.Version = 0
+		if err := json.Unmarshal(content, &backup); err != nil {
+			return fmt.Errorf("%q is not a complete output of bitlark etcd backup: %w", c.File, err)
+		}
+	}
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
+		generation, err := etcd.RestoreBackup(ctx, time.Now(), backup)
+		if err == nil {
+			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start the servers and directory nodes.\n",
+				len(backup.KeyDigests), generation.NumberFloor)
+		}
+		return err
+	})
+}
+
+// MembersCommand lists the etcd members.
+type MembersCommand struct{}
+
+// Run prints one line for each member.
+func (*MembersCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
+		members, err := etcd.ListEtcdMembers(ctx)
+		for _, member := range members {
+			fmt.Println(member.PeerURL, cmp.Or(member.Name, "(not started)"))
+		}
+		return err
+	})
+}
+
+// AddMemberCommand adds an etcd member.
+type AddMemberCommand struct {
+	ID      string `arg:"" help:"id of the new member."`
+	PeerURL string `arg:"" help:"peer-url of the new member."`
+}
+
+// Run prints the settings with which the member must start.
+func (c *AddMemberCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
+		members, err := etcd.AddEtcdMember(ctx, c.PeerURL)
+		if err != nil {
+			return err
+		}
+		var entries []string
+		for _, member := range members {
+			entries = append(entries, cmp.Or(member.Name, c.ID)+"="+member.PeerURL)
+		}
+		fmt.Printf("Start %s with an empty data-dir and these settings:\njoin-existing: true\ninitial-cluster: %s\n", c.ID, strings.Join(entries, ","))
+		return nil
+	})
+}
+
+// RemoveMemberCommand removes an etcd member.
+type RemoveMemberCommand struct {
+	Member string `arg:"" help:"id or peer-url of the member."`
+}
+
+// Run removes the member from etcd's quorum.
+func (c *RemoveMemberCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error { return etcd.RemoveEtcdMember(ctx, c.Member) })
+}

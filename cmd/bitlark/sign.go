@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/signature"
+)
+
+// SignCommand signs a playback URL.
+type SignCommand struct {
+	StreamArguments
+	PlaybackSecretFile string        `type:"path" help:"The nodes' playback-secret-file. Its first line signs."`
+	ValidFor           time.Duration `default:"6h" help:"Playback stops after this time."`
+	Format             string        `enum:"hls,page,live,signature" default:"hls" help:"Print the URL of: hls, page or live; or only the signature."`
+}
+
+// Run prints the URL. It makes no request.
+func (c *SignCommand) Run() error {
+	stream, err := api.ParseStreamName(c.Stream)
+	if err != nil {
+		return err
+	}
+	if c.ValidFor < time.Second {
+		return fmt.Errorf("--valid-for is %v, expected at least 1s", c.ValidFor)
+	}
+	secrets, err := config.ReadSecretFile("playback-secret-file", c.PlaybackSecretFile)
+	if err != nil {
+		return err
+	}
+	output := signature.Sign(secrets[0], stream, time.Now().Add(c.ValidFor))
+	paths := map[string]string{"hls": "/hls/" + stream + "/index.m3u8", "page": "/watch/" + stream, "live": "/v1/streams/" + stream + "/live"}
+	if path, isURL := paths[c.Format]; isURL && len(c.URLs) > 0 {
+		output = strings.TrimSuffix(c.URLs[0], "/") + path + "?" + api.QuerySignature + "=" + output
+	}
+	fmt.Println(output)
+	return nil
+}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"bitlark.example/bitlark/client"
+)
+
+// StatusCommand shows the state of a cluster.
+type StatusCommand struct {
+	AdminFlags
+	JSON bool `name:"json" help:"Print the response of /v1/admin/status instead of tables."`
+}
+
+// Run prints the state once.
+func (c *StatusCommand) Run(ctx context.Context) error {
+	admin, err := c.newAdmin()
+	if err != nil {
+		return err
+	}
+	status, err := admin.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(status)
+	}
+	return printStatusTables(status)
+}
+
+func printStatusTables(status client.ClusterStatus) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0) // A line without a tab ends a table.
+	fmt.Fprintln(table, "SERVER\tREGION\tSTATE\tVIEWERS\tLOAD\tMBIT/S\tREPLICAS\tHELD\tUNREPAIRED\tREFUSALS\tGAPS\tFAILOVERS\tMEAN LAG")
+	for _, region := range status.Regions {
+		for _, server := range region.Servers {
+			lag := "-"
+			if server.DeliveryTotal > 0 {
+				lag = fmt.Sprintf("%.0f ms", 1000*server.LagSecondsTotal/float64(server.DeliveryTotal))
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%.0f%%\t%.6g\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", server.ID, region.Name, server.State,
+				server.ViewerCount, 100*float64(server.ReservedBps)/float64(server.CapacityBps), float64(server.CapacityBps)/1e6,
+				server.ReplicaCount, server.HeldStreamCount, server.UnrepairedCount, server.RefusalTotal, server.GapTotal, server.FailoverTotal, lag)
+		}
+	}
+	fmt.Fprintln(table, "\nDIRECTORY\tREGION\tSTATE\tLOOKUPS\tSPILLS\tREFUSALS")
+	for _, region := range status.Regions {
+		for _, node := range region.Directories {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\n", node.ID, region.Name, node.State, node.LookupTotal, node.SpillTotal, node.RefusalTotal)
+		}
+	}
+	if len(status.TopStreams) > 0 {
+		fmt.Fprintln(table, "\nSTREAM\tVIEWERS\tREPLICAS")
+	}
+	for _, stream := range status.TopStreams {
+		fmt.Fprintf(table, "%s\t%d\t%d\n", stream.Stream, stream.ViewerCount, stream.ReplicaCount)
+	}
+	return table.Flush()
+}

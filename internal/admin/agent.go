@@ -1,0 +1,124 @@
+// Package admin reports the state of the whole cluster, and drains and removes its nodes. It
+// sends nothing between nodes unless an operator asks.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+)
+
+// Protocol is the peer protocol of the internal routes. They carry JSON over HTTP.
+const Protocol = "admin"
+
+// Paths of the internal routes.
+const (
+	pathNode   = "/node"
+	pathRegion = "/region"
+	pathDrain  = "/drain"
+)
+
+// Server is the part of a server that its internal routes expose.
+type Server interface {
+	// StartDrain does not block, and may be called repeatedly.
+	StartDrain()
+	GetState() api.NodeState
+	CountReplicas() int
+}
+
+// NewServerHandler returns the internal routes of the server self.
+func NewServerHandler(self cluster.Member, server Server, metrics prometheus.Gatherer) http.Handler {
+	getStatus := func(*http.Request) (api.ServerStatus, error) {
+		status := api.ServerStatus{ID: string(self.ID), State: server.GetState(), CapacityBps: self.CapacityBps, ReplicaCount: server.CountReplicas()}
+		return status, readServerMetrics(metrics, &status)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET "+pathNode, newJSONHandler(getStatus))
+	mux.Handle("POST "+pathDrain, newJSONHandler(func(request *http.Request) (api.ServerStatus, error) {
+		server.StartDrain()
+		return getStatus(request)
+	}))
+	return mux
+}
+
+// readServerMetrics fills status from the server's metrics, so that the dashboard and Prometheus
+// cannot disagree.
+func readServerMetrics(metrics prometheus.Gatherer, status *api.ServerStatus) error {
+	families, err := metrics.Gather()
+	if err != nil {
+		return fmt.Errorf("gather metrics: %w", err)
+	}
+	for _, family := range families {
+		for _, series := range family.Metric {
+			gauge, counter := series.GetGauge().GetValue(), uint64(series.GetCounter().GetValue())
+			switch family.GetName() {
+			case "bitlark_delivery_viewers":
+				status.ViewerCount = int(gauge)
+			case "bitlark_delivery_reserved_bps", "bitlark_delivery_copy_bps":
+				status.ReservedBps += int64(gauge)
+			case "bitlark_ingest_owned_streams", "bitlark_ingest_backed_up_streams":
+				status.HeldStreamCount += int(gauge)
+			case "bitlark_ingest_unrepaired_segments":
+				status.UnrepairedCount = int(gauge)
+			case "bitlark_delivery_refusals_total":
+				status.RefusalTotal += counter
+			case "bitlark_delivery_gaps_total":
+				status.GapTotal = counter
+			case "bitlark_delivery_segment_age_seconds":
+				status.LagSecondsTotal, status.DeliveryTotal = series.Histogram.GetSampleSum(), series.Histogram.GetSampleCount()
+			case "bitlark_ingest_epochs_total":
+				if isFailure(series.Label[0].GetValue()) {
+					status.FailoverTotal += counter
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// isFailure reports whether an epoch that started for reason replaced a failed holder.
+func isFailure(reason string) bool {
+	return reason == string(ownership.ReasonFailover) || reason == string(ownership.ReasonRestart) || reason == string(ownership.ReasonJump)
+}
+
+func newJSONHandler[Result any](call func(*http.Request) (Result, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		result, err := call(request)
+		if err != nil {
+			api.WriteError(writer, err)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.Header().Set("Cache-Control", "no-store")
+		_ = json.NewEncoder(writer).Encode(result) // A write error means that the client has left.
+	}
+}
+
+// callNode sends a request to an internal route of node id.
+func callNode[Result any](ctx context.Context, transport http.RoundTripper, method string, id cluster.NodeID, path string) (result Result, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(id)+path, nil)
+	if err != nil {
+		return result, err
+	}
+	response, err := transport.RoundTrip(request)
+	if err == nil {
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			err = json.NewDecoder(response.Body).Decode(&result)
+		} else {
+			err = errors.New(response.Status)
+		}
+	}
+	if err != nil {
+		return result, fmt.Errorf("node %q does not answer: %w", id, err)
+	}
+	return result, nil
+}

@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/directory"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+const (
+	commandTimeout = 5 * time.Second
+	// holderCount is the number of servers that save each segment.
+	holderCount = 2
+)
+
+// Metadata is the part of metadata.Client that a Service uses.
+type Metadata interface {
+	cluster.RosterSource
+	RemoveMember(ctx context.Context, id cluster.NodeID) error
+}
+
+// Directory is the part of directory.Service that a Service uses.
+type Directory interface {
+	GetSnapshot(streamLimit int) directory.Snapshot
+	RequireAdmin(next http.Handler) http.Handler
+}
+
+// Options configures a Service.
+type Options struct {
+	Self cluster.Member
+	// Transport reaches the listener of Protocol on other nodes.
+	Transport http.RoundTripper
+	Metadata  Metadata
+	Directory Directory
+}
+
+// Service serves the cluster routes of the admin API on a directory node.
+type Service struct {
+	options       Options
+	regionReport  cachedValue[regionReport]
+	clusterStatus cachedValue[api.ClusterStatus]
+}
+
+// New returns a Service. It has no background work.
+func New(options Options) *Service { return &Service{options: options} }
+
+// RegisterRoutes adds the public routes, which need the admin token, to mux.
+func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	for pattern, handler := range map[string]http.Handler{
+		api.RouteClusterStatus: newJSONHandler(func(request *http.Request) (api.ClusterStatus, error) {
+			return s.clusterStatus.getValue(request.Context(), s.collectCluster), nil
+		}),
+		api.RouteServerStatus: newJSONHandler(s.getServerStatus),
+		api.RouteDrainServer:  newJSONHandler(s.drainServer),
+		api.RouteRemoveNode:   newJSONHandler(s.removeNode),
+	} {
+		mux.Handle(pattern, s.options.Directory.RequireAdmin(handler))
+	}
+}
+
+// NewInternalHandler returns the routes that other directory nodes call over Protocol.
+func (s *Service) NewInternalHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+pathNode, newJSONHandler(func(*http.Request) (api.DirectoryStatus, error) {
+		return describeDirectory(s.options.Self, s.options.Directory.GetSnapshot(0)), nil
+	}))
+	mux.Handle("GET "+pathRegion, newJSONHandler(func(request *http.Request) (regionReport, error) {
+		return s.regionReport.getValue(request.Context(), s.collectOwnRegion), nil
+	}))
+	return mux
+}
+
+// findMember returns the member that the {id} of request names.
+func (s *Service) findMember(request *http.Request) (cluster.Member, error) {
+	member, found := s.options.Metadata.GetRoster().GetMember(cluster.NodeID(request.PathValue("id")))
+	if !found {
+		return member, api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "the cluster has no node %.80q", request.PathValue("id"))
+	}
+	return member, nil
+}
+
+func (s *Service) findServer(request *http.Request) (cluster.Member, error) {
+	member, err := s.findMember(request)
+	if err == nil && member.Role != cluster.RoleServer {
+		err = api.NewInvalidRequest("node %q is a directory node, which has nothing to hand over; stop it with SIGTERM", member.ID)
+	}
+	return member, err
+}
+
+func (s *Service) getServerStatus(request *http.Request) (api.ServerStatus, error) {
+	server, err := s.findServer(request)
+	if err != nil {
+		return api.ServerStatus{}, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+	defer cancel()
+	return s.pollServer(ctx, server), nil
+}
+
+// drainServer refuses a drain that could not finish, because only a restart undoes a drain.
+func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
+	server, err := s.findServer(request)
+	if err != nil {
+		return api.ServerStatus{}, err
+	}
+	otherCount := 0
+	for _, other := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
+		if other.Live && !other.Draining && other.ID != server.ID {
+			otherCount++
+		}
+	}
+	if otherCount < holderCount && !server.Draining {
+		return api.ServerStatus{}, api.NewProblem(http.StatusConflict, api.ProblemNodeInUse,
+			"draining server %q would leave %d in service, but each segment is saved on %d", server.ID, otherCount, holderCount)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+	defer cancel()
+	return callNode[api.ServerStatus](ctx, s.options.Transport, http.MethodPost, server.ID, pathDrain)
+}
+
+func (s *Service) removeNode(request *http.Request) (struct{}, error) {
+	member, err := s.findMember(request)
+	if err != nil {
+		return struct{}{}, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+	defer cancel()
+	if err = s.options.Metadata.RemoveMember(ctx, member.ID); errors.Is(err, metadata.ErrMemberLive) {
+		err = api.NewProblem(http.StatusConflict, api.ProblemNodeInUse, "node %q is running, or has crashed within the last 10 s; stop it first", member.ID)
+	}
+	return struct{}{}, err
+}

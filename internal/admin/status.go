@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/directory"
+	"bitlark.example/bitlark/internal/directory/wire"
+)
+
+const (
+	// cacheLifetime bounds the polling of the nodes, however many dashboards are open.
+	cacheLifetime = 500 * time.Millisecond
+	// nodeTimeout bounds the poll of a node of the same region.
+	nodeTimeout = 700 * time.Millisecond
+	// regionTimeout adds three round trips to a distant region, for a new connection.
+	regionTimeout = nodeTimeout + 800*time.Millisecond
+	// maxRegionAttempts is the number of a region's directory nodes that are asked in turn.
+	maxRegionAttempts = 2
+
+	regionStreamLimit  = 100
+	clusterStreamLimit = 20
+)
+
+// regionReport is what one directory node collects in its region.
+type regionReport struct {
+	Status     api.RegionStatus     `json:"status"`
+	TopStreams []api.StreamAudience `json:"top_streams"`
+}
+
+// cachedValue computes a value at most once in each cacheLifetime. Concurrent callers wait for
+// one computation, which has a timeout of its own.
+type cachedValue[T any] struct {
+	mu         sync.Mutex // Guards the fields below.
+	computedAt time.Time  // Zero while the computation runs.
+	wait       func() T
+}
+
+func (c *cachedValue[T]) getValue(ctx context.Context, compute func(context.Context) T) T {
+	c.mu.Lock()
+	if c.wait == nil || (!c.computedAt.IsZero() && time.Since(c.computedAt) > cacheLifetime) {
+		c.computedAt = time.Time{}
+		c.wait = sync.OnceValue(func() T {
+			value := compute(context.WithoutCancel(ctx))
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.computedAt = time.Now()
+			return value
+		})
+	}
+	wait := c.wait
+	c.mu.Unlock()
+	return wait()
+}
+
+// mapConcurrently returns the result of convert for each input, in the order of inputs.
+func mapConcurrently[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	var calls sync.WaitGroup
+	for index, input := range inputs {
+		calls.Go(func() { outputs[index] = convert(input) })
+	}
+	calls.Wait()
+	return outputs
+}
+
+func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
+	roster := s.options.Metadata.GetRoster()
+	reports := mapConcurrently(roster.ListRegions(), func(region string) regionReport { return s.collectRegion(ctx, roster, region) })
+	status := api.ClusterStatus{Time: time.Now()}
+	audiences := make(map[string]api.StreamAudience)
+	for _, report := range reports {
+		status.Regions = append(status.Regions, report.Status)
+		for _, audience := range report.TopStreams {
+			audience.ViewerCount += audiences[audience.Stream].ViewerCount
+			audience.ReplicaCount += audiences[audience.Stream].ReplicaCount
+			audiences[audience.Stream] = audience
+		}
+	}
+	ranked := slices.SortedFunc(maps.Values(audiences), func(a, b api.StreamAudience) int {
+		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Stream, b.Stream))
+	})
+	status.TopStreams = append([]api.StreamAudience{}, ranked[:min(len(ranked), clusterStreamLimit)]...)
+	return status
+}
+
+// collectRegion asks a directory node of region. If none answers, it polls the members itself,
+// and the report has no streams.
+func (s *Service) collectRegion(ctx context.Context, roster *cluster.Roster, region string) regionReport {
+	if region == s.options.Self.Region {
+		return s.regionReport.getValue(ctx, s.collectOwnRegion)
+	}
+	directories := wire.RankMembers(region, roster.ListMembers(cluster.RoleDirectory, region))
+	for _, member := range directories[:min(len(directories), maxRegionAttempts)] {
+		if !member.Live {
+			break
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, regionTimeout)
+		report, err := callNode[regionReport](attemptCtx, s.options.Transport, http.MethodGet, member.ID, pathRegion)
+		cancel()
+		if err == nil {
+			return report
+		}
+	}
+	return regionReport{Status: s.pollMembers(ctx, region, regionTimeout)}
+}
+
+func (s *Service) collectOwnRegion(ctx context.Context) regionReport {
+	report := regionReport{Status: s.pollMembers(ctx, s.options.Self.Region, nodeTimeout)}
+	for _, stream := range s.options.Directory.GetSnapshot(regionStreamLimit).TopStreams {
+		report.TopStreams = append(report.TopStreams, api.StreamAudience(stream))
+	}
+	return report
+}
+
+func (s *Service) pollMembers(ctx context.Context, region string, timeout time.Duration) api.RegionStatus {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	roster := s.options.Metadata.GetRoster()
+	status := api.RegionStatus{Name: region}
+	var polls sync.WaitGroup
+	polls.Go(func() {
+		status.Directories = mapConcurrently(roster.ListMembers(cluster.RoleDirectory, region),
+			func(member cluster.Member) api.DirectoryStatus { return s.pollDirectory(ctx, member) })
+	})
+	status.Servers = mapConcurrently(roster.ListMembers(cluster.RoleServer, region),
+		func(member cluster.Member) api.ServerStatus { return s.pollServer(ctx, member) })
+	polls.Wait()
+	return status
+}
+
+func (s *Service) pollServer(ctx context.Context, member cluster.Member) api.ServerStatus {
+	if member.Live {
+		if status, err := callNode[api.ServerStatus](ctx, s.options.Transport, http.MethodGet, member.ID, pathNode); err == nil {
+			return status
+		}
+	}
+	return api.ServerStatus{ID: string(member.ID), State: getSilentState(member), CapacityBps: member.CapacityBps}
+}
+
+func (s *Service) pollDirectory(ctx context.Context, member cluster.Member) api.DirectoryStatus {
+	if member.ID == s.options.Self.ID {
+		return describeDirectory(member, s.options.Directory.GetSnapshot(0))
+	}
+	if member.Live {
+		if status, err := callNode[api.DirectoryStatus](ctx, s.options.Transport, http.MethodGet, member.ID, pathNode); err == nil {
+			return status
+		}
+	}
+	return api.DirectoryStatus{ID: string(member.ID), State: getSilentState(member)}
+}
+
+// getSilentState returns the state of a member that does not answer.
+func getSilentState(member cluster.Member) api.NodeState {
+	if member.Live {
+		return api.NodeSilent
+	}
+	return api.NodeDown
+}
+
+func describeDirectory(self cluster.Member, snapshot directory.Snapshot) api.DirectoryStatus {
+	status := api.DirectoryStatus{
+		ID: string(self.ID), State: api.NodeServing,
+		SpillTotal: snapshot.LookupCounts["spilled"], RefusalTotal: snapshot.LookupCounts["refused"],
+	}
+	for _, count := range snapshot.LookupCounts {
+		status.LookupTotal += count
+	}
+	return status
+}

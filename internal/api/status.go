@@ -1,0 +1,83 @@
+package api
+
+import "time"
+
+// Routes of the admin API that concern the cluster.
+const (
+	RouteClusterStatus = "GET /v1/admin/status"
+	RouteServerStatus  = "GET /v1/admin/servers/{id}"
+	RouteDrainServer   = "POST /v1/admin/servers/{id}/drain"
+	RouteRemoveNode    = "DELETE /v1/admin/nodes/{id}"
+)
+
+// ProblemNodeInUse is the type of a 409 response to a drain or a removal.
+const ProblemNodeInUse ProblemType = "urn:bitlark:node-in-use"
+
+// NodeState is the condition of a server or a directory node.
+type NodeState string
+
+// Node states.
+const (
+	NodeServing  NodeState = "serving"
+	NodeDraining NodeState = "draining"
+	// NodeDrained has handed over its viewers and its window, and can be stopped.
+	NodeDrained NodeState = "drained"
+	// NodeSilent holds its etcd lease but does not answer.
+	NodeSilent NodeState = "silent"
+	NodeDown   NodeState = "down"
+)
+
+// ClusterStatus is the body of RouteClusterStatus.
+type ClusterStatus struct {
+	Time    time.Time      `json:"time"`
+	Regions []RegionStatus `json:"regions"`
+	// TopStreams have the most viewers, descending. They are merged from the top streams of each
+	// region, so a count omits the regions in which the stream is minor.
+	TopStreams []StreamAudience `json:"top_streams"`
+}
+
+// RegionStatus describes the members of one region, ascending by ID.
+type RegionStatus struct {
+	Name        string            `json:"name"`
+	Servers     []ServerStatus    `json:"servers"`
+	Directories []DirectoryStatus `json:"directories"`
+}
+
+// ServerStatus is the body of RouteServerStatus and RouteDrainServer. The values of a server that
+// does not answer are zero. Fields named Total count from the start of its process.
+type ServerStatus struct {
+	ID          string    `json:"id"`
+	State       NodeState `json:"state"`
+	CapacityBps int64     `json:"capacity_bps"`
+	// ReservedBps is reserved for viewers and for copies to other servers.
+	ReservedBps  int64 `json:"reserved_bps"`
+	ViewerCount  int   `json:"viewer_count"`
+	ReplicaCount int   `json:"replica_count"`
+	// HeldStreamCount counts the streams of which the server is the owner or the backup.
+	HeldStreamCount int `json:"held_stream_count"`
+	// UnrepairedCount counts the segments of the window that have only one copy.
+	UnrepairedCount int    `json:"unrepaired_count"`
+	RefusalTotal    uint64 `json:"refusal_total"`
+	GapTotal        uint64 `json:"gap_total"`
+	FailoverTotal   uint64 `json:"failover_total"`
+	// LagSecondsTotal sums the time from a save to the start of its delivery, over DeliveryTotal
+	// live deliveries.
+	LagSecondsTotal float64 `json:"lag_seconds_total"`
+	DeliveryTotal   uint64  `json:"delivery_total"`
+}
+
+// DirectoryStatus describes one directory node. Its totals count lookups since its start.
+type DirectoryStatus struct {
+	ID           string    `json:"id"`
+	State        NodeState `json:"state"`
+	LookupTotal  uint64    `json:"lookup_total"`
+	SpillTotal   uint64    `json:"spill_total"`
+	RefusalTotal uint64    `json:"refusal_total"`
+}
+
+// StreamAudience is the size of one stream. ReplicaCount includes its owner and its backup.
+type StreamAudience struct {
+	Stream       string `json:"stream"`
+	ViewerCount  int    `json:"viewer_count"`
+	ReplicaCount int    `json:"replica_count"`
+}

@@ -1,0 +1,24 @@
+package config
+
+import (
+	"errors"
+	"strings"
+)
+
+// EtcdAccess holds the settings with which a maintenance command reaches etcd.
+type EtcdAccess struct {
+	EtcdEndpoints []string       `help:"Client URLs of the etcd members."`
+	SecretFile    string         `help:"File with the cluster secrets. It is not needed with --etcd-ca-file." type:"path"`
+	EtcdTLS       MutualTLSFiles `embed:"" prefix:"etcd-"`
+}
+
+// CheckSettings reports every invalid setting by its key.
+func (a EtcdAccess) CheckSettings() error { return checkEtcdSettings(a.EtcdEndpoints, a.EtcdTLS) }
+
+func checkEtcdSettings(endpoints []string, files MutualTLSFiles) error {
+	problems := []error{checkRequired("etcd-endpoints", strings.Join(endpoints, "")), files.checkFiles("etcd-")}
+	for _, endpoint := range endpoints {
+		problems = append(problems, checkBaseURL("etcd-endpoints", endpoint))
+	}
+	return errors.Join(problems...)
+}

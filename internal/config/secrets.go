@@ -1,0 +1,55 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"bitlark.example/bitlark/internal/credentials"
+)
+
+const minSecretLength = 16
+
+// ReadSecrets returns the cluster secrets.
+func (c Common) ReadSecrets() (credentials.Secrets, error) {
+	return ReadSecretFile("secret-file", c.SecretFile)
+}
+
+// ReadAdminToken returns the content of the setting admin-token-file.
+func ReadAdminToken(path string) (string, error) {
+	tokens, err := ReadSecretFile("admin-token-file", path)
+	if err != nil {
+		return "", err
+	}
+	if len(tokens) != 1 {
+		return "", fmt.Errorf("admin-token-file %q has %d tokens, expected 1", path, len(tokens))
+	}
+	return string(tokens[0]), nil
+}
+
+// ReadSecretFile returns the lines of the file at path, at least one. key names the setting in errors.
+func ReadSecretFile(key, path string) (credentials.Secrets, error) {
+	if path == "" {
+		return nil, fmt.Errorf("%s is required; create one with: head -c 32 /dev/urandom | base64", key)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	var secrets credentials.Secrets
+	for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
+		secret := strings.TrimSpace(line)
+		if secret == "" {
+			continue
+		}
+		// A comment must not become a secret, and neither must text in another encoding.
+		if len(secret) < minSecretLength || strings.ContainsFunc(secret, func(character rune) bool { return character <= ' ' || character > '~' }) {
+			return nil, fmt.Errorf("%s %q: each line must be a secret of at least %d ASCII characters without spaces", key, path, minSecretLength)
+		}
+		secrets = append(secrets, []byte(secret))
+	}
+	if len(secrets) == 0 {
+		return nil, fmt.Errorf("%s %q is empty", key, path)
+	}
+	return secrets, nil
+}

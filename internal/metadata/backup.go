@@ -1,0 +1,135 @@
+package metadata
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+const (
+	// restoreBatchSize is below etcd's default limit of 128 operations in a transaction.
+	restoreBatchSize = 64
+	// restoringGenerationValue has no valid format, so no node starts during a restore or after
+	// one that was interrupted.
+	restoringGenerationValue = `"a restore is running or was interrupted"`
+)
+
+// Backup holds the contents of etcd that cannot be recomputed. It has no stream records: they are
+// out of date one segment later, and a restore replaces them with a number floor.
+type Backup struct {
+	Version   int       `json:"version"`
+	CreatedAt time.Time `json:"created_at"`
+	// KeyDigests has the SHA-256 of the key of each stream.
+	KeyDigests map[string][]byte `json:"key_digests"`
+}
+
+// Maintenance changes etcd as a whole. It is not a member of the cluster.
+type Maintenance struct{ client *Client }
+
+// NewMaintenance uses the Endpoints, TLS and Dial of options. The caller must call Close.
+func NewMaintenance(options Options) (*Maintenance, error) {
+	client, err := NewClient(options)
+	return &Maintenance{client}, err
+}
+
+// Close closes the connections.
+func (m *Maintenance) Close() { m.client.endpoints.closeClients() }
+
+// CreateBackup reads the stream keys at one revision. Nodes may be running.
+func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (Backup, error) {
+	backup := Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: make(map[string][]byte)}
+	entries, _, err := m.client.listPrefix(ctx, digestPrefix)
+	if err != nil {
+		return Backup{}, fmt.Errorf("list stream keys: %w", err)
+	}
+	for _, entry := range entries {
+		stream := strings.TrimPrefix(string(entry.Key), digestPrefix)
+		if backup.KeyDigests[stream], err = decodeValue[[]byte](entry.Key, entry.Value); err != nil {
+			return Backup{}, err
+		}
+	}
+	return backup, nil
+}
+
+func (b Backup) checkContents(now time.Time) error {
+	if b.Version != FormatVersion {
+		return fmt.Errorf("backup has format version %d, expected %d", b.Version, FormatVersion)
+	}
+	if now.Before(b.CreatedAt) {
+		return fmt.Errorf("this host's clock shows %v, which is before the backup's creation at %v", now, b.CreatedAt)
+	}
+	for stream, digest := range b.KeyDigests {
+		if folded, err := api.ParseStreamName(stream); err != nil || folded != stream || len(digest) != sha256.Size {
+			return fmt.Errorf("backup has an invalid name or key digest for stream %.80q", stream)
+		}
+	}
+	return nil
+}
+
+// RestoreBackup starts a new generation. It deletes all stream records and members, and adds the
+// keys of backup for the streams that have none. It refuses while a node holds its lease.
+//
+// The number floor is now in microseconds, and no stream uses a million numbers a second. So the
+// floor is above every earlier number without knowledge of any: also for streams that backup
+// lacks, and when one backup is restored twice. See journal/etcd-restore.md.
+func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup Backup) (Generation, error) {
+	if err := backup.checkContents(now); err != nil {
+		return Generation{}, err
+	}
+	generation := Generation{ID: rand.Text(), NumberFloor: uint64(now.UnixMicro())}
+	if err := m.clearRecords(ctx, generation); err != nil {
+		return Generation{}, err
+	}
+	for streams := range slices.Chunk(slices.Sorted(maps.Keys(backup.KeyDigests)), restoreBatchSize) {
+		var writes []clientv3.Op
+		for _, stream := range streams {
+			key := digestPrefix + stream
+			isAbsent := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", 0)}
+			writes = append(writes, clientv3.OpTxn(isAbsent, []clientv3.Op{clientv3.OpPut(key, encodeValue(backup.KeyDigests[stream]))}, nil))
+		}
+		if _, err := m.client.endpoints.commitOperations(ctx, writes...); err != nil {
+			return Generation{}, fmt.Errorf("write stream keys; repeat the restore: %w", err)
+		}
+	}
+	if _, err := m.client.endpoints.commitOperations(ctx, clientv3.OpPut(generationKey, encodeValue(generation))); err != nil {
+		return Generation{}, fmt.Errorf("write generation; repeat the restore: %w", err)
+	}
+	return generation, nil
+}
+
+func (m *Maintenance) clearRecords(ctx context.Context, next Generation) error {
+	current, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
+	if err != nil {
+		return err
+	}
+	// A generation that cannot be decoded is what an interrupted restore leaves.
+	if previous, err := decodeRead[Generation](current.Responses[0]); err == nil && previous.NumberFloor >= next.NumberFloor {
+		return fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
+	}
+	response, err := callEtcd(ctx, m.client.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix()).Then(
+			clientv3.OpPut(generationKey, restoringGenerationValue),
+			clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
+			clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),
+			clientv3.OpDelete(memberPrefix, clientv3.WithPrefix()),
+		).Else(clientv3.OpGet(leasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))).Commit()
+	})
+	if err != nil {
+		return fmt.Errorf("delete stream records: %w", err)
+	}
+	if !response.Succeeded {
+		leases := response.Responses[0].GetResponseRange()
+		return fmt.Errorf("%d nodes, such as %q, use this etcd; stop all servers and directory nodes and wait %d s: %w",
+			leases.Count, strings.TrimPrefix(string(leases.Kvs[0].Key), leasePrefix), leaseTTLSeconds, ErrMemberLive)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// EtcdMember is one member of the etcd cluster.
+type EtcdMember struct {
+	// Name is "" until the member has started.
+	Name    string
+	PeerURL string
+	id      uint64
+}
+
+// ListEtcdMembers returns the members of the etcd cluster, ascending by PeerURL.
+func (m *Maintenance) ListEtcdMembers(ctx context.Context) ([]EtcdMember, error) {
+	response, err := callEtcd(ctx, m.client.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.MemberListResponse, error) {
+		return client.MemberList(ctx)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list etcd members: %w", err)
+	}
+	return convertEtcdMembers(response.Members), nil
+}
+
+// AddEtcdMember announces a member at peerURL, and returns all members.
+func (m *Maintenance) AddEtcdMember(ctx context.Context, peerURL string) ([]EtcdMember, error) {
+	if _, err := m.ListEtcdMembers(ctx); err != nil { // It also finds a member that answers.
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := m.getPreferredClient().MemberAdd(ctx, []string{peerURL})
+	if err != nil {
+		return nil, fmt.Errorf("add etcd member %q: %w", peerURL, err)
+	}
+	return convertEtcdMembers(response.Members), nil
+}
+
+// RemoveEtcdMember removes the member with the given name or peer URL.
+func (m *Maintenance) RemoveEtcdMember(ctx context.Context, nameOrURL string) error {
+	members, err := m.ListEtcdMembers(ctx)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(members, func(member EtcdMember) bool { return member.Name == nameOrURL || member.PeerURL == nameOrURL })
+	if index < 0 {
+		return fmt.Errorf("etcd has no member with the name or peer URL %q", nameOrURL)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if _, err := m.getPreferredClient().MemberRemove(ctx, members[index].id); err != nil {
+		return fmt.Errorf("remove etcd member %q: %w", nameOrURL, err)
+	}
+	return nil
+}
+
+// getPreferredClient is for requests that are not safe to repeat.
+func (m *Maintenance) getPreferredClient() *clientv3.Client {
+	return m.client.endpoints.clients[m.client.endpoints.preferred.Load()]
+}
+
+func convertEtcdMembers(messages []*etcdserverpb.Member) []EtcdMember {
+	members := make([]EtcdMember, len(messages))
+	for index, message := range messages {
+		members[index] = EtcdMember{Name: message.Name, PeerURL: strings.Join(message.PeerURLs, ","), id: message.ID}
+	}
+	slices.SortFunc(members, func(a, b EtcdMember) int { return strings.Compare(a.PeerURL, b.PeerURL) })
+	return members
+}

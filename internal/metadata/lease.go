@@ -1,0 +1,134 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	failureLogInterval = 30 * time.Second
+	revokeTimeout      = time.Second
+)
+
+// ErrDuplicateID indicates that two running processes have one node ID.
+var ErrDuplicateID = errors.New("each node needs an id of its own")
+
+// Resign makes Run revoke the lease when its context ends, so that other nodes see the exit at
+// once. Call it at most once.
+func (c *Client) Resign() { close(c.resigned) }
+
+func (c *Client) isRegistered() bool { return isClosed(c.registered) }
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// holdLease keeps this process registered. Its only error is ErrDuplicateID.
+func (c *Client) holdLease(ctx context.Context) error {
+	var lease clientv3.LeaseID
+	isPublished, wasPublished := false, false
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	for {
+		sentAt := time.Now()
+		renewed, err := c.renewLease(ctx, lease)
+		if err == nil && (renewed != lease || !isPublished) {
+			lease = renewed
+			err = c.publishMember(ctx, lease, wasPublished)
+			isPublished, wasPublished = err == nil, wasPublished || err == nil
+		}
+		delay := retryDelay
+		switch {
+		case err == nil:
+			c.lastContact.Store(&sentAt)
+			delay = LeaseRenewalInterval
+		case errors.Is(err, ErrDuplicateID):
+			return err
+		case ctx.Err() == nil:
+			failureLog.Do(func() { c.logger.Warn("etcd lease renewal failed", "error", err) })
+		}
+		select {
+		case <-ctx.Done():
+			if isClosed(c.resigned) {
+				c.revokeLease(context.WithoutCancel(ctx), lease)
+			}
+			return nil
+		case <-c.selfChanged:
+			isPublished = false
+		case <-time.After(delay):
+		}
+	}
+}
+
+// renewLease returns lease, or a new lease if it is absent or has expired. It always tries the
+// nearest member first, so requests return there after that member recovers.
+func (c *Client) renewLease(ctx context.Context, lease clientv3.LeaseID) (clientv3.LeaseID, error) {
+	return callEtcdFrom(ctx, c.endpoints, 0, func(ctx context.Context, client *clientv3.Client) (clientv3.LeaseID, error) {
+		if lease != clientv3.NoLease {
+			if _, err := client.KeepAliveOnce(ctx, lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+				return lease, err
+			}
+		}
+		granted, err := client.Grant(ctx, leaseTTLSeconds)
+		if err != nil {
+			return clientv3.NoLease, err
+		}
+		return granted.ID, nil
+	})
+}
+
+func (c *Client) revokeLease(ctx context.Context, lease clientv3.LeaseID) {
+	ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
+	defer cancel()
+	// After an error the lease expires by itself.
+	_, _ = callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.LeaseRevokeResponse, error) {
+		return client.Revoke(ctx, lease)
+	})
+}
+
+// publishMember registers this process. A starting process replaces a predecessor that no longer
+// answers, without waiting for its lease to expire. A process that wasPublished replaces nothing.
+func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, wasPublished bool) error {
+	self := c.self.Load()
+	memberKey, leaseKey := memberPrefix+string(self.ID), leasePrefix+string(self.ID)
+	current, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey), clientv3.OpGet(memberKey), clientv3.OpGet(leaseKey))
+	if err != nil {
+		return err
+	}
+	if err := c.checkGeneration(current.Responses[0]); err != nil {
+		return err
+	}
+	var leaseRevision int64
+	if leases := current.Responses[2].GetResponseRange().Kvs; len(leases) > 0 {
+		leaseRevision = leases[0].ModRevision
+		holder, err := decodeRead[cluster.Member](current.Responses[1])
+		if err != nil {
+			return err
+		}
+		if holder.BootID != self.BootID && (wasPublished || (c.isRunning != nil && c.isRunning(ctx, holder))) {
+			return fmt.Errorf("id %q is in use by the %s at %s: %w", self.ID, holder.Role, holder.PeerAddress, ErrDuplicateID)
+		}
+	}
+	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leaseKey), "=", leaseRevision)).Then(
+			clientv3.OpPut(memberKey, encodeValue(self)),
+			clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease)),
+		).Commit()
+	})
+	if err == nil && !response.Succeeded {
+		return fmt.Errorf("registration of id %q changed after revision %d", self.ID, leaseRevision)
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const drainPollInterval = 50 * time.Millisecond
+
+// drainState is the progress of a server's only drain.
+type drainState struct {
+	started      chan struct{}
+	markStarted  func()
+	viewersMoved atomic.Bool
+	windowCopied atomic.Bool
+}
+
+func newDrainState() *drainState {
+	started := make(chan struct{})
+	return &drainState{started: started, markStarted: sync.OnceFunc(func() { close(started) })}
+}
+
+// StartDrain implements admin.Server.
+func (s *server) StartDrain() { s.drain.markStarted() }
+
+// GetState implements admin.Server.
+func (s *server) GetState() api.NodeState {
+	select {
+	case <-s.drain.started:
+	default:
+		return api.NodeServing
+	}
+	if s.drain.viewersMoved.Load() && s.drain.windowCopied.Load() {
+		return api.NodeDrained
+	}
+	return api.NodeDraining
+}
+
+func (s *server) checkHealth() error {
+	if state := s.GetState(); state != api.NodeServing {
+		return errors.New("server is " + string(state))
+	}
+	return nil
+}
+
+// runDrain hands over viewers, ownership and the window after StartDrain. It has no timeout: the
+// server keeps serving whatever no other server can take.
+func (s *server) runDrain(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-s.drain.started:
+	}
+	s.Logger.Info("drain started")
+	s.metadata.SetDraining()
+	var parts errgroup.Group
+	runPart := func(drain func(context.Context) error, finished *atomic.Bool) {
+		parts.Go(func() error {
+			err := drain(ctx)
+			finished.Store(err == nil)
+			return err
+		})
+	}
+	runPart(s.delivery.Drain, &s.drain.viewersMoved)
+	runPart(s.ingest.Drain, &s.drain.windowCopied)
+	if parts.Wait() == nil { // A part fails only when ctx ends.
+		s.Logger.Info("drain finished")
+	}
+	return nil
+}
+
+// waitForDrain starts the drain and waits for it. It does not wait for a part that needs more
+// servers than remain in service, so a whole cluster stops without delay.
+func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error {
+	s.StartDrain()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		otherCount := s.countRemainingServers()
+		hasViewers, hasWindow := !s.drain.viewersMoved.Load(), !s.drain.windowCopied.Load()
+		if (!hasViewers || otherCount < 1) && (!hasWindow || otherCount < 2) {
+			if hasViewers || hasWindow {
+				s.Logger.Warn("too few servers remain for a drain; the window stays in data-dir", "remaining_servers", otherCount)
+			}
+			return nil
+		}
+		if !timing.SleepFor(ctx, drainPollInterval) {
+			return fmt.Errorf("drain-timeout of %v has passed with %d viewers left (window copied: %t); "+
+				"other servers take over as after a crash, and the window stays in data-dir", timeout, s.delivery.GetLoad().ViewerCount, !hasWindow)
+		}
+	}
+}
+
+// countRemainingServers includes crashed servers, which may return in time.
+func (s *server) countRemainingServers() (count int) {
+	for _, other := range s.metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
+		if !other.Draining && other.ID != s.self.ID {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// OpenMaintenance reaches etcd with the credentials of a node. The caller must close the result.
+func OpenMaintenance(settings config.EtcdAccess) (*metadata.Maintenance, error) {
+	if err := settings.CheckSettings(); err != nil {
+		return nil, err
+	}
+	m := &member{Environment: Environment{}.applyDefaults("maintenance")}
+	var err error
+	if settings.EtcdTLS.CAFile == "" {
+		if m.secrets, err = config.ReadSecretFile("secret-file", settings.SecretFile); err != nil {
+			return nil, err
+		}
+	}
+	etcdTLS, err := m.loadMutualTLS("etcd-", settings.EtcdTLS)
+	if err != nil {
+		return nil, err
+	}
+	return metadata.NewMaintenance(metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: m.Dial, Logger: m.Logger})
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"cmp"
+	"runtime/debug"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// GetVersion returns the module version that the Go toolchain has recorded in the executable.
+func GetVersion() string {
+	if info, found := debug.ReadBuildInfo(); found {
+		return cmp.Or(info.Main.Version, "(devel)")
+	}
+	return "(devel)"
+}
+
+func (m *member) addGauge(name, help string, labels prometheus.Labels, getValue func() float64) {
+	promauto.With(m.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "bitlark_node_" + name, Help: help, ConstLabels: labels}, getValue)
+}
+
+func (m *member) registerMetrics() {
+	labels := prometheus.Labels{"id": string(m.self.ID), "role": string(m.self.Role), "region": m.self.Region, "version": GetVersion()}
+	m.addGauge("info", "Always 1; the labels describe the node.", labels, func() float64 { return 1 })
+	m.addGauge("etcd_contact_age_seconds", "Time since etcd last confirmed this node's lease.", nil,
+		func() float64 { return time.Since(m.metadata.GetLastContact()).Seconds() })
+	if m.self.Role == cluster.RoleServer {
+		m.addGauge("capacity_bps", "Configured egress capacity in bit/s.", nil, func() float64 { return float64(m.self.CapacityBps) })
+	}
+}
+
+func (s *server) registerDrainMetric() {
+	s.addGauge("draining", "1 while the server is draining or drained.", nil, func() float64 {
+		if s.GetState() == api.NodeServing {
+			return 0
+		}
+		return 1
+	})
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/ioutil"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// A server keeps its metadata.Position in data-dir, so that it refuses to start against an etcd
+// that was emptied or rolled back. See journal/etcd-restore.md.
+const (
+	positionFileName     = "etcd-position.json"
+	positionSaveInterval = 10 * time.Second
+)
+
+// readPosition returns the zero Position for a new data-dir. So it does for a damaged file, which
+// is no worse than a lost disk.
+func readPosition(path string) (position metadata.Position, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return position, fmt.Errorf("data-dir: %w", err)
+	}
+	if json.Unmarshal(content, &position) != nil {
+		position = metadata.Position{}
+	}
+	return position, nil
+}
+
+// savePositions writes the position whenever it has changed, and a last time when ctx ends.
+func (s *server) savePositions(ctx context.Context, path string) {
+	var saved metadata.Position
+	saveChange := func() {
+		if current := s.metadata.GetPosition(); current != saved {
+			if err := writePosition(path, current); err != nil {
+				s.Logger.Warn("etcd position not saved", "error", err)
+			}
+			saved = current
+		}
+	}
+	defer saveChange()
+	for ok := true; ok; ok = timing.SleepFor(ctx, positionSaveInterval) {
+		saveChange()
+	}
+}
+
+func writePosition(path string, position metadata.Position) error {
+	content, err := json.Marshal(position)
+	if err != nil {
+		return err
+	}
+	if err := ioutil.WriteAndSyncFile(path+".tmp", content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/signature"
+)
+
+// errStopped ends the services of a node that was asked to stop.
+var errStopped = errors.New("node has stopped on request")
+
+// runServices registers the node in etcd, and then runs its services and serves handler. Once
+// StopRequested is closed it calls handOver, and lets running requests finish before it returns.
+func (m *member) runServices(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
+	if len(m.privateStreams) > 0 {
+		handler = signature.NewGuard(m.playbackSecrets, m.privateStreams, handler)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.network.Run(groupContext) })
+	group.Go(func() error { return m.serveBootID(groupContext) })
+	group.Go(func() error { return m.metadata.Run(groupContext) })
+	group.Go(func() error {
+		registrationContext, cancel := m.withStopRequest(groupContext)
+		defer cancel()
+		if m.metadata.WaitForRegistration(registrationContext) != nil {
+			return errStopped
+		}
+		for _, service := range m.services {
+			group.Go(func() error { return service(groupContext) })
+		}
+		m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
+		return m.servePublic(groupContext, handler, handOver)
+	})
+	if err := group.Wait(); !errors.Is(err, errStopped) && ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// servePublic never returns nil.
+func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return httpserver.Serve(groupContext, m.publicListener, handler, httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
+	})
+	group.Go(func() error {
+		select {
+		case <-groupContext.Done():
+			return errStopped
+		case <-m.StopRequested:
+		}
+		if err := handOver(groupContext); err != nil {
+			return err
+		}
+		m.metadata.Resign()
+		return errStopped
+	})
+	return group.Wait()
+}
+
+// withStopRequest returns a context that also ends when StopRequested is closed.
+func (m *member) withStopRequest(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-m.StopRequested:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}

@@ -1,0 +1,92 @@
+// The dashboard's time series. Directory nodes keep none, so they start when the page opens.
+
+/**
+ * @typedef {{id: string, state: string, capacity_bps: number, reserved_bps: number, viewer_count: number,
+ *   replica_count: number, held_stream_count: number, unrepaired_count: number, refusal_total: number, gap_total: number,
+ *   failover_total: number, lag_seconds_total: number, delivery_total: number}} ServerStatus
+ * @typedef {{id: string, state: string, lookup_total: number, spill_total: number, refusal_total: number}} DirectoryStatus
+ * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[]}} RegionStatus
+ * @typedef {{stream: string, viewer_count: number, replica_count: number}} StreamAudience
+ * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[]}} ClusterStatus
+ * @typedef {{owner: string, backup: string, replicas: {server: string, viewer_count: number}[]}} StreamStatus
+ * @typedef {{time: number, viewerCount: number, load: number, lookupRate: number, spillRate: number, refusalRate: number,
+ *   lagSeconds: number, failoverCount: number, streams: Map<string, StreamAudience>}} Sample
+ */
+
+export const HISTORY_MILLISECONDS = 5 * 60 * 1000;
+/** The mean lag covers several segment durations, because deliveries come in bursts. */
+const LAG_MILLISECONDS = 8000;
+
+/**
+ * @template T
+ * @param {T[]} items
+ * @param {(item: T) => number} getValue
+ */
+export function sumValues(items, getValue) {
+  return items.reduce((sum, item) => sum + getValue(item), 0);
+}
+
+/** @param {{state: string}} node */
+export function isAnswering(node) {
+  return node.state !== "silent" && node.state !== "down";
+}
+
+/**
+ * Returns the reserved share of the capacity of the servers that answer.
+ * @param {ServerStatus[]} servers
+ */
+export function computeLoad(servers) {
+  const answering = servers.filter(isAnswering);
+  return sumValues(answering, (server) => server.reserved_bps) / (sumValues(answering, (server) => server.capacity_bps) || 1);
+}
+
+export class ClusterHistory {
+  /** @type {Sample[]} Ascending by time. */
+  samples = [];
+  /** @type {Map<string, number>} The last value of each counter of each node. */
+  #counters = new Map();
+  /** @type {{time: number, seconds: number, count: number}[]} */
+  #lags = [];
+
+  /** @param {ClusterStatus} status */
+  addStatus(status) {
+    const time = Date.parse(status.time);
+    const previous = this.samples.at(-1);
+    if (time === previous?.time) {
+      return; // The directory node has answered from its cache.
+    }
+    const seconds = previous ? (time - previous.time) / 1000 : Infinity;
+    const servers = status.regions.flatMap((region) => region.servers);
+    const directories = status.regions.flatMap((region) => region.directories);
+    this.#lags = this.#lags.filter((lag) => time - lag.time < LAG_MILLISECONDS);
+    this.#lags.push({ time, seconds: this.#sumIncreases(servers, "lag_seconds_total"), count: this.#sumIncreases(servers, "delivery_total") });
+    this.samples = this.samples.filter((sample) => sample.time < time && time - sample.time <= HISTORY_MILLISECONDS);
+    this.samples.push({
+      time,
+      viewerCount: sumValues(servers, (server) => server.viewer_count),
+      load: computeLoad(servers),
+      lookupRate: this.#sumIncreases(directories, "lookup_total") / seconds,
+      spillRate: this.#sumIncreases(directories, "spill_total") / seconds,
+      refusalRate: this.#sumIncreases([...servers, ...directories], "refusal_total") / seconds,
+      lagSeconds: sumValues(this.#lags, (lag) => lag.seconds) / (sumValues(this.#lags, (lag) => lag.count) || 1),
+      failoverCount: sumValues(servers, (server) => server.failover_total),
+      streams: new Map(status.top_streams.map((audience) => [audience.stream, audience])),
+    });
+  }
+
+  /**
+   * Returns the growth of a counter since each node's last answer. A lower value means a restart.
+   * @template {{id: string, state: string}} Node
+   * @param {Node[]} nodes
+   * @param {keyof Node & string} counter
+   */
+  #sumIncreases(nodes, counter) {
+    return sumValues(nodes.filter(isAnswering), (node) => {
+      const key = `${node.id} ${counter}`;
+      const value = Number(node[counter]);
+      const previous = this.#counters.get(key) ?? value;
+      this.#counters.set(key, value);
+      return value < previous ? value : value - previous;
+    });
+  }
+}

@@ -1,0 +1,157 @@
+// Builds the dashboard's elements. Names from the cluster only ever become text nodes.
+
+import { computeLoad, isAnswering, sumValues } from "./dashboard-history.js";
+
+/** @import {Sample, RegionStatus, ServerStatus, StreamStatus} from "./dashboard-history.js" */
+/** @typedef {{className: string, getValue: (sample: Sample) => number}} Series */
+
+const MIN_CHART_MILLISECONDS = 30 * 1000;
+const MAX_STREAM_ROWS = 8;
+/** A region with more servers shows only their load bars. */
+const MAX_LABELLED_SERVERS = 12;
+
+/** @param {number} value */
+const formatCount = (value) => Math.round(value).toLocaleString("en");
+/** @param {number} share */
+const formatShare = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** @param {Sample[]} samples */
+function getChartSpan(samples) {
+  return Math.max(samples[samples.length - 1].time - samples[0].time, MIN_CHART_MILLISECONDS);
+}
+
+/**
+ * Draws each series from 0 to its own maximum, with the newest sample at the right edge.
+ * @param {Sample[]} samples
+ * @param {Series[]} seriesList
+ */
+function createChart(samples, ...seriesList) {
+  const namespace = "http://www.w3.org/2000/svg";
+  const chart = document.createElementNS(namespace, "svg");
+  chart.setAttribute("class", "chart");
+  chart.setAttribute("viewBox", "0 -4 100 108");
+  chart.setAttribute("preserveAspectRatio", "none");
+  const span = getChartSpan(samples);
+  const endTime = samples[samples.length - 1].time;
+  for (const { className, getValue } of seriesList) {
+    const maximum = Math.max(...samples.map(getValue)) || 1;
+    const line = document.createElementNS(namespace, "polyline");
+    line.setAttribute("class", className);
+    line.setAttribute("points", samples.map((sample) => `${100 - (100 * (endTime - sample.time)) / span},${100 - (100 * getValue(sample)) / maximum}`).join(" "));
+    chart.append(line);
+  }
+  return chart;
+}
+
+/** @param {Sample[]} samples */
+export function createTotals(samples) {
+  /** @type {[string, string, Series["getValue"], (value: number) => string][]} */
+  const totals = [
+    ["Viewers", "viewers", (sample) => sample.viewerCount, formatCount],
+    ["Load", "viewers", (sample) => sample.load, formatShare],
+    ["Lookups/s", "viewers", (sample) => sample.lookupRate, formatCount],
+    ["Spills/s", "replicas", (sample) => sample.spillRate, formatCount],
+    ["Refusals/s", "problem", (sample) => sample.refusalRate, formatCount],
+    ["Mean lag", "viewers", (sample) => sample.lagSeconds, (seconds) => `${formatCount(1000 * seconds)} ms`],
+    ["Failovers", "problem", (sample) => sample.failoverCount, formatCount],
+  ];
+  return totals.map(([label, className, getValue, formatValue]) => createElement("div", "panel",
+    createElement("p", "detail", label),
+    createElement("p", "value", formatValue(getValue(samples[samples.length - 1]))),
+    createChart(samples, { className, getValue })));
+}
+
+/**
+ * @param {string} stream
+ * @returns {Series[]}
+ */
+function listStreamSeries(stream) {
+  return [
+    { className: "viewers", getValue: (sample) => sample.streams.get(stream)?.viewer_count ?? 0 },
+    { className: "replicas", getValue: (sample) => sample.streams.get(stream)?.replica_count ?? 0 },
+  ];
+}
+
+/**
+ * @param {Sample[]} samples
+ * @param {string} selectedStream
+ */
+export function createStreamRows(samples, selectedStream) {
+  return [...samples[samples.length - 1].streams.values()].slice(0, MAX_STREAM_ROWS).map((audience) => {
+    const row = createElement("tr", audience.stream === selectedStream ? "selected" : "",
+      createElement("td", "", createElement("button", "", audience.stream)),
+      createElement("td", "viewers", formatCount(audience.viewer_count)),
+      createElement("td", "replicas", formatCount(audience.replica_count)),
+      createElement("td", "", createChart(samples, ...listStreamSeries(audience.stream))));
+    row.dataset.stream = audience.stream;
+    return row;
+  });
+}
+
+/**
+ * @param {Sample[]} samples
+ * @param {string} stream
+ */
+export function createStreamChart(samples, stream) {
+  const seriesList = listStreamSeries(stream);
+  const peaks = seriesList.map(({ className, getValue }) =>
+    createElement("span", className, `${formatCount(Math.max(...samples.map(getValue)))} ${className}`));
+  return [
+    createElement("p", "axis", ...peaks),
+    createChart(samples, ...seriesList),
+    createElement("p", "axis detail", createElement("span", "", `${formatCount(getChartSpan(samples) / 1000)} s ago`), createElement("span", "", "now")),
+  ];
+}
+
+/**
+ * @param {ServerStatus} server
+ * @param {StreamStatus | undefined} placement
+ */
+function createServer(server, placement) {
+  const replica = placement?.replicas.find((candidate) => candidate.server === server.id);
+  const role = (server.id === placement?.owner && "owner") || (server.id === placement?.backup && "backup") || (replica && "replica") || "";
+  const meter = createElement("meter", "");
+  Object.assign(meter, { low: 0.7, high: 0.85, optimum: 0, value: server.reserved_bps / server.capacity_bps });
+  const element = createElement("div", `server ${server.state} ${role && "holder"}`,
+    createElement("p", "detail", server.id),
+    createElement("p", isAnswering(server) ? "" : "problem", server.state === "serving" ? `${formatCount(server.viewer_count)} viewers` : server.state),
+    meter,
+    createElement("p", "detail replicas", role ? `${role} ${formatCount(replica?.viewer_count ?? 0)}` : "\u00a0"));
+  element.title = [
+    `${server.id}: ${server.state}`,
+    `${formatShare(meter.value)} of ${formatCount(server.capacity_bps / 1e6)} Mbit/s`,
+    `${server.viewer_count} viewers, ${server.replica_count} replicas`,
+    `owner or backup of ${server.held_stream_count} streams, ${server.unrepaired_count} segments unrepaired`,
+    `${server.refusal_total} refusals, ${server.gap_total} gaps and ${server.failover_total} failovers since its start`,
+  ].join("\n");
+  return element;
+}
+
+/**
+ * @param {RegionStatus} region
+ * @param {StreamStatus | undefined} placement
+ */
+export function createRegion(region, placement) {
+  const { servers, directories } = region;
+  const missing = directories.filter((node) => !isAnswering(node));
+  return createElement("div", "panel",
+    createElement("div", "axis",
+      createElement("h2", "", region.name),
+      createElement("p", "", `${formatCount(sumValues(servers, (server) => server.viewer_count))} viewers, ${formatShare(computeLoad(servers))} load`)),
+    createElement("div", servers.length > MAX_LABELLED_SERVERS ? "servers compact" : "servers", ...servers.map((server) => createServer(server, placement))),
+    createElement("p", "detail", `${directories.length - missing.length} of ${directories.length} directory nodes up`),
+    ...missing.map((node) => createElement("p", "detail problem", `${node.id} is ${node.state}`)));
+}

@@ -1,0 +1,107 @@
+// Polls the admin API once a second and shows the result.
+
+import { ClusterHistory } from "./dashboard-history.js";
+import { createRegion, createStreamChart, createStreamRows, createTotals } from "./dashboard-view.js";
+
+/** @import {ClusterStatus, StreamStatus} from "./dashboard-history.js" */
+
+const POLL_MILLISECONDS = 1000;
+const REQUEST_TIMEOUT_MILLISECONDS = 8000;
+const TOKEN_KEY = "bitlark-admin-token";
+
+/** @param {string} selector */
+function getElement(selector) {
+  return /** @type {HTMLElement} */ (document.querySelector(selector));
+}
+
+class UnauthorizedError extends Error {}
+
+/** @param {string} path */
+async function fetchAdminDocument(path) {
+  const response = await fetch(`/v1/admin/${path}`, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
+  });
+  if (!response.ok) {
+    throw response.status === 401 ? new UnauthorizedError() : new Error(`status ${response.status}`);
+  }
+  return response.json();
+}
+
+class Dashboard {
+  #history = new ClusterHistory();
+  /** The stream that the operator has clicked, or "" to follow the largest one. */
+  #chosenStream = "";
+
+  constructor() {
+    getElement("#sign-in").addEventListener("submit", (event) => {
+      event.preventDefault();
+      const input = /** @type {HTMLInputElement} */ (getElement("#token"));
+      this.#setToken(input.value.trim(), "");
+      input.value = "";
+    });
+    getElement("#sign-out").addEventListener("click", () => this.#setToken("", ""));
+    // The rows are replaced each second, which would swallow a click between press and release.
+    for (const type of ["pointerdown", "click"]) {
+      getElement("#stream-rows").addEventListener(type, (event) => {
+        this.#chosenStream = /** @type {Element} */ (event.target).closest("tr")?.dataset.stream ?? this.#chosenStream;
+      });
+    }
+    this.#setToken(sessionStorage.getItem(TOKEN_KEY) ?? "", "");
+  }
+
+  async pollForever() {
+    for (;;) {
+      const nextPoll = new Promise((resolve) => setTimeout(resolve, POLL_MILLISECONDS));
+      if (sessionStorage.getItem(TOKEN_KEY)) {
+        await this.#refreshPage().catch((error) => this.#showFailure(error));
+      }
+      await nextPoll;
+    }
+  }
+
+  /**
+   * @param {string} token "" signs out.
+   * @param {string} notice
+   */
+  #setToken(token, notice) {
+    sessionStorage.setItem(TOKEN_KEY, token);
+    getElement("#sign-in").hidden = token !== "";
+    getElement("#sign-out").hidden = token === "";
+    getElement("main").hidden = true;
+    getElement("#notice").textContent = notice;
+  }
+
+  /** @param {Error} error */
+  #showFailure(error) {
+    if (error instanceof UnauthorizedError) {
+      this.#setToken("", "The admin token is not valid.");
+      return;
+    }
+    getElement("main").classList.add("outdated");
+    getElement("#notice").textContent = `This directory node does not answer (${error.message}). Every other one has the same dashboard.`;
+  }
+
+  async #refreshPage() {
+    /** @type {ClusterStatus} */
+    const status = await fetchAdminDocument("status");
+    this.#history.addStatus(status);
+    const streams = status.top_streams.map((audience) => audience.stream);
+    const stream = streams.includes(this.#chosenStream) ? this.#chosenStream : (streams[0] ?? "");
+    /** @type {StreamStatus | undefined} The stream may have ended in the meantime. */
+    const placement = stream ? await fetchAdminDocument(`streams/${stream}`).catch(() => undefined) : undefined;
+
+    const samples = this.#history.samples;
+    getElement("#totals").replaceChildren(...createTotals(samples));
+    getElement("#stream-rows").replaceChildren(...createStreamRows(samples, stream));
+    getElement("#stream-title").textContent = stream || "No stream is live";
+    getElement("#stream-chart").replaceChildren(...(stream ? createStreamChart(samples, stream) : []));
+    getElement("#legend").textContent = `Bars show reserved egress. ${stream && `Outlined servers hold ${stream}, with their role and their viewers of it.`}`;
+    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement)));
+    getElement("#notice").textContent = "";
+    getElement("main").classList.remove("outdated");
+    getElement("main").hidden = !sessionStorage.getItem(TOKEN_KEY);
+  }
+}
+
+new Dashboard().pollForever();
