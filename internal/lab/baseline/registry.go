@@ -77,7 +77,7 @@ func listPolicies() map[string]configureFunc {
 	return map[string]configureFunc{
 		ProductPolicy: definePolicy(placement.DefaultSettings(), placement.NewPolicy),
 		"score": definePolicy(
-			scoreSettings{PollInterval: time.Second, HolderBonus: 2, MaxLoad: 0.9, Sources: SourcesRegional},
+			scoreSettings{PollInterval: time.Second, HolderBonus: 1, MaxLoad: 0.9, Sources: SourcesRegional},
 			func(self cluster.Member, settings scoreSettings) placement.Policy {
 				return newPolicy(self, settings.Sources, &scoreBalancer{settings})
 			}),
@@ -87,7 +87,7 @@ func listPolicies() map[string]configureFunc {
 				return newPolicy(self, settings.Sources, &boundedLoadBalancer{settings, hashRing{pointsPerServer: haproxyPointsPerServer}})
 			}),
 		"dispersion": definePolicy(
-			dispersionSettings{Dispersion: 0, PollInterval: time.Second, MaxLoad: 0.8, Sources: SourcesRegional},
+			dispersionSettings{Dispersion: 30, PollInterval: time.Second, MaxLoad: 0.8, Sources: SourcesRegional},
 			func(self cluster.Member, settings dispersionSettings) placement.Policy {
 				return newPolicy(self, settings.Sources, &dispersionBalancer{settings, hashRing{pointsPerServer: trafficRouterPointsPerServer}})
 			}),
