@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"slices"
@@ -49,20 +48,9 @@ type forwarder struct {
 
 func newForwarder(service *Service) *forwarder {
 	return &forwarder{
-		Service: service,
-		slots:   make(chan struct{}, maxForwardedRequests),
-		transport: &http.Transport{
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				server, _, err := net.SplitHostPort(address)
-				if err != nil {
-					return nil, err
-				}
-				return service.options.Network.Dial(ctx, cluster.NodeID(server), HTTPProtocol)
-			},
-			MaxIdleConnsPerHost: 8,
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
-		},
+		Service:   service,
+		slots:     make(chan struct{}, maxForwardedRequests),
+		transport: service.options.Network.NewHTTPTransport(HTTPProtocol),
 	}
 }
 

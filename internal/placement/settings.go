@@ -37,7 +37,7 @@ type Settings struct {
 	SlotCredits bool
 	// NearbyHolderRoundTrip, if positive, sends the first viewers of a stream without a local
 	// replica to a region within this round trip. 30 ms saves about a fifth of the copy traffic. It
-	// is off because those viewers join about 100 ms later and their bytes cross regions instead.
+	// is off because it adds 70 ms to the background join p99, and the bytes cross regions anyway.
 	// Turn it on if server egress is scarcer than that. See journal/small-stream-replicas.md.
 	NearbyHolderRoundTrip time.Duration
 }
