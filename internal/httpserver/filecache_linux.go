@@ -4,8 +4,6 @@ import (
 	"os"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // journal/plain-write-path.md explains these values.
@@ -14,10 +12,10 @@ const (
 	minSendCount = 12
 	// fileLifetime covers the live deliveries of one segment.
 	fileLifetime = 3 * time.Second
-	// maxEntryCount bounds the bodies that are counted; the other two bound the files.
+	// maxEntryCount bounds the bodies that are counted.
 	maxEntryCount = 8192
-	maxFileCount  = 256
-	maxFileBytes  = 256 << 20
+	// maxFileBytes also bounds the descriptors, to 128.
+	maxFileBytes = 128 * hugePageSize
 )
 
 // fileKey identifies a body by its memory, which the key keeps from being reused.
@@ -29,7 +27,7 @@ type fileKey struct {
 type cachedFile struct {
 	sendCount      int
 	referenceCount int      // The senders, and 1 until the entry expires.
-	isCharged      bool     // The entry counts against maxFileCount and maxFileBytes.
+	isCharged      bool     // The entry counts against maxFileBytes.
 	file           *os.File // nil until it is complete, or if it could not be created.
 }
 
@@ -38,7 +36,6 @@ type cachedFile struct {
 type fileCache struct {
 	mu        sync.Mutex // Guards the fields below and every entry.
 	entries   map[fileKey]*cachedFile
-	fileCount int
 	fileBytes int
 }
 
@@ -58,12 +55,12 @@ func (c *fileCache) acquireFile(body []byte) (file *os.File, release func()) {
 		time.AfterFunc(fileLifetime, func() { c.expireEntry(key, entry) })
 	}
 	entry.referenceCount++
-	if entry.sendCount++; entry.sendCount == minSendCount && c.fileCount < maxFileCount && c.fileBytes+key.size <= maxFileBytes {
+	fileSize := computeFileSize(key.size)
+	if entry.sendCount++; entry.sendCount == minSendCount && c.fileBytes+fileSize <= maxFileBytes {
 		entry.isCharged = true
-		c.fileCount++
-		c.fileBytes += key.size
+		c.fileBytes += fileSize
 		c.mu.Unlock()
-		created := createMemoryFile(body)
+		created, _ := createMemoryFile(body) // Without a file the body is sent from the heap.
 		c.mu.Lock()
 		entry.file = created
 	}
@@ -82,26 +79,10 @@ func (c *fileCache) releaseEntry(size int, entry *cachedFile) {
 	entry.referenceCount--
 	isUnused := entry.referenceCount == 0 && entry.isCharged
 	if isUnused {
-		c.fileCount--
-		c.fileBytes -= size
+		c.fileBytes -= computeFileSize(size)
 	}
 	c.mu.Unlock()
 	if isUnused && entry.file != nil {
 		entry.file.Close()
 	}
-}
-
-// createMemoryFile returns nil if the process is out of descriptors or memory. The body is then
-// sent from the heap.
-func createMemoryFile(body []byte) *os.File {
-	descriptor, err := unix.MemfdCreate("segment", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil
-	}
-	file := os.NewFile(uintptr(descriptor), "segment")
-	if _, err := file.Write(body); err != nil {
-		file.Close()
-		return nil
-	}
-	return file
 }

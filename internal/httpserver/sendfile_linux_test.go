@@ -13,7 +13,16 @@ import (
 	"time"
 )
 
+func skipWithoutMemoryFiles(t *testing.T) {
+	file, err := createMemoryFile([]byte{0})
+	if err != nil {
+		t.Skip(err)
+	}
+	file.Close()
+}
+
 func TestConcurrentResponsesShareOneFile(t *testing.T) {
+	skipWithoutMemoryFiles(t)
 	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -54,6 +63,7 @@ func TestConcurrentResponsesShareOneFile(t *testing.T) {
 }
 
 func TestFileIsClosedAfterExpiryAndLastSend(t *testing.T) {
+	skipWithoutMemoryFiles(t)
 	synctest.Test(t, func(t *testing.T) {
 		cache, body := newPlainListener(nil).(plainListener).files, make([]byte, minSharedSize)
 		for range minSendCount - 1 {
@@ -68,7 +78,7 @@ func TestFileIsClosedAfterExpiryAndLastSend(t *testing.T) {
 			t.Fatalf("file in use: %v", err)
 		}
 		release()
-		if _, err := file.Stat(); !errors.Is(err, os.ErrClosed) || len(cache.entries)+cache.fileCount+cache.fileBytes != 0 {
+		if _, err := file.Stat(); !errors.Is(err, os.ErrClosed) || len(cache.entries)+cache.fileBytes != 0 {
 			t.Errorf("Stat = %v with %d entries and %d bytes, expected a closed file and an empty cache", err, len(cache.entries), cache.fileBytes)
 		}
 	})

@@ -5,8 +5,8 @@ import (
 	"io"
 )
 
-// minSharedSize is the body size from which a copy costs more than an extra system call.
-const minSharedSize = 128 << 10
+// minSharedSize is the body size from which a memory file is worth its huge page.
+const minSharedSize = 512 << 10
 
 // sharedReader tells a connection that the bytes never change, so it may keep a copy.
 type sharedReader struct {
