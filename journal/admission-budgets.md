@@ -1,0 +1,40 @@
+# Admission budgets
+
+## Problem
+
+Under overload viewers should get at least 85% of the link, no admitted viewer may starve, and viewers
+of a failed server need room that new viewers cannot take. Copying uses the same link, and is uneven: the
+owner of many streams sends far more than a leaf.
+
+## Options
+
+These were compared by arithmetic, with copying at 6% of delivered bytes, as the lab measured under
+overload.
+
+| Rule for new viewers | Consequence |
+|---|---|
+| Viewers + copying ≤ 88% | Goodput of 83%: below the target |
+| Viewers ≤ 88%, copying not counted | A server that copies 15% is overcommitted, and its viewers fall behind |
+| **Viewers ≤ 88% and viewers + copying ≤ 93%** | Chosen: an average server reaches 88%, and a busy source admits fewer |
+
+Displaced viewers go to 97% in total, so their reserve is at least 4% on every server: 26 full servers
+absorb the viewers of one. The scheduler paces at 98%, which leaves 1% for window fetches and repair on
+the fullest server.
+
+A planned move from a draining replica uses the budget for new viewers. It is optional, and should not
+spend the reserve.
+
+Copying is not refused, because a replica without a source drops its own viewers. If it grows after
+admission, the server moves viewers away until it is within 97%.
+
+## Measured
+
+| Run at 150% demand | Peak goodput | Dropped | Skipped on an adequate link |
+|---|---|---|---|
+| `overload`, scale 0.003 (4 servers), copying 2% | 89.0% | 0 | 0 |
+| `overload-slow-viewers`, scale 0.02 (24 servers at a tenth of their capacity), copying 6%, 5% slow viewers | 85.4% | 0 | 0 |
+
+## Cost
+
+A slot reserves the declared peak bitrate. A broadcast that declares none reserves the cluster maximum,
+and wastes the difference.
