@@ -68,7 +68,8 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 		defer s.storedSends.Release(1)
 		if fetched := message.GetFetched(); fetched != nil {
 			if s.options.Egress.Acquire(s.lifetime, egress.ClassRepair, int(fetched.Segment.Size), time.Now().Add(repairSendTimeout)) != nil {
-				s.metrics.droppedMessages.Inc()
+				fetched.Segment = nil // The requester tries another source, or this one later.
+				s.sendMessage(to, message, nil)
 				return
 			}
 			s.metrics.repairBytes.Add(float64(fetched.Segment.Size))

@@ -43,7 +43,7 @@ func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Su
 		repairBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_ingest_repair_bytes_total", Help: "Segment bytes that this server sent for repair."}),
 		droppedMessages: factory.NewCounter(prometheus.CounterOpts{
-			Name: "bitlark_ingest_dropped_messages_total", Help: "Messages that a full queue or a busy link dropped."}),
+			Name: "bitlark_ingest_dropped_messages_total", Help: "Messages that a full queue dropped."}),
 	}
 }
 

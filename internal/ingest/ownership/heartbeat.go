@@ -9,13 +9,15 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 )
 
-// peer is a server that this server pings: a partner in some stream, or a voter.
+// peer is a server that this server pings: a partner in some stream or a voter. It may also be a
+// source of repair.
 type peer struct {
 	nextPingAt time.Time
 	lastPingAt time.Time
 	// answeredPingAt is the send time of the newest answered ping.
 	answeredPingAt time.Time
 	roundTrip      decayingMax
+	fetchedAt      time.Time // The last answer to a repair fetch.
 	disconnected   bool
 }
 
@@ -69,7 +71,9 @@ func (n *Node) sendPings() {
 		p.lastPingAt, p.nextPingAt = n.now, n.now.Add(pingInterval-TickInterval/2)
 		n.sendMessage(id, &ingestpb.Message{Kind: &ingestpb.Message_Ping{Ping: pings[id]}}, nil)
 	}
-	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool { return n.now.Sub(p.lastPingAt) > idleStateLifetime })
+	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
+		return n.now.Sub(getLater(p.lastPingAt, p.fetchedAt)) > idleStateLifetime
+	})
 }
 
 func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {

@@ -55,7 +55,7 @@ func (s *stream) getRepairSource() cluster.NodeID {
 
 func (s *stream) advanceRepair() {
 	n, r := s.node, &s.repair
-	for len(r.fetches) > 0 && n.now.Sub(r.fetches[0].startedAt) > fetchTimeout {
+	for len(r.fetches) > 0 && n.isFetchOverdue(r.fetches[0]) {
 		s.finishFetch(0, false)
 	}
 	if s.role == roleNone {
@@ -78,6 +78,13 @@ func (s *stream) advanceRepair() {
 		n.fetchCount++
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: &ingestpb.Fetch{Epoch: key.epoch, Number: key.number}}}, nil)
 	}
+}
+
+// isFetchOverdue allows a fetch more time while its source keeps delivering others. Asking again
+// would only lengthen the queue on a slow link.
+func (n *Node) isFetchOverdue(f fetch) bool {
+	age := n.now.Sub(f.startedAt)
+	return age > maxFetchTime || min(age, n.now.Sub(n.openPeer(f.source).fetchedAt)) > fetchTimeout
 }
 
 func (r *repair) findFetch(number uint64) int {
@@ -122,6 +129,7 @@ func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 }
 
 func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, body []byte) {
+	s.node.openPeer(from).fetchedAt = s.node.now
 	index := s.repair.findFetch(answer.Number)
 	if index < 0 {
 		return

@@ -69,7 +69,9 @@ const (
 	// retention exceeds the window by the time that an acknowledgement may take to reach a client.
 	retention = segment.WindowDuration + 15*time.Second
 
+	// fetchTimeout is the silence of a repair source after which the next is asked.
 	fetchTimeout     = 3 * time.Second
+	maxFetchTime     = 15 * time.Second
 	repairRetryDelay = 2 * time.Second
 )
 
