@@ -31,8 +31,6 @@ func IdentifyContent(body []byte) Content {
 // Timing holds the instants of one HTTP exchange at the client.
 type Timing struct {
 	SentAt time.Time `json:"sent_at"`
-	// HeadersAt is when the response headers arrived. If it is zero, FinishedAt stands for it.
-	HeadersAt time.Time `json:"headers_at,omitzero"`
 	// FinishedAt is when the last byte arrived or the exchange failed.
 	FinishedAt time.Time `json:"finished_at"`
 }
@@ -51,6 +49,9 @@ type Exchange struct {
 	IsLeave bool `json:"is_leave,omitzero"`
 	// HasAfter is true if the request had an after parameter.
 	HasAfter bool `json:"has_after,omitzero"`
+	// IsMarker is true for the headers of a 200 response with a gap, whose body is still in
+	// flight. The whole response, or its failure, follows as another Exchange.
+	IsMarker bool `json:"is_marker,omitzero"`
 	// Status is 0 if no complete response arrived.
 	Status       int             `json:"status"`
 	HasRetryHint bool            `json:"has_retry_hint,omitzero"`

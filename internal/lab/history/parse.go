@@ -13,9 +13,9 @@ import (
 // The parsers share no code with the client package, so that a client bug cannot hide a server's.
 // A malformed number parses as 0, which no segment has, and the validators report it.
 
-// NewExchange describes a request to the live endpoint. response is nil if the exchange failed
+// parseExchange describes a request to the live endpoint. response is nil if the exchange failed
 // before the last byte of body.
-func NewExchange(request *http.Request, response *http.Response, body []byte, timing Timing) Exchange {
+func parseExchange(request *http.Request, response *http.Response, body []byte, timing Timing) Exchange {
 	stream, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, streamsPathPrefix), "/")
 	exchange := Exchange{
 		Timing:   timing,
@@ -34,8 +34,7 @@ func NewExchange(request *http.Request, response *http.Response, body []byte, ti
 		exchange.Discontinuity = header.Get(api.HeaderDiscontinuity) == "1"
 		exchange.Server = header.Get(api.HeaderServer)
 		exchange.HasWrongDigest = header.Get(api.HeaderDigest) != api.FormatDigest(sha256.Sum256(body))
-		first, last, _ := strings.Cut(header.Get(api.HeaderGap), "-")
-		exchange.Gap = Gap{First: parseNumber(first), Last: parseNumber(last)}
+		exchange.Gap = parseGap(header)
 	case http.StatusServiceUnavailable:
 		exchange.HasRetryHint = hasRetryHint(header)
 		var problem api.Problem
@@ -46,9 +45,9 @@ func NewExchange(request *http.Request, response *http.Response, body []byte, ti
 	return exchange
 }
 
-// NewUpload describes an upload of segmentBody. response is nil if the exchange failed before the
+// parseUpload describes an upload of segmentBody. response is nil if the exchange failed before the
 // last byte of responseBody. It returns false if request is not an upload.
-func NewUpload(request *http.Request, segmentBody []byte, response *http.Response, responseBody []byte, timing Timing) (Upload, bool) {
+func parseUpload(request *http.Request, segmentBody []byte, response *http.Response, responseBody []byte, timing Timing) (Upload, bool) {
 	// {stream}/broadcasts/{broadcast}/segments/{index}
 	parts := strings.Split(strings.TrimPrefix(request.URL.Path, streamsPathPrefix), "/")
 	if request.Method != http.MethodPut || len(parts) != 5 {
@@ -72,6 +71,11 @@ func NewUpload(request *http.Request, segmentBody []byte, response *http.Respons
 }
 
 const streamsPathPrefix = "/v1/streams/"
+
+func parseGap(header http.Header) Gap {
+	first, last, _ := strings.Cut(header.Get(api.HeaderGap), "-")
+	return Gap{First: parseNumber(first), Last: parseNumber(last)}
+}
 
 func parseNumber(text string) uint64 {
 	if text == "" { // Avoids allocating an error for each absent header.

@@ -73,6 +73,12 @@ func newSkip(seconds float64, firstSkipped, number uint64) Exchange {
 	return exchange
 }
 
+func newMarker(seconds float64, first, last uint64) Exchange {
+	exchange := newResponse(seconds, 0)
+	exchange.IsMarker, exchange.Gap = true, Gap{First: first, Last: last}
+	return exchange
+}
+
 func modifyExchange(exchange Exchange, modify func(*Exchange)) Exchange {
 	modify(&exchange)
 	return exchange

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+
+	"bitlark.example/bitlark/internal/api"
 )
 
 type roundTripFunc func(*http.Request) (*http.Response, error)
@@ -14,9 +16,15 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 // the client, so it sees duplicates and redirects that the client hides.
 func (v *Viewer) WrapTransport(base http.RoundTripper) http.RoundTripper {
 	return roundTripFunc(func(request *http.Request) (*http.Response, error) {
-		return v.recorder.observeRoundTrip(base, request, func(response *http.Response, body []byte, timing Timing) {
-			v.Record(NewExchange(request, response, body, timing))
+		response, err := v.recorder.observeRoundTrip(base, request, func(response *http.Response, body []byte, timing Timing) {
+			v.Record(parseExchange(request, response, body, timing))
 		})
+		if err == nil && response.StatusCode == http.StatusOK && response.Header.Get(api.HeaderGap) != "" {
+			marker := parseExchange(request, nil, nil, Timing{FinishedAt: v.recorder.readClock()})
+			marker.IsMarker, marker.Gap = true, parseGap(response.Header)
+			v.Record(marker)
+		}
+		return response, err
 	})
 }
 
@@ -34,7 +42,7 @@ func (r *Recorder) WrapPublisherTransport(base http.RoundTripper) http.RoundTrip
 		request = request.Clone(request.Context())
 		request.Body = io.NopCloser(bytes.NewReader(segmentBody))
 		return r.observeRoundTrip(base, request, func(response *http.Response, body []byte, timing Timing) {
-			if upload, isUpload := NewUpload(request, segmentBody, response, body, timing); isUpload {
+			if upload, isUpload := parseUpload(request, segmentBody, response, body, timing); isUpload {
 				r.RecordUpload(upload)
 			}
 		})
@@ -53,7 +61,6 @@ func (r *Recorder) observeRoundTrip(base http.RoundTripper, request *http.Reques
 		observe(nil, nil, timing)
 		return nil, err
 	}
-	timing.HeadersAt = r.readClock()
 	const maxPreallocatedBytes = 16 << 20
 	response.Body = &observedBody{
 		ReadCloser: response.Body,

@@ -44,7 +44,8 @@ func TestTransportsRecordWhatIsOnTheWire(t *testing.T) {
 		newDeliveryHandler("2", "", body[:700]),
 		newDeliveryHandler("4", "2-3", body),
 	}
-	recorder := NewRecorder(Options{})
+	var log bytes.Buffer
+	recorder := NewRecorder(Options{Log: &log})
 	viewer := recorder.NewViewer(ViewerInfo{ID: 1})
 	for index, handler := range handlers {
 		server := httptest.NewServer(handler)
@@ -62,6 +63,10 @@ func TestTransportsRecordWhatIsOnTheWire(t *testing.T) {
 		server.Close()
 	}
 	viewer.Close()
+	requireNoError(t, recorder.FlushLog())
+	if markerCount := bytes.Count(log.Bytes(), []byte(`"is_marker":true`)); markerCount != 1 {
+		t.Errorf("log has %d markers, expected 1", markerCount)
+	}
 
 	checker := NewChecker()
 	mergeRecorder(t, checker, recorder, nil)

@@ -25,6 +25,8 @@ type session struct {
 	stream string
 	// position is the number of the last delivery, or 0.
 	position uint64
+	// coveredNumber is the highest number that a delivery or a gap marker has covered.
+	coveredNumber uint64
 	// isAdmitted holds from a delivery until the stream ends.
 	isAdmitted bool
 	// isServed holds from a 200 or 204 until a refusal or the end of the stream.
@@ -71,6 +73,10 @@ func (v *Viewer) Record(exchange Exchange) {
 		return
 	}
 	session := &v.session
+	if exchange.IsMarker {
+		v.recordMarker(exchange)
+		return
+	}
 	if exchange.IsLeave || exchange.Stream != session.stream {
 		v.observeWaiting(exchange.SentAt)
 		v.resetSession(exchange.Stream)
@@ -116,20 +122,18 @@ func (v *Viewer) newViolation(clause Clause, number uint64, at time.Time) Violat
 	return Violation{Clause: clause, At: at.UTC(), Stream: v.session.stream, Number: number, ViewerID: v.info.ID}
 }
 
-// observeWaiting notes that the viewer knew of nothing above its position until at.
-func (v *Viewer) observeWaiting(at time.Time) { v.observeWaitingAt(v.session.position, at) }
-
-func (v *Viewer) observeWaitingAt(position uint64, at time.Time) {
+// observeWaiting notes that the viewer knew of nothing above coveredNumber until at.
+func (v *Viewer) observeWaiting(at time.Time) {
 	session := &v.session
 	isReleased := session.releasedAt != 0 && newInstant(at).measureSince(session.releasedAt) <= FreshnessBound
 	if session.isServed && !isReleased {
-		v.observeNewest(position, at)
+		v.observeNewest(at)
 	}
 }
 
-func (v *Viewer) observeNewest(position uint64, at time.Time) {
-	if position != 0 {
-		v.recorder.state.mergeSegment(v.session.stream, position, segmentRecord{newestUntil: newInstant(at), witnessID: v.info.ID})
+func (v *Viewer) observeNewest(at time.Time) {
+	if number := v.session.coveredNumber; number != 0 {
+		v.recorder.state.mergeSegment(v.session.stream, number, segmentRecord{newestUntil: newInstant(at), witnessID: v.info.ID})
 	}
 }
 
@@ -138,7 +142,16 @@ func (v *Viewer) markServed(at time.Time) {
 	session := &v.session
 	session.isServed, session.isAtServer, session.isInterrupted = true, true, false
 	session.refusedSince, session.isStreakRecorded = time.Time{}, false
-	v.observeNewest(session.position, at)
+	v.observeNewest(at)
+}
+
+// recordMarker credits a gap that continues the viewer's deliveries, even if its body never
+// completes. The viewer is still owed the segment after the gap.
+func (v *Viewer) recordMarker(marker Exchange) {
+	if session := &v.session; marker.Stream == session.stream && marker.Gap.First == session.position+1 {
+		v.observeWaiting(marker.FinishedAt)
+		session.coveredNumber = max(session.coveredNumber, marker.Gap.Last)
+	}
 }
 
 func (v *Viewer) recordDelivery(exchange Exchange) {
@@ -162,17 +175,13 @@ func (v *Viewer) recordDelivery(exchange Exchange) {
 	}
 	state.mergeSegment(session.stream, exchange.Number, record)
 
-	if exchange.Number > session.position+1 && !exchange.HeadersAt.IsZero() {
-		v.observeWaiting(exchange.HeadersAt) // The marker arrives before the body.
-		v.observeWaitingAt(exchange.Number-1, exchange.FinishedAt)
-	} else {
-		v.observeWaiting(exchange.FinishedAt)
-	}
+	v.observeWaiting(exchange.FinishedAt)
 	if !v.hasBeenAdmitted {
 		state.JoinCounts[regionSecond{v.info.Region, exchange.SentAt.Unix()}]++
 	}
 	v.hasBeenAdmitted, session.isAdmitted = true, true
 	session.position = max(session.position, exchange.Number)
+	session.coveredNumber = session.position
 	v.markServed(exchange.FinishedAt)
 }
 
