@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -21,8 +20,6 @@ const (
 	metadataTimeout = 3 * time.Second
 	// maxStoredSends bounds the segments that wait to be read from disk and sent.
 	maxStoredSends = 512
-	// repairSendTimeout is below the time after which the requester asks again.
-	repairSendTimeout = 2 * time.Second
 )
 
 // effects implements ownership.Effects. Its methods run while Service.mu is held.
@@ -67,7 +64,7 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 	s.tasks.Go(func() {
 		defer s.storedSends.Release(1)
 		if fetched := message.GetFetched(); fetched != nil {
-			if s.options.Egress.Acquire(s.lifetime, egress.ClassRepair, int(fetched.Segment.Size), time.Now().Add(repairSendTimeout)) != nil {
+			if !s.repairBudget.acquireBytes(s.lifetime, int(fetched.Segment.Size)) {
 				fetched.Segment = nil // The requester tries another source, or this one later.
 				s.sendMessage(to, message, nil)
 				return

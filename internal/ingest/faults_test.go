@@ -4,17 +4,17 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segmentlog/memfs"
 )
 
 func TestWindowSurvivesSuccessiveLosses(t *testing.T) {
 	for name, isEnded := range map[string]bool{"live": false, "ended": true} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
 				c := startCluster(t, 3, 2)
 				c.servers[0].publishSegments(t, 0, 40)
 				if isEnded {
@@ -35,7 +35,7 @@ func TestWindowSurvivesSuccessiveLosses(t *testing.T) {
 }
 
 func TestUploadFollowsTakeover(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 2)
 		owner, _ := c.getHolders()
@@ -55,7 +55,7 @@ func TestUploadFollowsTakeover(t *testing.T) {
 }
 
 func TestTwoServersWaitForEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 2)
 		c.servers[0].stop()
@@ -69,7 +69,7 @@ func TestTwoServersWaitForEachOther(t *testing.T) {
 }
 
 func TestStreamsKeepSavingWithoutMetadataStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 1)
 		c.servers[0].publishSegments(t, 0, 0)
 		owner, _ := c.getHolders()
@@ -84,7 +84,7 @@ func TestStreamsKeepSavingWithoutMetadataStore(t *testing.T) {
 }
 
 func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		ceiling := c.metadata.getRecord(testStream).Ceiling
@@ -104,7 +104,7 @@ func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 }
 
 func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		ceiling := c.metadata.getRecord(testStream).Ceiling
@@ -125,7 +125,7 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 }
 
 func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		owner, backup := c.getHolders()
@@ -143,7 +143,7 @@ func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
 func TestFullDiskHandsTheStreamOver(t *testing.T) {
 	for _, role := range []string{"owner", "backup"} {
 		t.Run(role, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
 				c := startCluster(t, 1, 3)
 				c.servers[0].publishSegments(t, 0, 4)
 				full, backup := c.getHolders()
@@ -162,7 +162,7 @@ func TestFullDiskHandsTheStreamOver(t *testing.T) {
 }
 
 func TestDrainHandsOverTheWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		c.servers[0].publishSegments(t, 0, 20)
 		owner, backup := c.getHolders()
@@ -181,5 +181,26 @@ func TestDrainHandsOverTheWindow(t *testing.T) {
 		successor.publishSegments(t, 22, 22)
 		backup.stop()
 		successor.expectWindow(t, 22)
+	})
+}
+
+func TestRepairProceedsOnASaturatedLink(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].publishSegments(t, 0, 40)
+		owner, backup := c.getHolders()
+		successor := c.getBystander()
+		peertest.StartService(t, func(ctx context.Context) error {
+			for waitFor(ctx, 10*time.Millisecond) {
+				backup.options.Egress.Charge(2 * testCapacityBps / 8 / 100) // Twice the capacity.
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
+		owner.stop()
+		time.Sleep(10 * time.Second)
+		if actual := len(successor.options.Log.List()); actual != 41 {
+			t.Fatalf("the new backup has %d segments, expected 41", actual)
+		}
 	})
 }

@@ -10,9 +10,11 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,10 +35,18 @@ const (
 	testKey    = "secret"
 	// testBitrateBps allows 1,000 bytes for each segment of 2 s.
 	testBitrateBps      = 4000
+	testCapacityBps     = 1e6
 	testMaxSegmentBytes = 4096
 )
 
 var errMetadataDown = errors.New("the metadata store is down")
+
+// runInBubble runs test in virtual time. Go 1.26's race detector crashes if two threads fire timers
+// of one bubble.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
 
 // fakeMetadata is the metadata store and the directory of all servers of a test.
 type fakeMetadata struct {
@@ -180,6 +190,7 @@ func startCluster(t *testing.T, regionCount, serversPerRegion int) *testCluster 
 		id := fmt.Sprintf("server-%d", index)
 		members = append(members, cluster.Member{
 			ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: fmt.Sprintf("region-%d", index%regionCount), PublicURL: "http://" + id,
+			CapacityBps: testCapacityBps,
 		})
 	}
 	c := &testCluster{t: t, fabric: peertest.NewFabric(members...), servers: make([]*testServer, len(members))}
@@ -201,7 +212,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
 	server.Service, err = New(Options{
 		Self: self, Network: network, Metadata: c.metadata, Locator: c.metadata, Log: log, Origin: server.origin,
-		Egress:          egress.New(egress.Options{CapacityBps: 1e9, Logger: logger, Metrics: prometheus.NewRegistry()}),
+		Egress:          egress.New(egress.Options{CapacityBps: testCapacityBps, Logger: logger, Metrics: prometheus.NewRegistry()}),
 		MaxSegmentBytes: testMaxSegmentBytes, MaxBitrateBps: testBitrateBps, Logger: logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

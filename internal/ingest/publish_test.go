@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -16,7 +15,7 @@ import (
 )
 
 func TestAnyServerSavesOnTwoRegionsAndRecognizesRetries(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		for index, server := range c.servers {
 			server.expectSaved(t, "a", index, http.StatusCreated, uint64(index+1))
@@ -50,7 +49,7 @@ func TestAnyServerSavesOnTwoRegionsAndRecognizesRetries(t *testing.T) {
 }
 
 func TestConflictsAndDiscontinuities(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		c.servers[0].expectSaved(t, "a", 0, http.StatusCreated, 1)
 		server := c.getBystander()
@@ -120,7 +119,7 @@ func TestInvalidUploadChangesNothing(t *testing.T) {
 		"chunked too large":  {setBody(-1, bytes.NewReader(make([]byte, testMaxSegmentBytes+1))), http.StatusRequestEntityTooLarge},
 		"segment over rate":  {setHeader(api.HeaderBitrate, "1"), http.StatusTooManyRequests},
 	}
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		for name, testCase := range cases {
 			request := newUpload("a", 0, makeBody("a", 0))
@@ -137,7 +136,7 @@ func TestInvalidUploadChangesNothing(t *testing.T) {
 }
 
 func TestRateLimitAllowsBacklogAndTolerance(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		server, index := startCluster(t, 1, 2).servers[0], 0
 		// countAccepted uploads until the first refusal, up to limit segments.
 		countAccepted := func(size, limit int, interval time.Duration) int {
@@ -165,7 +164,7 @@ func TestRateLimitAllowsBacklogAndTolerance(t *testing.T) {
 }
 
 func TestTimeoutExpiryAndRetirement(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		c.servers[0].publishSegments(t, 0, 1)
 		server := c.getBystander()
@@ -197,7 +196,7 @@ func TestTimeoutExpiryAndRetirement(t *testing.T) {
 }
 
 func TestRetryRestartsRetention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		server := startCluster(t, 1, 2).servers[1]
 		server.publishSegments(t, 0, 30)
 		server.expectSaved(t, "a", 0, http.StatusOK, 1)

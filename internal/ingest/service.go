@@ -73,6 +73,7 @@ type Service struct {
 	rpcServer               *grpc.Server
 	rpcListener             net.Listener
 
+	repairBudget  *repairBudget
 	storedSends   *semaphore.Weighted
 	windowFetches *semaphore.Weighted
 	recordLookups *semaphore.Weighted
@@ -90,6 +91,7 @@ func New(options Options) (*Service, error) {
 	s := &Service{
 		options:       options,
 		routes:        newRouteCache(),
+		repairBudget:  &repairBudget{egress: options.Egress, guaranteedBps: guaranteedRepairShare * float64(options.Self.CapacityBps)},
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		windowFetches: semaphore.NewWeighted(maxWindowFetches),
 		recordLookups: semaphore.NewWeighted(maxRecordLookups),
@@ -145,8 +147,9 @@ func (s *Service) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
-func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps }
+// GetCopyBps returns the sum of the declared bitrates that this server sends to backups, plus the
+// guaranteed rate of a running repair.
+func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps + s.repairBudget.getReservedBps() }
 
 func (s *Service) getSummary() (summary ownership.Summary) {
 	s.useNode(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })
