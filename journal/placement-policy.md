@@ -54,7 +54,8 @@ Wrong guesses:
   growth that anticipates displaced viewers and that is immune to unfollowed lookups. It overshoots:
   875 replicas at the peak and 839 later, against 747 throughout without it, and about 180 viewers are moved.
 - **Prefetch was expected to be a raid mechanism.** It is a background mechanism: a raid pays for a new
-  replica once in hundreds of joins, and a small stream in one join of a few. It takes 40 ms off those.
+  replica once in hundreds of joins, whereas the background p99 consists of first viewers in a region. It takes
+  40 ms off those.
 - **With join priority, the number of viewers per replica hardly affects the raid.** What matters is the
   *join rate* per server, which growth from own redirects bounds.
 
@@ -99,11 +100,18 @@ more; a server that has refused anybody now counts every redirect in full.
 This raid needs 11% of a Frankfurt server's link for first segments. Any share above the need gives the
 same result, and live deliveries override first segments near their deadline anyway, so the share is high.
 
+## On real processes
+
+`raid-regional-click` on one machine's ten cores, measured, seed 1: raid p50 270 and p99 292 at scale 0.005 (the
+simulator gives 272). At scale 0.01 the p99 was 458 with eight of the ten cores busy. That looked like a placement
+problem and was not: Tokyo, with 24 joins a second, had a p99 of 422 beside Frankfurt's 462, and every join took
+one redirect. A measured join time needs idle cores, because the link emulator's timers run on them too.
+
 ## Cost
 
 `go test -bench . ./internal/placement ./internal/directory`, on one core of an AMD EPYC: a routing decision
 among 156 holders takes 0.34 µs and allocates nothing, and the whole HTTP handler takes 3.2 to 4.1 µs. The draw
 examines eight random holders and not all of them. Eight cores reach only 5.5 to 6.8 million decisions a
-second on one stream, because they share its counters; net/http saturates twenty times earlier. In the
+second on one stream, because they share its counters, which is far above what net/http can serve. In the
 simulator's profile, planning takes 2.5 ms and applying reports 4.6 ms of each second per directory node,
 warm-up included.

@@ -28,8 +28,8 @@ The breakdown of the slowest joins showed two causes.
    they are the ones for which a spill costs a new replica.
 
 Spill goes to the nearest region with capacity, not to several in proportion to their capacity: a cold join pays
-each extra millisecond of round trip about eight times. The raid's p99 of 416 ms is the floor of the second
-nearest region.
+each extra millisecond of round trip about eight times. The raid's p99 of 416 ms is within 6 ms of a spilled
+viewer's floor.
 
 ## Cut-off region
 
