@@ -59,3 +59,7 @@ A lab run with real processes showed window fetches hanging at directory nodes f
 no local server fell back to servers of other regions, over connections that the partition had silenced, with
 20 s for each of three attempts. It now forwards only to servers that it hears, through reports or their
 region's summaries, and aborts an attempt when they go silent.
+
+Hearing a server is not enough either. Behind a one-way partition it keeps reporting, and would keep getting
+viewers and uploads. Directory nodes now send heartbeats on the report session, and a server reports only while it
+hears them.

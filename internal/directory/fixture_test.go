@@ -7,11 +7,13 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -176,6 +178,22 @@ type fixture struct {
 	signer      *token.Signer
 	servers     map[cluster.NodeID]*fakeServer
 	directories map[cluster.NodeID]directoryNode
+	// unreachableServer is the cluster.NodeID of a server that can send but not receive.
+	unreachableServer atomic.Value
+}
+
+// blockableConn discards what it receives while isBlocked returns true.
+type blockableConn struct {
+	net.Conn
+	isBlocked func() bool
+}
+
+func (c blockableConn) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.isBlocked() {
+			return count, err
+		}
+	}
 }
 
 func startFixture(t testing.TB) *fixture {
@@ -197,6 +215,9 @@ func startFixture(t testing.TB) *fixture {
 	f := &fixture{
 		t: t, signer: signer, metadata: &fakeMetadata{Roster: fabric.Roster, records: make(map[string]metadata.StreamRecord)},
 		servers: make(map[cluster.NodeID]*fakeServer), directories: make(map[cluster.NodeID]directoryNode),
+	}
+	fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
+		return blockableConn{connection, func() bool { return f.unreachableServer.Load() == from }}
 	}
 	f.metadata.setStream("chess", true)
 	for _, member := range members {

@@ -76,6 +76,20 @@ func TestResumeAvoidsTheServerOfItsToken(t *testing.T) {
 	})
 }
 
+func TestServerThatCannotReceiveGetsNoViewers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lookUpServer := func() string {
+			return checkMatch(t, f.lookUp(chessURL, http.StatusTemporaryRedirect), `http://(east-server-\d)/.*`)
+		}
+		holder := lookUpServer()
+		f.unreachableServer.Store(cluster.NodeID(holder))
+		time.Sleep(2 * time.Second)
+		if lookUpServer() == holder {
+			t.Errorf("%s still gets viewers 2 s after it last received a message", holder)
+		}
+	})
+}
+
 func TestViewerReachesItsOwnRegion(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		location := f.lookUp(chessURL+"?region=west", http.StatusTemporaryRedirect)

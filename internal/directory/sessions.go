@@ -44,14 +44,16 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	sender.Go(func() {
-		for {
+		heartbeats := time.NewTicker(wire.HeartbeatInterval)
+		defer heartbeats.Stop()
+		heartbeat := &directorypb.Command{}
+		for command := heartbeat; stream.Send(command) == nil; { // Recv reports the same failure.
 			select {
 			case <-ctx.Done():
 				return
-			case command := <-current.commands:
-				if stream.Send(command) != nil {
-					return // Recv reports the same failure.
-				}
+			case command = <-current.commands:
+			case <-heartbeats.C:
+				command = heartbeat
 			}
 		}
 	})

@@ -11,8 +11,8 @@ const (
 	// A holder is overloaded if its free share of capacity is below overloadedShare times the
 	// region's mean. Its stream then gets a replica elsewhere.
 	overloadedShare = 0.25
-	// A server is preferred for a new replica if its free share of capacity is above
-	// preferredShare times the region's mean.
+	// A server is preferred for a new replica if it is not degraded and its free share of capacity
+	// is above preferredShare times the region's mean.
 	preferredShare = 0.6
 	// minFollowedWeight is the redirect weight below which a redirect starts no replica.
 	minFollowedWeight = shareScale / 8
@@ -86,7 +86,7 @@ func (l *lookup) rankServers(key uint64, servers []*serverState, isHolder map[*s
 		if freeBps == 0 || isHolder[server] {
 			continue
 		}
-		preferred := freeBps >= l.policy.scaleMeanFreeBps(server, preferredShare)
+		preferred := !server.degraded.Load() && freeBps >= l.policy.scaleMeanFreeBps(server, preferredShare)
 		if bestPreferred && !preferred {
 			continue
 		}

@@ -23,6 +23,8 @@ const (
 	// degradedTickLimit plan intervals.
 	degradedShare     = 0.75
 	degradedTickLimit = 3
+	// minDegradedReplicas keeps a few starting replicas from marking their server as degraded.
+	minDegradedReplicas = 8
 )
 
 // surplus tracks a stream that has more replicas than its audience needs.
@@ -58,6 +60,10 @@ func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	return round.commands
 }
 
+func isMostlyStale(staleCount, replicaCount int) bool {
+	return float64(staleCount) > degradedShare*float64(replicaCount)
+}
+
 func (r *planningRound) measureRegion() {
 	var serverCount, capacityBps, freeBps int64
 	var replicaCount, staleCount int
@@ -68,6 +74,7 @@ func (r *planningRound) measureRegion() {
 			freeBps += max(server.newViewerFreeBps.Load(), 0)
 			replicaCount += len(server.replicas)
 			staleCount += server.staleCount
+			server.degraded.Store(server.staleCount >= minDegradedReplicas && isMostlyStale(server.staleCount, len(server.replicas)))
 		}
 	}
 	p := r.policy
@@ -75,7 +82,7 @@ func (r *planningRound) measureRegion() {
 	p.addPrefetchCredits(1)
 	r.meanCapacityBps = capacityBps / max(serverCount, 1)
 	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
-	if p.degradedTickCount++; float64(staleCount) <= degradedShare*float64(replicaCount) {
+	if p.degradedTickCount++; !isMostlyStale(staleCount, replicaCount) {
 		p.degradedTickCount = 0
 	}
 	p.degraded.Store(p.degradedTickCount >= degradedTickLimit)

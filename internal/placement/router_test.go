@@ -148,6 +148,27 @@ func TestSilentServerGetsNoViewers(t *testing.T) {
 	}
 }
 
+func TestServerWithoutFreshnessProofsGetsNoNewReplica(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	policy := f.policies[0]
+	entryServer := policy.RouteViewer(f.now, f.random, RouteRequest{Stream: testStream}).Target
+	addStream := func(name string) string {
+		policy.SetStream(f.now, cluster.StreamLocation{Stream: name, Owner: "near-server", BitrateBps: testBitrateBps, Live: true})
+		return name
+	}
+	for _, server := range f.servers {
+		report := f.buildReport(server)
+		for index := range minDegradedReplicas {
+			report.Replicas = append(report.Replicas, ReplicaReport{Stream: addStream(fmt.Sprint(server.id, index)), Current: server.id != entryServer})
+		}
+		policy.ApplyReport(f.now, report)
+	}
+	policy.PlanReplicas(f.now, f.random)
+	if actual := policy.RouteViewer(f.now, f.random, RouteRequest{Stream: addStream("new")}).Target; actual == entryServer || actual == "" {
+		t.Errorf("target = %q, expected the server other than %q", actual, entryServer)
+	}
+}
+
 func TestReplayedTokenReachesOneServerOtherThanItsOwn(t *testing.T) {
 	f := newFixture(t, 10, DefaultSettings())
 	f.joinViewers(20, 25)

@@ -51,6 +51,8 @@ type serverState struct {
 	budget
 	id   cluster.NodeID
 	hash uint64
+	// degraded is true while most of the server's replicas cannot prove their freshness.
+	degraded atomic.Bool
 
 	// Only the serialized methods use these.
 	replicas     map[string]*replicaState // The reported replicas by stream.

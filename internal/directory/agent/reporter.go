@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/directory/directorypb"
@@ -22,6 +20,7 @@ const (
 	changePollInterval = placement.ReportInterval / 4
 	// earlyReportAdmissions is the number of unreported admissions that causes an early report.
 	earlyReportAdmissions = 8
+	heartbeatTimeout      = 3 * wire.HeartbeatInterval
 	reconnectDelay        = 100 * time.Millisecond
 )
 
@@ -130,42 +129,64 @@ func (r *reporter) maintainSession(ctx context.Context, directory cluster.Member
 	}
 }
 
-// runSession needs no queue: a slow directory node gets the changes of several samples at once.
 func (r *reporter) runSession(ctx context.Context, directory cluster.Member) error {
 	client, err := r.pool.GetClient(directory)
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		session, err := client.ExchangeReports(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	session, err := client.ExchangeReports(ctx)
+	if err != nil {
+		return fmt.Errorf("open session: %w", err)
+	}
+	heartbeats := make(chan struct{}, 1)
+	var sender sync.WaitGroup
+	sender.Go(func() { r.sendReports(ctx, session, heartbeats) })
+	for {
+		command, err := session.Recv()
 		if err != nil {
-			return fmt.Errorf("open session: %w", err)
+			cancel()
+			sender.Wait()
+			return fmt.Errorf("receive command: %w", err)
 		}
-		group.Go(func() error {
-			for {
-				command, err := session.Recv()
-				if err != nil {
-					return fmt.Errorf("receive command: %w", err)
-				}
-				r.executeCommand(command)
-			}
-		})
-		var sent *sample
-		for {
-			newest := r.newestSample.Load()
-			if err := session.Send(wire.EncodeReport(newest.buildReport(r.options.Self.ID, sent))); err != nil {
-				return fmt.Errorf("send report: %w", err)
+		if command.Location != nil {
+			r.executeCommand(command)
+			continue
+		}
+		select {
+		case heartbeats <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// sendReports reports while heartbeats arrive. It needs no queue: a slow directory node gets the
+// changes of several samples at once.
+func (r *reporter) sendReports(ctx context.Context, session directorypb.Directory_ExchangeReportsClient, heartbeats <-chan struct{}) {
+	var sent *sample
+	var replaced <-chan struct{} // Nil while reports are suspended.
+	var heardAt time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-heartbeats:
+			heardAt = time.Now()
+		case <-replaced:
+		}
+		replaced = nil
+		if time.Since(heardAt) > heartbeatTimeout {
+			continue
+		}
+		if newest := r.newestSample.Load(); newest != sent {
+			if session.Send(wire.EncodeReport(newest.buildReport(r.options.Self.ID, sent))) != nil {
+				return // Recv reports the same failure.
 			}
 			sent = newest
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-sent.replaced:
-			}
 		}
-	})
-	return group.Wait()
+		replaced = sent.replaced
+	}
 }
 
 func (r *reporter) executeCommand(command *directorypb.Command) {

@@ -34,7 +34,7 @@ const (
 // internal/placement, which documents their fields.
 type DirectoryClient interface {
 	// ExchangeReports carries one server's reports and the commands for it. The first report of a
-	// call is complete, and later ones list changes.
+	// call is complete, and later ones list changes. A command without a location is a heartbeat.
 	ExchangeReports(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ServerReport, Command], error)
 	LocateStream(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	RouteViewer(ctx context.Context, in *RouteRequest, opts ...grpc.CallOption) (*RouteResponse, error)
@@ -121,7 +121,7 @@ func (c *directoryClient) ListReplicas(ctx context.Context, in *ListRequest, opt
 // internal/placement, which documents their fields.
 type DirectoryServer interface {
 	// ExchangeReports carries one server's reports and the commands for it. The first report of a
-	// call is complete, and later ones list changes.
+	// call is complete, and later ones list changes. A command without a location is a heartbeat.
 	ExchangeReports(grpc.BidiStreamingServer[ServerReport, Command]) error
 	LocateStream(context.Context, *LocateRequest) (*LocateResponse, error)
 	RouteViewer(context.Context, *RouteRequest) (*RouteResponse, error)

@@ -20,6 +20,10 @@ import (
 // Protocol is the peer protocol of the directory's gRPC service.
 const Protocol = "directory"
 
+// HeartbeatInterval separates the heartbeats of a directory node on a report session. A server
+// that misses three stops reporting, so one that can send but not receive gets no viewers.
+const HeartbeatInterval = 400 * time.Millisecond
+
 // Pool keeps one connection to each directory node in use. It is safe for concurrent use.
 type Pool struct {
 	network *peer.Network
