@@ -34,6 +34,19 @@ type plainConn struct {
 	files *fileCache
 }
 
+// setCork ignores errors: they mean that the socket is closed, which its next write reports.
+func (c plainConn) setCork(isCorked bool) {
+	value := 0
+	if isCorked {
+		value = 1
+	}
+	if socket, err := c.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+		})
+	}
+}
+
 // ReadFrom is called by net/http once it has sent the headers and the first bytes of source.
 func (c plainConn) ReadFrom(source io.Reader) (int64, error) {
 	shared, isShared := source.(*sharedReader)

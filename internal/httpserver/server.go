@@ -35,6 +35,7 @@ type Options struct {
 // running requests shutdownTimeout to finish, closes their connections and returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
 	server := &http.Server{
+		ConnContext:       attachCorkable,
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout,

@@ -2,7 +2,9 @@ package httpserver
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"net"
 )
 
 // minSharedSize is the body size from which a memory file is worth its huge page.
@@ -14,13 +16,31 @@ type sharedReader struct {
 	body []byte
 }
 
-// WriteShared writes body, which must never change, to a response. On a plain TCP connection a
-// body that many responses send is not copied for each.
-func WriteShared(writer io.Writer, body []byte) error {
+// corkable is a connection that can hold back partial packets.
+type corkable interface{ setCork(isCorked bool) }
+
+type corkableKey struct{}
+
+// attachCorkable implements http.Server.ConnContext.
+func attachCorkable(ctx context.Context, connection net.Conn) context.Context {
+	if socket, isCorkable := connection.(corkable); isCorkable {
+		return context.WithValue(ctx, corkableKey{}, socket)
+	}
+	return ctx
+}
+
+// WriteShared writes body, which must never change, to the response of the request with ctx. On a
+// plain TCP connection a body that many responses send is not copied for each.
+func WriteShared(ctx context.Context, writer io.Writer, body []byte) error {
 	readerFrom, isReaderFrom := writer.(io.ReaderFrom)
 	if !isReaderFrom || len(body) < minSharedSize {
 		_, err := writer.Write(body)
 		return err
+	}
+	if socket, isCorkable := ctx.Value(corkableKey{}).(corkable); isCorkable {
+		// net/http writes the headers by themselves, which would cost a packet.
+		socket.setCork(true)
+		defer socket.setCork(false)
 	}
 	reader := &sharedReader{body: body}
 	reader.Reset(body)
