@@ -21,6 +21,8 @@ const (
 	cadenceLoad = 0.87
 	// unlimitedCapacityMbps lets a closed loop pass through admission and the scheduler without waiting.
 	unlimitedCapacityMbps = 1e7
+	// maxStartsPerSegment limits the new broadcasts in one segmentDuration, for the sake of etcd.
+	maxStartsPerSegment = 200
 	// registrationDelay lets the added nodes find each other.
 	registrationDelay = 1500 * time.Millisecond
 )
@@ -44,11 +46,13 @@ func (t *trial) runBitlark(ctx context.Context) error {
 			return err
 		}
 		t.PathFormat = "/v1/streams/%s/live"
+		delay := registrationDelay
 		if t.Protocol == load.ProtocolHLS {
-			t.PathFormat = "/hls/%s/index.m3u8"
+			// The entry playlist waits for a broadcast's third segment.
+			t.PathFormat, delay = "/hls/%s/index.m3u8", delay+2*segmentDuration
 		}
 		select {
-		case <-time.After(registrationDelay):
+		case <-time.After(delay):
 		case <-ctx.Done():
 		}
 		if err := t.applyLoad(ctx); context.Cause(ctx) == nil {
@@ -74,7 +78,7 @@ func (t *trial) startBroadcasts(ctx context.Context, manifest devcluster.Manifes
 			options := client.PublisherOptions{
 				URLs: manifest.DirectoryURLs, Stream: load.FormatStreamName(index), BitrateBps: t.computeBitrateBps(), Transport: transport,
 			}
-			time.Sleep(segmentDuration * time.Duration(index) / time.Duration(t.StreamCount))
+			time.Sleep(segmentDuration * time.Duration(index) / time.Duration(min(t.StreamCount, maxStartsPerSegment)))
 			stop(publishStream(ctx, admin, options, load.NewBody(index, t.SegmentBytes), reportSaved))
 		})
 	}

@@ -39,6 +39,10 @@ func listScenarios() []scenario {
 		}{{prefix, 1, closedLoop}, {prefix + "-cadence", 2, cadence}} {
 			hls, tail := variant.spec, variant.spec
 			hls.Protocol, tail.StreamCount = load.ProtocolHLS, 50
+			if tail.Interval == 0 {
+				// With more, a saturated core delays the copies until the replicas are stale.
+				tail.ConnectionCount = 200
+			}
 			add(variant.name, variant.coreCount, variant.spec)
 			add(variant.name+"-hls", variant.coreCount, hls)
 			add(variant.name+"-tail", variant.coreCount, tail)

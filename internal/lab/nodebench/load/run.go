@@ -145,13 +145,21 @@ func (r *run) measurePeriod(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	result.BusyCores = float64(len(r.spec.ServerCores)) - (idleAfter-idleBefore)/result.Seconds
-	server, err := procfs.NewProc(r.spec.ServerPID)
-	if err != nil {
-		return Result{}, err
-	}
-	status, err := server.NewStatus()
-	result.ResidentBytes = int64(status.VmHWM)
+	result.ResidentBytes, err = readPeakResidentBytes(r.spec.ServerPID)
 	return result, err
+}
+
+// readPeakResidentBytes adds up the process group of leaderPID.
+func readPeakResidentBytes(leaderPID int) (total int64, err error) {
+	processes, err := procfs.AllProcs()
+	for _, process := range processes {
+		// Both reads fail for a process that has just exited.
+		if stat, err := process.Stat(); err == nil && stat.PGRP == leaderPID {
+			status, _ := process.NewStatus()
+			total += int64(status.VmHWM)
+		}
+	}
+	return total, err
 }
 
 // readIdleSeconds returns the idle time of cores. The kernel measures it exactly, whereas it

@@ -60,7 +60,7 @@ type Result struct {
 	P99Milliseconds float64 `json:"p99_ms"`
 	// BusyCores is the non-idle time of the server's cores, interrupts included, over Seconds.
 	BusyCores float64 `json:"busy_cores"`
-	// ResidentBytes is the peak resident set of the server process. It omits child processes.
+	// ResidentBytes is the peak resident set of the server's processes, without the page cache.
 	ResidentBytes int64 `json:"resident_bytes"`
 }
 
