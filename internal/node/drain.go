@@ -71,7 +71,12 @@ func (s *server) runDrain(ctx context.Context) error {
 			return err
 		})
 	}
-	runPart(s.delivery.Drain, &s.drain.viewersMoved)
+	runPart(func(ctx context.Context) error {
+		if err := s.delivery.Drain(ctx); err != nil {
+			return err
+		}
+		return s.playback.WaitForMovedPlayers(ctx)
+	}, &s.drain.viewersMoved)
 	runPart(s.ingest.Drain, &s.drain.windowCopied)
 	if parts.Wait() == nil { // A part fails only when ctx ends.
 		s.Logger.Info("drain finished")

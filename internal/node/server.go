@@ -30,6 +30,7 @@ type server struct {
 	hub      *replica.Hub
 	ingest   *ingest.Service
 	delivery *delivery.Service
+	playback *playback.Service
 	drain    *drainState
 }
 
@@ -93,15 +94,15 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	mux := newMux(s.Metrics, s.checkHealth)
 	s.ingest.RegisterRoutes(mux)
 	s.delivery.RegisterRoutes(mux)
-	hlsPlayback := playback.New(playback.Options{
+	s.playback = playback.New(playback.Options{
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
 	})
-	hlsPlayback.RegisterRoutes(mux)
+	s.playback.RegisterRoutes(mux)
 	hlsUpload := upload.New(upload.Options{
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
-	s.addServices(hlsPlayback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain,
+	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain,
 		func(ctx context.Context) error { return directoryAgent.Run(ctx, hub, s.delivery) },
 	)
 	s.addInternalRoutes(directory.HTTPProtocol, mux)

@@ -205,14 +205,11 @@ func TestPlayersContinueThroughFaults(t *testing.T) {
 	startHLSEncoder(t, c.DirectoryURLs[0], stream, key, strings.Fields(*encoderOptions)...)
 	waitForPlayback(t, "broadcaster restart", players, provingTime)
 
-	// A viewer that has gone silent keeps a draining server running for its 10 s idle timeout.
 	firstServers := waitForAudience(t, c, stream, len(players))
 	for _, server := range firstServers {
-		fetchHLS(t, c.GetNode(server).URL+"/v1/streams/"+stream+"/live")
 		c.SignalNode(server, syscall.SIGTERM)
 	}
-	waitForPlayback(t, "move", players, 6*time.Second)
-	waitForPlayback(t, "move, beyond the buffer of VLC", map[string]videoPlayer{"VLC": players["VLC"]}, 5*time.Second)
+	waitForPlayback(t, "move", players, provingTime)
 	for _, server := range firstServers {
 		c.WaitForExit(server, progressTimeout)
 	}

@@ -53,6 +53,12 @@ type streamIndex struct {
 	listedAt time.Time // When the latest window listing ended, even if it failed.
 	// expiredBelow is the oldest number of the latest window listing.
 	expiredBelow uint64
+
+	// newest and changed are from the latest snapshot. seenBy holds the viewers of markSeen whose
+	// playlist has listed newest.
+	newest  *segment.Segment
+	changed <-chan struct{}
+	seenBy  map[uint64]bool
 }
 
 func newCatalog(window Window, logger *slog.Logger) *catalog {
@@ -93,6 +99,12 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 		index.infos[retained.Number] = retained.Info
 	}
 	newest := snapshot.Segments[len(snapshot.Segments)-1].Info
+	if index.newest == nil || newest.Number > index.newest.Number {
+		index.newest, index.seenBy = snapshot.Segments[len(snapshot.Segments)-1], make(map[uint64]bool)
+	}
+	if newest.Number == index.newest.Number {
+		index.changed = snapshot.Changed
+	}
 	if len(index.infos) > maxListedCount+liveSegmentCount {
 		maps.DeleteFunc(index.infos, func(number uint64, _ segment.Info) bool { return number+maxListedCount <= newest.Number })
 	}
@@ -143,6 +155,38 @@ func (c *catalog) refreshIndex(ctx context.Context, stream string) {
 	for _, info := range infos {
 		index.infos[info.Number] = info
 	}
+}
+
+// markSeen records that the viewer has received a playlist with the newest segment.
+func (c *catalog) markSeen(stream string, viewerID uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if index := c.indexes[stream]; index != nil && index.newest != nil {
+		index.seenBy[viewerID] = true
+	}
+}
+
+// waitForUnseenSegment returns once the stream has a segment that the viewer has not seen, or that
+// segment is overdue.
+func (c *catalog) waitForUnseenSegment(ctx context.Context, stream string, viewerID uint64) {
+	c.mu.Lock()
+	index := c.indexes[stream]
+	if index == nil || !index.seenBy[viewerID] {
+		c.mu.Unlock()
+		return
+	}
+	changed, delay := index.changed, min(time.Until(computeOverdueTime(index.newest)), entryHoldTime)
+	c.mu.Unlock()
+	select {
+	case <-changed:
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+}
+
+// computeOverdueTime returns when the successor of newest counts as late.
+func computeOverdueTime(newest *segment.Segment) time.Time {
+	return newest.SavedAt.Add(newest.Duration * 3 / 2)
 }
 
 func (c *catalog) removeIdle(now time.Time) {

@@ -74,8 +74,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 		waitUntil := restartDeadline
 		if len(snapshot.Segments) > 0 && (acceptsEnded || !snapshot.Ended) {
 			infos = s.catalog.listSegments(ctx, stream, snapshot, selection{maxCount: initialSegmentCount})
-			newest := snapshot.Segments[len(snapshot.Segments)-1]
-			waitUntil = newest.SavedAt.Add(newest.Duration * 3 / 2)
+			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
 				return snapshot, infos, nil

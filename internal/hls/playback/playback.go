@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +30,11 @@ const (
 	// playlistHoldTime fits between the expiry of a freshness proof and the 6 s promise.
 	playlistHoldTime = 1200 * time.Millisecond
 	segmentHoldTime  = 3 * time.Second
-	retryInterval    = 400 * time.Millisecond
+	// After its viewers have moved, a draining server redirects until no player has asked for
+	// lingerQuietTime, and for at most maxLingerTime, because some players never stop asking.
+	lingerQuietTime = 10 * time.Second
+	maxLingerTime   = 20 * time.Second
+	retryInterval   = 400 * time.Millisecond
 )
 
 // Session is the part of *delivery.Session that playback uses.
@@ -63,6 +68,8 @@ type Service struct {
 	openSession func(*http.Request, delivery.SessionRequest) (Session, error)
 	catalog     *catalog
 	requests    *prometheus.CounterVec
+	// redirectedAt is the time of the latest redirect of a session request, or nil.
+	redirectedAt atomic.Pointer[time.Time]
 }
 
 // New returns a Service. It frees the state of unwatched streams while Run is active.
@@ -93,6 +100,20 @@ func (s *Service) Run(ctx context.Context) error {
 		s.catalog.removeIdle(time.Now())
 	}
 	return nil
+}
+
+// WaitForMovedPlayers returns once the players that this server has redirected have had time to
+// reload their playlists. A move can begin at a segment request, and a player changes its server
+// only when its playlist is redirected.
+func (s *Service) WaitForMovedPlayers(ctx context.Context) error {
+	deadline := time.Now().Add(maxLingerTime)
+	for redirectedAt := s.redirectedAt.Load(); redirectedAt != nil; redirectedAt = s.redirectedAt.Load() {
+		delay := min(lingerQuietTime-time.Since(*redirectedAt), time.Until(deadline))
+		if delay <= 0 || !timing.SleepFor(ctx, delay) {
+			break
+		}
+	}
+	return ctx.Err()
 }
 
 // runSession calls respond with an admitted session. It repeats both steps after a 503 for up to
@@ -142,6 +163,9 @@ func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Reques
 			api.WriteError(writer, err)
 		}
 		return
+	}
+	if resource != resourceEntry {
+		s.redirectedAt.Store(new(time.Now()))
 	}
 	writer.Header().Set("Location", buildRedirectURL(redirect, buildPath(redirect.Token), request.URL.Query()))
 	if redirect.Moved && resource == resourcePlaylist {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -175,6 +176,39 @@ func TestRefusalsAreHeld(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRangeReloadWaitsForANewSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startedAt := newFixture(t), time.Now()
+		f.saveSegments(3, nil)
+		time.AfterFunc(2*time.Second, func() { f.saveSegments(1, nil) })
+		request := httptest.NewRequest(http.MethodGet, f.joinStream(t, "index.m3u8"), nil)
+		request.Header.Set("Range", "bytes=0-")
+		for _, expected := range []time.Duration{0, 2 * time.Second, 5 * time.Second, 5 * time.Second} {
+			recorder := httptest.NewRecorder()
+			f.mux.ServeHTTP(recorder, request)
+			if actual := time.Since(startedAt); actual != expected || recorder.Code != http.StatusOK {
+				t.Fatalf("status %d at %v, expected 200 at %v", recorder.Code, actual, expected)
+			}
+		}
+	})
+}
+
+func TestDrainWaitsForRedirectedPlayers(t *testing.T) {
+	for redirectCount, expected := range map[int]time.Duration{0: 0, 1: lingerQuietTime, 30: maxLingerTime} {
+		synctest.Test(t, func(t *testing.T) {
+			f, startedAt := newFixture(t), time.Now()
+			f.openErrors = slices.Repeat([]error{&delivery.Redirect{Target: f.members[1], Moved: true}}, redirectCount)
+			for index := range redirectCount {
+				time.AfterFunc(time.Duration(index)*time.Second, func() { f.sendGet(f.buildPath(1, "3.ts")) })
+			}
+			synctest.Wait()
+			if err := f.service.WaitForMovedPlayers(t.Context()); err != nil || time.Since(startedAt) != expected {
+				t.Errorf("after %d redirects the wait took %v, %v; expected %v", redirectCount, time.Since(startedAt), err, expected)
+			}
+		})
+	}
 }
 
 func TestRedirectForms(t *testing.T) {

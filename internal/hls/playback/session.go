@@ -53,8 +53,14 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	api.SetPlaybackHeaders(writer.Header())
 	file := request.PathValue("file")
 	resource, number := parseFileName(file)
-	path, _, err := parseSessionPath(request, s.options.Signer)
+	path, claims, err := parseSessionPath(request, s.options.Signer)
 	if err == nil {
+		// Chromium's own player, which sends Range, fails if a reload just after its start has no
+		// new segment. Players that time their reloads, such as hls.js, do not send it.
+		if resource == resourcePlaylist && request.Header.Get("Range") != "" {
+			s.catalog.waitForUnseenSegment(request.Context(), path.stream, claims.ViewerID)
+			defer s.catalog.markSeen(path.stream, claims.ViewerID)
+		}
 		err = s.serveSessionFile(writer, request, path, resource, number)
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {

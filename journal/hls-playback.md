@@ -1,0 +1,60 @@
+# HLS for unmodified players
+
+## Problem
+
+Stock players differ in which redirects they remember, most exit at their first 503, and none can be
+made to fetch. They still need slots, moves and freshness.
+
+## Decisions
+
+- **The session is a path prefix**, and the media playlist depends only on it and on the saved segments.
+  Any server can continue any session. A query would not reach relative segment URIs.
+- **Backups are in a steering manifest.** As redundant variants they would cost capacity, because ffmpeg
+  downloads from each. The manifest is reloaded from a directory node, since one served by the viewer's
+  server dies with it. Backups come from the roster: asking the router would count as load and start
+  replicas for viewers that never arrive.
+- **`EXT-X-ENDLIST` waits 15 s.** ffmpeg ends its broadcast on SIGINT, so an immediate tag would stop
+  every player at each orderly restart of the encoder.
+- **hls.js is a committed release file.** A CDN does not work offline, and a download at build time
+  breaks `go install`. `scripts/check-web.sh` compares the file with the pinned npm package.
+
+## What real players found
+
+Longest pause in seconds in `TestPlayersContinueThroughFaults`, with 2 s MPEG-TS segments on loopback;
+the worst of three runs, of which only the last had the fixes below. Sampling alone accounts for up to
+0.4 s. ffmpeg has no buffer, so it pauses 2 s between any two segments.
+
+| | Watch page | hls.js | Chromium | GStreamer | VLC | ffmpeg |
+|---|---|---|---|---|---|---|
+| Owner killed | 0.4 | 0.4 | 0.4 | 0.2 | 1.7 | 2.6 |
+| Broadcaster restart | 0.4 | 0.3 | 1.4 | 0.2 | 0.9 | 2.9 |
+| Move | 0.4 | 0.3 | 0.4 | 0.2 | 1.5 | 2.2 |
+| Server killed | 0.4 | 0.4 | stops | stops | stops | stops |
+
+**Chromium's own player failed 27 of 40 starts** with `DEMUXER_ERROR_COULD_NOT_PARSE`, although the fault
+test had passed every time. Its source suggests why: it treats its start-up as a pause, and if it has
+already fetched every listed segment when playback begins, it discards its queue and expects new
+segments from the next reload. On a mock server:
+
+| Server | Failed starts of 16 |
+|---|---|
+| Plain | 6 |
+| Third segment delayed by 1 s | 4 |
+| Every response delayed by 60 ms | 0 |
+| First reload held until there is a new segment | 0 |
+
+The hold is the only one that does not depend on winning a race. With it, 0 of 40 starts failed on a real
+cluster. It applies only to requests with `Range`, because hls.js would count it against its timeout.
+
+**A drain stranded Chromium** with 8 s segments. The move happened at a segment request, the server had
+no slot left and exited, and the player had never seen the playlist's 301. A drained server now keeps
+redirecting for 10 to 20 s. The test then passed with 1, 2 and 8 s segments (one run each). With 8 s
+segments a young broadcast starts slowly: 12 s in hls.js and Chromium, and VLC paused for 8 s once.
+
+**VLC exited at a restart with fragmented MP4**, because it ignores a second `EXT-X-MAP`. The first segment
+after a discontinuity now keeps its initialization section.
+
+**Wrong guess:** GStreamer paused for 22 s at the same restart, and that section looked like the cause.
+Sending it only to VLC changed nothing (22.0 and 20.3 s, against 22.1 and 23.0 s). The pause is about the
+length of the first broadcast, so GStreamer seems to wait for the old timestamps. A fix would have to
+rewrite timestamps in the media. It remains a documented limit.
