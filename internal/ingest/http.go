@@ -20,8 +20,6 @@ const (
 	bodyTimeout = 30 * time.Second
 	// keyCheckTimeout limits the check before the body is read. The owner always checks the key.
 	keyCheckTimeout = 500 * time.Millisecond
-	// maxWindowFetches bounds the segments that window fetches keep in memory.
-	maxWindowFetches = 256
 )
 
 // RegisterRoutes adds the publish and window routes to mux.
@@ -142,8 +140,7 @@ func (s *Service) serveEndBroadcast(writer http.ResponseWriter, request *http.Re
 }
 
 func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request) error {
-	header := writer.Header()
-	api.SetPlaybackHeaders(header)
+	api.SetPlaybackHeaders(writer.Header())
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return err
@@ -155,24 +152,27 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	deadline := time.Now().Add(readTimeout)
 	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()
-	if s.windowFetches.Acquire(ctx, 1) != nil {
-		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server is serving %d window fetches", maxWindowFetches)
-	}
-	defer s.windowFetches.Release(1)
-
-	saved, err := s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
+	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, func() (*segment.Segment, error) {
+		return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
+	}, func(saved *segment.Segment) error {
+		return s.writeSegment(request.Context(), writer, saved, deadline)
+	})
 	switch {
 	case errors.Is(err, segment.ErrNotSaved):
 		return api.NewProblem(http.StatusNotFound, api.ProblemSegmentNotSaved, "segment %d of stream %q is not saved yet", number, stream)
 	case errors.Is(err, segment.ErrExpired):
 		return api.NewProblem(http.StatusGone, api.ProblemSegmentExpired, "segment %d of stream %q has expired or was never used", number, stream)
-	case err != nil:
-		return err
 	}
+	return err
+}
+
+// writeSegment returns an error only if it has not begun the response.
+func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, saved *segment.Segment, deadline time.Time) error {
+	header := writer.Header()
 	api.SetSegmentHeaders(header, saved.Info)
 	header.Set("Cache-Control", "public, max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
-	err = s.options.Egress.WriteBody(request.Context(), writer, egress.ClassWindow, saved.Body, deadline)
+	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
 		return nil // Any other error means that the response has begun and the client has left.
 	}

@@ -75,7 +75,7 @@ type Service struct {
 
 	repairBudget  *repairBudget
 	storedSends   *semaphore.Weighted
-	windowFetches *semaphore.Weighted
+	windowFetches *sharedSegments
 	recordLookups *semaphore.Weighted
 
 	lifetime    context.Context // Ends when Run stops.
@@ -93,7 +93,7 @@ func New(options Options) (*Service, error) {
 		routes:        newRouteCache(),
 		repairBudget:  &repairBudget{egress: options.Egress, guaranteedBps: guaranteedRepairShare * float64(options.Self.CapacityBps)},
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
-		windowFetches: semaphore.NewWeighted(maxWindowFetches),
+		windowFetches: newSharedSegments(options.MaxSegmentBytes),
 		recordLookups: semaphore.NewWeighted(maxRecordLookups),
 	}
 	node, err := ownership.NewNode(time.Now(), ownership.Options{
