@@ -63,3 +63,15 @@ region's summaries, and aborts an attempt when they go silent.
 Hearing a server is not enough either. Behind a one-way partition it keeps reporting, and would keep getting
 viewers and uploads. Directory nodes now send heartbeats on the report session, and a server reports only while it
 hears them.
+
+Measured with real processes (9 servers, scale 0.005, one run) during a raid, with no violation and no refused join:
+
+| Fault | Raid join p99 |
+|---|---|
+| A server that can send but not receive | 304 |
+| A directory node killed and restarted | 274 |
+| A directory node cut off in either direction | 947 to 954 |
+
+The cut-off directory node is the slow case. It cannot tell whether it or its region is isolated, so its viewers
+take a detour through another region's directory node. Sending them to a node of its own region would save about
+600 ms here, and would get them refused when the whole region is down. That was not built.
