@@ -119,7 +119,10 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 		expectProblem(t, server.serveRequest(newUpload("a", 5, makeBody("a", 5))), http.StatusConflict, api.ProblemBroadcastEnded)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 		expectProblem(t, server.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
-		c.startServer(backup.index, backup.disk.Restart())
+		returned := c.startServer(backup.index, backup.disk.Restart())
+		server.expectWindow(t, 4)
+		time.Sleep(10 * time.Second)
+		returned.stop()
 		server.expectWindow(t, 4)
 	})
 }

@@ -273,6 +273,7 @@ type Message struct {
 	//	*Message_Testimony
 	//	*Message_Fetch
 	//	*Message_Fetched
+	//	*Message_Resolve
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -430,6 +431,15 @@ func (x *Message) GetFetched() *Fetched {
 	return nil
 }
 
+func (x *Message) GetResolve() *Resolve {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Resolve); ok {
+			return x.Resolve
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -482,6 +492,10 @@ type Message_Fetched struct {
 	Fetched *Fetched `protobuf:"bytes,13,opt,name=fetched,proto3,oneof"`
 }
 
+type Message_Resolve struct {
+	Resolve *Resolve `protobuf:"bytes,14,opt,name=resolve,proto3,oneof"`
+}
+
 func (*Message_Ping) isMessage_Kind() {}
 
 func (*Message_Pong) isMessage_Kind() {}
@@ -505,6 +519,8 @@ func (*Message_Testimony) isMessage_Kind() {}
 func (*Message_Fetch) isMessage_Kind() {}
 
 func (*Message_Fetched) isMessage_Kind() {}
+
+func (*Message_Resolve) isMessage_Kind() {}
 
 type Ping struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1229,6 +1245,59 @@ func (x *Testimony) GetNewest() *Segment {
 	return nil
 }
 
+// Resolve tells the owner that an epoch with an unresolved range saved all its numbers up to number.
+type Resolve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolve) Reset() {
+	*x = Resolve{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolve) ProtoMessage() {}
+
+func (x *Resolve) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
+func (*Resolve) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Resolve) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Resolve) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Fetch asks for a copy of one entry, for repair.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1240,7 +1309,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1321,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1334,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -1295,7 +1364,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1376,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1389,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetched) GetNumber() uint64 {
@@ -1371,7 +1440,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\x04R\x05index\"X\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\bR\x05saved\"\x9a\x05\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xcf\x05\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -1387,7 +1456,8 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	" \x01(\v2\x17.bitlark.ingest.TestifyH\x00R\atestify\x129\n" +
 	"\ttestimony\x18\v \x01(\v2\x19.bitlark.ingest.TestimonyH\x00R\ttestimony\x12-\n" +
 	"\x05fetch\x18\f \x01(\v2\x15.bitlark.ingest.FetchH\x00R\x05fetch\x123\n" +
-	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetchedB\x06\n" +
+	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetched\x123\n" +
+	"\aresolve\x18\x0e \x01(\v2\x17.bitlark.ingest.ResolveH\x00R\aresolveB\x06\n" +
 	"\x04kind\"u\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
@@ -1441,7 +1511,10 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\trestarted\x18\x02 \x01(\bR\trestarted\x12\x1f\n" +
 	"\vhas_entries\x18\x03 \x01(\bR\n" +
 	"hasEntries\x12/\n" +
-	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"5\n" +
+	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"7\n" +
+	"\aResolve\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"5\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\x9a\x01\n" +
@@ -1470,7 +1543,7 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(EpochState)(0),       // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),       // 1: bitlark.ingest.Segment
@@ -1488,8 +1561,9 @@ var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(*Activate)(nil),      // 13: bitlark.ingest.Activate
 	(*Testify)(nil),       // 14: bitlark.ingest.Testify
 	(*Testimony)(nil),     // 15: bitlark.ingest.Testimony
-	(*Fetch)(nil),         // 16: bitlark.ingest.Fetch
-	(*Fetched)(nil),       // 17: bitlark.ingest.Fetched
+	(*Resolve)(nil),       // 16: bitlark.ingest.Resolve
+	(*Fetch)(nil),         // 17: bitlark.ingest.Fetch
+	(*Fetched)(nil),       // 18: bitlark.ingest.Fetched
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
@@ -1503,20 +1577,21 @@ var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	13, // 8: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
 	14, // 9: bitlark.ingest.Message.testify:type_name -> bitlark.ingest.Testify
 	15, // 10: bitlark.ingest.Message.testimony:type_name -> bitlark.ingest.Testimony
-	16, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	17, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	5,  // 13: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	7,  // 14: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	0,  // 15: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 16: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 17: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 18: bitlark.ingest.Testimony.newest:type_name -> bitlark.ingest.Segment
-	1,  // 19: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	18, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	16, // 13: bitlark.ingest.Message.resolve:type_name -> bitlark.ingest.Resolve
+	5,  // 14: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	7,  // 15: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	0,  // 16: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 17: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 18: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 19: bitlark.ingest.Testimony.newest:type_name -> bitlark.ingest.Segment
+	1,  // 20: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }
@@ -1537,6 +1612,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 		(*Message_Testimony)(nil),
 		(*Message_Fetch)(nil),
 		(*Message_Fetched)(nil),
+		(*Message_Resolve)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1544,7 +1620,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_messages_proto_rawDesc), len(file_internal_ingest_ingestpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

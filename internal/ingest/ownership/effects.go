@@ -57,4 +57,6 @@ const (
 	ReasonRestart Reason = "restart"
 	// ReasonJump is the loss of both holders' memory, with the tail unknown.
 	ReasonJump Reason = "jump"
+	// ReasonResolve is the return of a server that knows saved numbers of an unresolved range.
+	ReasonResolve Reason = "resolve"
 )

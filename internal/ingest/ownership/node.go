@@ -140,6 +140,8 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, p
 		s.handleTestify(from, kind.Testify)
 	case *ingestpb.Message_Testimony:
 		s.handleTestimony(from, kind.Testimony, payload)
+	case *ingestpb.Message_Resolve:
+		s.handleResolve(kind.Resolve)
 	case *ingestpb.Message_Fetch:
 		s.handleFetch(from, kind.Fetch)
 	case *ingestpb.Message_Fetched:

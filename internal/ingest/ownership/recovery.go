@@ -157,20 +157,3 @@ func (r *recovery) findLongestTail() *unsavedSegment {
 	}
 	return longest
 }
-
-// announceJump tells the former holders of an unresolved range to read the record. They may
-// still be running, and no seal has stopped them.
-func (s *stream) announceJump() {
-	if s.role != roleOwner || s.node.now.Before(s.nextAnnounceAt) {
-		return
-	}
-	s.nextAnnounceAt = s.node.now.Add(testifyInterval)
-	for _, closed := range s.record.Ranges {
-		if closed.Unresolved && closed.Last > s.window.expiredThrough {
-			for _, id := range s.record.FormerHolders {
-				s.sendActivate(id, &ingestpb.Activate{Revision: s.record.Revision})
-			}
-			return
-		}
-	}
-}

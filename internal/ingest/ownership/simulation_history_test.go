@@ -137,8 +137,11 @@ func (sim *simulation) findUnrepaired() *exposure {
 			continue
 		}
 		if closed, _ := sim.record.FindRange(exposed.number); closed.Unresolved {
-			sim.isLossUnlimited = true // Nothing repairs this range, so one more loss may be too many.
-			continue
+			isServed := func(s *server) bool { return s.node.LookUpSegment(sim.now, streamName, exposed.number).Segment != nil }
+			if slices.ContainsFunc(sim.servers, isServed) {
+				return exposed
+			}
+			continue // The backup's copy is lost, and the restarted owner cannot know that its own was saved.
 		}
 		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {
 			s := sim.findServer(id)

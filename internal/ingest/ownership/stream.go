@@ -47,6 +47,7 @@ type stream struct {
 	awaitEpochUntil time.Time
 	inspectUntil    time.Time
 	nextInspectAt   time.Time
+	nextResolveAt   time.Time
 	nextAnnounceAt  time.Time
 }
 
@@ -68,6 +69,9 @@ type epochState struct {
 	confirmedAt time.Time
 	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
 	partnerVerifiedAt time.Time
+
+	// resolution is the newest saved entry that is known in an unresolved range, or the zero key.
+	resolution entryKey
 
 	transition *transition
 	recovery   *recovery
@@ -94,6 +98,7 @@ func (s *stream) advanceState() {
 	s.advanceTransition()
 	s.extendCeiling()
 	s.announceJump()
+	s.reportResolution()
 	s.advanceRepair()
 	s.advanceRead()
 }
@@ -187,6 +192,8 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	if s.role == roleNone {
 		if previousRole != roleNone {
 			s.node.effects.WithdrawOrigin(s.name)
+		}
+		if previous.Revision != 0 {
 			s.nextInspectAt = now.Add(recordRecheckDelay)
 		}
 		return

@@ -48,6 +48,8 @@ func (s *stream) findReason() Reason {
 		return ReasonHandover
 	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil:
 		return ReasonBroadcast
+	case s.resolution != entryKey{} && s.pending == nil:
+		return ReasonResolve
 	}
 	return reasonNone
 }
@@ -184,7 +186,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 		next.Tail = unsaved.SegmentRecord
 	}
 	next.FirstNumber = max(previous.FirstNumber, next.Tail.Number+1)
-	next.Ranges = slices.Clone(previous.Ranges)
+	next.Ranges = s.applyResolution(slices.Clone(previous.Ranges))
 	if next.Tail.Number > previous.Tail.Number {
 		next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: previous.FirstNumber, Last: next.Tail.Number})
 	}

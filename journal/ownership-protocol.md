@@ -1,0 +1,74 @@
+# Ownership protocol
+
+## Problem
+
+A number must keep one content while owners pause, restart with old disks and compete, and nothing may be exposed before two
+servers have it. The starting design gave the rules for one takeover (seal, copy, swap, expose). It left open repair, successive
+takeovers, and how the start and end of a broadcast, a drain and a full disk fit in. Each separate mechanism would have needed
+its own proof.
+
+## Decisions
+
+The alternatives in this table were rejected by reasoning and not built.
+
+| Decision | Alternative | Why |
+|---|---|---|
+| One transition for failover, handover, drain, and the start and end of a broadcast | A protocol for each | The server that runs it picks any two holders, itself included or not, so a drain is a takeover that leaves the taker out |
+| One segment in flight | Pipelined appends | A broadcaster uploads in order anyway. The uncertain tail is then at most one segment, and it is in memory |
+| The current pair holds the whole window | Each epoch's range stays on its own pair | One pair watches redundancy. The record keeps only which epoch assigned which numbers, and up to eight former holders as sources |
+| The record carries the last segment's description | Copying the tail on every takeover | A backup's tail is always on two servers already, so the common takeover moves no segment bytes |
+| The backup exposes a segment once it is durable | Waiting for a commit message | The owner wrote first, so two copies exist. It saves a round trip in the backup's region |
+| Seal only after etcd and a second server have answered | Sealing on suspicion | A seal cannot be undone. One late ping during an etcd outage would stop the stream for the whole outage |
+| The seal is in memory | A seal record on disk | A restarted process has no role in old epochs anyway |
+| Retention on the monotonic clock, restarted by a restart | Stored timestamps | A stepped clock can then never expire a segment early. It costs up to five more minutes of disk after a restart |
+
+The state machine is level-triggered: handlers record facts, and one function starts whatever the facts require. A lost
+message needs no retry code of its own.
+
+## What the simulation found
+
+It runs the real state machine on two to six servers. A schedule takes about 12 ms of CPU time.
+
+| Found | After | Fix |
+|---|---|---|
+| A livelock. A server that recovered a stream asked itself to prepare with and without the tail in turn, without time advancing | Under 1,500 schedules | A candidate gets an empty request first, and the tail once |
+| A new backup never learned of its role. The taker crashed right after its swap, and the candidate had read the record once, just before the swap. With no client asking, nothing repaired or retired the stream | Seed 1,683 | A prepared candidate polls for 10 s. Former holders check on the current ones. The scan for abandoned streams needs only one lost holder |
+| Two errors in the checker: a write that survived a crash without its completion was not counted, and the end of a broadcast after a jump cannot name the lost tail | Seeds 26 and 75,920 | The checker |
+
+It found no second content for a number in the unmodified code. To know that it could, a test removes one rule at a time from
+the source with `go test -overlay`, so production code has no switches:
+
+| Rule removed | Simulation: first violation, and the seed that reported it | Model: states until a violation |
+|---|---|---|
+| Seal before the swap | False proof, 10 | 22,243 |
+| Keep the unacknowledged tail | Two contents, 8 | 9,778 |
+| Copy the tail before the swap | Exposed with one copy, 13 | 1,800 |
+| Write on the owner first | Exposed with one copy, 4 | 426 |
+| No role after a restart | False proof, 2 | 2,585 |
+| Never testify alone | Saved segment reported as gone, 6 | 1,824 |
+| Jump above the ceiling | Two contents, 3 | 192,800 |
+| Never serve an orphan | Exposed with one copy, 1 | not modelled |
+| No proofs while isolated | False proof, 556 | not modelled |
+| Repair the window | Not repaired, 5 | not checked |
+
+The model (three servers, three epochs, three numbers, two restarts with an intact, rolled-back or empty disk, repair) has
+5,130,070 states and no violation. Its first version reported a lost segment. It had counted redundancy as restored in the middle of
+a takeover, and so allowed a second disk loss too early.
+
+## Proofs during a takeover
+
+At first only an unsealed pair issued proofs. In a lab run on a busy machine (scale 0.005, one of three regions cut off with
+its etcd member), takeovers took 3 to 5 s, and the other regions refused 6,200 admitted viewers as stale. Nothing is saved in an
+epoch without both holders, so a linearizable read of an unchanged epoch proves the survivor's tail too. A survivor now reads the
+record every 500 ms until the takeover ends.
+
+The gain is not measured: on idle cores the same fault was over in about 2 s and refused nobody, with or without the change. It
+does not help while etcd elects a leader, or for an owner whose last segment is unacknowledged, because the backup may have
+exposed that one.
+
+## Repair needs a guaranteed share
+
+Repair first used only the link capacity that viewers left over. With one of three regions cut off (24 servers at a quarter of
+full capacity, 300 streams, scale 0.005), displaced viewers filled the largest region's links to 95%. Repair from that region fell from
+4,437 missing segments to 3,977 in 6 s, and then stood at about 3,850 until the cut ended. Redundancy is a promise, so repair now
+gets at least 4% of the link, and admission reserves that while a repair runs.
