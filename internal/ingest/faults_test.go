@@ -83,6 +83,20 @@ func TestStreamsKeepSavingWithoutMetadataStore(t *testing.T) {
 	})
 }
 
+func TestFormerOwnerForwardsWithoutMetadataStore(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		formerOwner := c.servers[0]
+		formerOwner.publishSegments(t, 0, 1)
+		if err := formerOwner.Drain(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		c.metadata.setDownSince(time.Now())
+		time.Sleep(5 * time.Second)
+		formerOwner.publishSegments(t, 2, 3)
+	})
+}
+
 func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)

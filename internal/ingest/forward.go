@@ -108,7 +108,8 @@ func (s *Service) submitToOwner(ctx context.Context, route *ingestpb.Route, requ
 	var redirect *ingestpb.SubmitResponse
 	self := string(s.options.Self.ID)
 	owner := cmp.Or(route.GetOwner(), self)
-	if route.GetOwner() != self {
+	// An owner redirects its queued requests by itself when it learns of a later epoch.
+	if record := s.getKnownRecord(request.Stream); owner != self || record.Retired || record.Owner.BootID != s.options.Self.BootID {
 		watcher.Go(func() {
 			if newer := s.waitForNewOwner(ctx, request.Stream, owner, route); newer != nil {
 				redirect = &ingestpb.SubmitResponse{Redirected: true, Route: newer}

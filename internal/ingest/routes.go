@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 const (
@@ -50,13 +51,12 @@ func (c *routeCache) mergeRoute(stream string, route *ingestpb.Route) *ingestpb.
 
 // getKnownRoute returns the newest route that this server knows without I/O, or nil.
 func (s *Service) getKnownRoute(stream string) *ingestpb.Route {
-	var route *ingestpb.Route
-	s.useNode(func(node *ownership.Node, now time.Time) {
-		if record, found := node.GetRecord(now, stream); found {
-			route = ingestpb.EncodeRoute(record)
-		}
-	})
-	return s.routes.mergeRoute(stream, route)
+	return s.routes.mergeRoute(stream, ingestpb.EncodeRoute(s.getKnownRecord(stream)))
+}
+
+func (s *Service) getKnownRecord(stream string) (record metadata.StreamRecord) {
+	s.useNode(func(node *ownership.Node, _ time.Time) { record = node.GetRecord(stream) })
+	return record
 }
 
 // locateRoute asks a directory node, and returns the newest known route or nil.

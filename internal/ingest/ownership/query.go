@@ -74,13 +74,12 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *in
 	return response
 }
 
-// GetRecord returns the record of a stream that this server holds or has just read.
-func (n *Node) GetRecord(now time.Time, name string) (metadata.StreamRecord, bool) {
-	s := n.streamsByName[name]
-	if s == nil || (s.role == roleNone && now.Sub(s.access.answeredAt) > recordLifetime) {
-		return metadata.StreamRecord{}, false
+// GetRecord returns the newest record of a stream that this server knows, or the zero record.
+func (n *Node) GetRecord(name string) metadata.StreamRecord {
+	if s := n.streamsByName[name]; s != nil {
+		return s.record
 	}
-	return s.record, true
+	return metadata.StreamRecord{}
 }
 
 // ListStreams returns the streams that this server holds or stores segments of, ascending.
