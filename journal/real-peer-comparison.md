@@ -1,0 +1,51 @@
+# A raid against HAProxy and nginx, on real TCP
+
+## Problem
+
+The lab's baselines are our own implementations on emulated links. One comparison should use neither.
+
+## Setup
+
+`bitlark-lab peer-raid`, measured on 10 cores with HAProxy 2.6.12, nginx 1.22.1 and CUBIC. Eight
+servers have 400 Mbit/s each, the most that the delay forwarder carries. Segments have 1.5 MB. 240
+viewers watch 12 streams (45% of capacity), and 160 raid a thirteenth (75% in all). With 160 joins,
+p99 is the second slowest one.
+
+The setup favors the peer. HAProxy relays every byte over an unlimited link, its origin is unlimited,
+and its viewers compute the newest number from the clock, so its floor is 225 ms against our 265.
+Bitlark's server links also carry saves and copies.
+
+## Results
+
+Times are in ms, for seeds 1, 2 and 3, at commit 3fda14e. Lag is from the encoder to a viewer.
+
+| Raid over | Stack | Join p50 | Join p90 | Join p99 | Lag p50 |
+|---|---|---|---|---|---|
+| 10 s | Bitlark | 285, 284, 285 | 722, 294, 297 | **1527**, 320, 610 | 550, 632, 534 |
+| | HAProxy, factor 102 | 237, 236, 239 | 346, 356, 386 | 699, 658, 866 | 771, 682, 762 |
+| | HAProxy, factor 110 | 238, 238, 239 | 372, 670, 512 | 737, 924, 750 | 843, 834, 828 |
+| 3 s | Bitlark | **784**, 288, 286 | 1726, 593, 310 | **2018**, 917, 391 | 957, 657, 574 |
+| | HAProxy, factor 102, no cache lock | 248, 241, 249 | 453, 552, 729 | 667, 902, 888 | 485, 733, 768 |
+
+At commit 83241f3, over 10 s, p99 was 372, 304 and 1166 for Bitlark, 857, 998 and 669 for factor 110,
+and 1222, 1211 and 1237 for factor 150. Five more Bitlark runs of seed 3 at d37ffa3 gave 320, 329,
+658, 698 and 961. Up to 4.5% of packets left the forwarder late, most in Bitlark's worst runs.
+
+## Reading
+
+There is no clear winner at this size. Bitlark's good runs are 2 times better than the peer's best
+setting at p99, and its bad runs are 2 to 3 times worse. The peer is steadier, and has the lower median
+because it needs no redirect. HAProxy balances every request, so it spreads each burst over all caches.
+The lab's `bounded-load` baseline places a viewer once, and is weaker for that.
+
+In three traced runs, the slow joins came in clusters on one server. In the worst, eight joins within
+0.6 s of each other took 389 to 747 ms there. A 400 Mbit/s link carries only four reference clients at
+full rate, where 25 Gbit/s carries 250, so a few simultaneous redirects exhaust the share for first
+segments. The router weighs free slots, not first segments in flight. The runs with 1,527 and 2,018 ms
+were not traced, so they may have another cause.
+
+A wrong guess was that 100 viewers for each replica is too many for a server of 66. The planner at
+d37ffa3 already scales that limit with capacity, and setting it to 10 gave 535 and 634 ms.
+
+Not tried: counting recent redirects against a server's first-segment rate in the router. It should
+matter only for links below a few Gbit/s.
