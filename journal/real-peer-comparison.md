@@ -41,7 +41,8 @@ The lab's `bounded-load` baseline places a viewer once, and is weaker for that.
 In three traced runs, the slow joins came in clusters on one server. In the worst, eight joins within
 0.6 s of each other took 389 to 747 ms there. A 400 Mbit/s link carries only four reference clients at
 full rate, where 25 Gbit/s carries 250, so a few simultaneous redirects exhaust the share for first
-segments. The router weighs free slots, not first segments in flight. The runs with 1,527 and 2,018 ms
+segments. In all three, 17 or 18 of the raid's first 20 joins went to two of the eight servers.
+The router weighs free slots, not first segments in flight. The runs with 1,527 and 2,018 ms
 were not traced, so they may have another cause.
 
 A wrong guess was that 100 viewers for each replica is too many for a server of 66. The planner at
