@@ -37,3 +37,11 @@ list of codecs. Tests compare every decoded frame with the input.
 
 The demo source encodes H.264 with only raw and skipped macroblocks. That needs no encoder and no
 embedded clip, stays under 1 Mbit/s, and can show the time of capture.
+
+## Measuring fragmented MP4
+
+The duration first came from `fmp4.Parts` of mediacommon, which builds one object for each declared sample and
+copies the track's sample list for each run. It limits the samples of one run, but not the number of runs. A
+23 kB upload with 200 runs made it allocate 5.9 GB in 6 s (measured), so any holder of a stream key could
+exhaust a server. The sum of the durations needs no samples, so `internal/media/fragment.go` reads the three
+boxes itself. A test compares its result with the library's on ffmpeg's output.

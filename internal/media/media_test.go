@@ -2,14 +2,18 @@ package media_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/media"
@@ -151,4 +155,54 @@ func FuzzMP4(f *testing.F) {
 			t.Errorf("duration = %v, expected a positive value", timing.Duration)
 		}
 	})
+}
+
+func encodeBox(boxType string, contents ...[]byte) []byte {
+	content := slices.Concat(contents...)
+	return slices.Concat(encodeWords(uint32(8+len(content))), []byte(boxType), content)
+}
+
+func encodeWords(words ...uint32) []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, words)
+	return encoded
+}
+
+func TestMP4DurationEqualsThatOfTheLibrary(t *testing.T) {
+	for _, flags := range []string{"empty_moov+frag_keyframe+default_base_moof", "cmaf+frag_keyframe+delay_moov"} {
+		// The variable frame rate makes ffmpeg write a duration for each sample.
+		initialization, fragments, _ := media.SplitMP4(mediatest.RunFFmpeg(t, nil, append(mediatest.BuildEncoderArguments(3, false),
+			"-vf", "select=mod(n\\,3)", "-vsync", "vfr", "-video_track_timescale", "1000", "-movflags", flags, "-f", "mp4", "-")...))
+		var parts fmp4.Parts
+		if err := parts.Unmarshal(fragments); err != nil {
+			t.Fatal(err)
+		}
+		var expected time.Duration
+		for _, part := range parts {
+			for _, sample := range part.Tracks[0].Samples {
+				expected += time.Duration(sample.Duration) * time.Millisecond
+			}
+		}
+		if actual, err := media.MeasureMP4(initialization, fragments); err != nil || actual.Duration != expected {
+			t.Errorf("MeasureMP4 with %s = %+v, %v; expected the duration %v", flags, actual, err, expected)
+		}
+	}
+}
+
+func TestMP4SampleCountsCostNoMemory(t *testing.T) {
+	initialization, _, _ := media.SplitMP4(mediatest.RunFFmpeg(t, nil, strings.Fields(
+		"-v error -f lavfi -i color=size=16x16 -t 0.2 -c:v libx264 -video_track_timescale 1000000 -movflags empty_moov -f mp4 -")...))
+	// 200 runs of 20 bytes each declare 19,000 samples with a default duration and size of 1.
+	runs := bytes.Repeat(encodeBox("trun", encodeWords(0x1, 19_000, 0)), 200)
+	track := encodeBox("traf", encodeBox("tfhd", encodeWords(0x18, 1, 1, 1)), encodeBox("tfdt", encodeWords(0, 0)), runs)
+	fragments := slices.Concat(encodeBox("moof", encodeBox("mfhd", encodeWords(0, 1)), track), encodeBox("mdat", make([]byte, 19_000)))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	timing, err := media.MeasureMP4(initialization, fragments)
+	runtime.ReadMemStats(&after)
+	if expected := 3800 * time.Millisecond; err != nil || timing.Duration != expected {
+		t.Errorf("MeasureMP4 = %+v, %v; expected the duration %v", timing, err, expected)
+	}
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 1<<20 {
+		t.Errorf("MeasureMP4 allocated %d bytes for %d bytes of fragments, expected at most 1 MiB", allocatedBytes, len(fragments))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -18,13 +19,9 @@ const boxHeaderSize = 8
 // SplitMP4 separates the initialization section of a fragmented MP4 file, which ends with the
 // moov box, from its fragments. Either may be empty. isMP4 is false for any other data.
 func SplitMP4(file []byte) (initialization, fragments []byte, isMP4 bool) {
-	for offset := 0; len(file)-offset >= boxHeaderSize; {
-		size := int64(binary.BigEndian.Uint32(file[offset:]))
-		if size < boxHeaderSize || size > int64(len(file)-offset) {
-			break
-		}
-		boxType := string(file[offset+4 : offset+boxHeaderSize])
-		offset += int(size)
+	offset := 0
+	for boxType, content := range iterateBoxes(file) {
+		offset += boxHeaderSize + len(content)
 		switch boxType {
 		case "moov":
 			return file[:offset], file[offset:], true
@@ -35,6 +32,19 @@ func SplitMP4(file []byte) (initialization, fragments []byte, isMP4 bool) {
 	return nil, nil, false
 }
 
+// iterateBoxes yields the type and content of each box of data, up to the first malformed one.
+func iterateBoxes(data []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for remainder := data; len(remainder) >= boxHeaderSize; {
+			size := int64(binary.BigEndian.Uint32(remainder))
+			if size < boxHeaderSize || size > int64(len(remainder)) || !yield(string(remainder[4:boxHeaderSize]), remainder[boxHeaderSize:size]) {
+				return
+			}
+			remainder = remainder[size:]
+		}
+	}
+}
+
 // MeasureMP4 returns the Timing of the first video track of fragments, or of the first track if
 // there is no video.
 func MeasureMP4(initialization, fragments []byte) (Timing, error) {
@@ -42,29 +52,12 @@ func MeasureMP4(initialization, fragments []byte) (Timing, error) {
 	if err := header.Unmarshal(bytes.NewReader(initialization)); err != nil {
 		return Timing{}, fmt.Errorf("parse MP4 initialization section: %w", err)
 	}
-	var parts fmp4.Parts
-	if err := parts.Unmarshal(fragments); err != nil {
-		return Timing{}, fmt.Errorf("parse MP4 fragments: %w", err)
-	}
 	trackIndex := max(slices.IndexFunc(header.Tracks, func(track *fmp4.InitTrack) bool { return track.Codec.IsVideo() }), 0)
 	if len(header.Tracks) == 0 || header.Tracks[trackIndex].TimeScale == 0 {
 		return Timing{}, errors.New("MP4 initialization section has no track with a time scale")
 	}
 	track := header.Tracks[trackIndex]
-	var startTicks, durationTicks int64
-	for _, part := range parts {
-		for _, run := range part.Tracks {
-			if run.ID != track.ID {
-				continue
-			}
-			if durationTicks == 0 {
-				startTicks = int64(run.BaseTime)
-			}
-			for _, sample := range run.Samples {
-				durationTicks += int64(sample.Duration)
-			}
-		}
-	}
+	startTicks, durationTicks := measureFragments(fragments, uint32(track.ID))
 	timeScale := int64(track.TimeScale)
 	timing := Timing{Start: convertTicks(startTicks, timeScale), Duration: convertTicks(durationTicks, timeScale)}
 	if timing.Duration <= 0 {
