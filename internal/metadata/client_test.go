@@ -117,6 +117,9 @@ func TestRotationRevokesCachedKeyAndCacheOutlivesEtcd(t *testing.T) {
 	if err := server.VerifyKey(ctx, "s", newKey); err != nil {
 		t.Fatalf("cached key with etcd stopped = %v, expected nil", err)
 	}
+	if err := server.VerifyKey(ctx, "s", "possibly the next key"); err == nil || errors.Is(err, metadata.ErrInvalidKey) {
+		t.Fatalf("another key than the cached one with etcd stopped = %v, expected an unknown outcome", err)
+	}
 	if err := server.VerifyKey(ctx, "unseen", newKey); err == nil || errors.Is(err, metadata.ErrInvalidKey) {
 		t.Fatalf("uncached key with etcd stopped = %v, expected an unknown outcome", err)
 	}

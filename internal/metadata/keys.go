@@ -28,6 +28,8 @@ const (
 // ErrInvalidKey indicates that a key is not the current key of its stream.
 var ErrInvalidKey = errors.New("stream key is not valid")
 
+var errKeyReadLimit = fmt.Errorf("more than %d unverified keys per second", keyReadsPerSecond)
+
 // RotateKey returns a new key for stream and revokes the earlier one. etcd holds only its digest.
 func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
 	key := rand.Text()
@@ -73,7 +75,8 @@ func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
 		return ErrInvalidKey
 	}
 	current, err := c.readKeyDigest(ctx, stream)
-	if err != nil && cached == nil {
+	// Without etcd, a key that differs from the cached one may be its replacement.
+	if err != nil && (cached == nil || !errors.Is(err, errKeyReadLimit)) {
 		return fmt.Errorf("verify key of stream %q: %w", stream, err)
 	}
 	if current != nil {
@@ -88,7 +91,7 @@ func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
 // readKeyDigest returns nil for a stream without a key.
 func (c *Client) readKeyDigest(ctx context.Context, stream string) ([]byte, error) {
 	if !c.keys.readLimiter.Allow() {
-		return nil, fmt.Errorf("more than %d unverified keys per second", keyReadsPerSecond)
+		return nil, errKeyReadLimit
 	}
 	response, err := c.endpoints.readKey(ctx, digestPrefix+stream)
 	if err != nil || len(response.Kvs) == 0 {
