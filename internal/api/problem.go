@@ -57,6 +57,21 @@ func NewInvalidRequest(format string, arguments ...any) *Problem {
 	return NewProblem(http.StatusBadRequest, ProblemInvalidRequest, format, arguments...)
 }
 
+// NewInvalidKeyProblem returns the 401 Problem of an upload.
+func NewInvalidKeyProblem(stream string) *Problem {
+	return NewProblem(http.StatusUnauthorized, ProblemUnauthorized, "the key of stream %q is missing or invalid", stream)
+}
+
+// NewTooLargeProblem returns the 413 Problem of an upload.
+func NewTooLargeProblem(maxBytes int) *Problem {
+	return NewProblem(http.StatusRequestEntityTooLarge, ProblemTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
+}
+
+// NewOfflineProblem returns the 404 Problem of a stream without a live broadcast.
+func NewOfflineProblem(stream string) *Problem {
+	return NewProblem(http.StatusNotFound, ProblemStreamOffline, "stream %q is offline or unknown", stream)
+}
+
 // WithRetryAfter sets p.RetryAfter and returns p.
 func (p *Problem) WithRetryAfter(delay time.Duration) *Problem {
 	p.RetryAfter = delay

@@ -96,7 +96,7 @@ func (s *Service) handleStreamStatus(writer http.ResponseWriter, request *http.R
 func (s *Service) GetStreamStatus(ctx context.Context, stream string) (StreamStatus, error) {
 	location, err := s.confirmLocation(ctx, stream)
 	if location == nil {
-		return StreamStatus{}, cmp.Or(err, error(newOfflineProblem(stream)))
+		return StreamStatus{}, cmp.Or(err, error(api.NewOfflineProblem(stream)))
 	}
 	ctx, cancel := context.WithTimeout(ctx, listReplicasTimeout)
 	defer cancel()

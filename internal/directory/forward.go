@@ -14,12 +14,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/directory/wire"
-	"bitlark.example/bitlark/internal/ingest"
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -28,7 +29,7 @@ const HTTPProtocol = "http"
 
 const (
 	maxForwardAttempts = 3
-	// maxForwardedRequests bounds the concurrent forwarded requests, and so their buffers.
+	// maxForwardedRequests bounds the concurrent uploads, and separately the playback requests.
 	maxForwardedRequests = 4096
 	// bodyTimeout bounds the transfer of a response body to the client.
 	bodyTimeout = 30 * time.Second
@@ -43,72 +44,63 @@ const (
 type forwarder struct {
 	*Service
 	transport *http.Transport
-	slots     chan struct{}
+	bodies    *requestbody.Reader
+	// Playback needs no key, so it must not be able to take the slots of uploads.
+	playbackSlots, uploadSlots *semaphore.Weighted
 }
 
 func newForwarder(service *Service) *forwarder {
 	return &forwarder{
-		Service:   service,
-		slots:     make(chan struct{}, maxForwardedRequests),
-		transport: service.options.Network.NewHTTPTransport(HTTPProtocol),
+		Service:       service,
+		transport:     service.options.Network.NewHTTPTransport(HTTPProtocol),
+		bodies:        requestbody.NewReader(service.options.Metadata, keyCheckTimeout, service.options.MaxSegmentBytes),
+		playbackSlots: semaphore.NewWeighted(maxForwardedRequests),
+		uploadSlots:   semaphore.NewWeighted(maxForwardedRequests),
 	}
 }
 
 // handlePlayback forwards a window fetch or a leave, which any server can answer.
 func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Request) {
-	writeError := func(writer http.ResponseWriter, err error) {
+	err := useSlot(f.playbackSlots, request, func(stream string) error { return f.forwardRequest(writer, request, stream, nil) })
+	if err != nil {
 		api.SetPlaybackHeaders(writer.Header())
 		api.WriteError(writer, err)
 	}
-	f.forwardRequest(writer, request, writeError, func(string) ([]byte, error) { return nil, nil })
 }
 
-// handleUpload outlives its client, because ffmpeg closes its socket right after the body.
+// handleUpload buffers the body, so that it can try another server. It outlives its client,
+// because ffmpeg closes its socket right after the body.
 func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Request) {
 	// ReverseProxy would watch the client's connection if the context could not be canceled.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
 	defer cancel()
-	f.forwardRequest(writer, request.WithContext(ctx), api.WriteError, func(stream string) ([]byte, error) {
-		if err := f.checkKey(ctx, request, stream); err != nil {
-			return nil, err
-		}
-		return ingest.ReadBody(writer, request, f.options.MaxSegmentBytes)
-	})
-}
-
-// checkKey spares the node from buffering the bodies of unauthorized clients.
-func (f *forwarder) checkKey(ctx context.Context, request *http.Request, stream string) error {
-	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
-	defer cancel()
+	request = request.WithContext(ctx)
 	key := cmp.Or(request.PathValue("key"), api.GetBearerToken(request.Header))
-	if key == "" || errors.Is(f.options.Metadata.VerifyKey(ctx, stream, key), metadata.ErrInvalidKey) {
-		return api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the key of stream %q is missing or invalid", stream)
+	err := useSlot(f.uploadSlots, request, func(stream string) error {
+		return f.bodies.UseBody(writer, request, stream, key, func(body []byte) error { return f.forwardRequest(writer, request, stream, body) })
+	})
+	if err != nil {
+		api.WriteError(writer, err)
 	}
-	return nil
 }
 
-// forwardRequest buffers the body that readBody returns, so that it can try another server.
-func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Request,
-	writeError func(http.ResponseWriter, error), readBody func(stream string) ([]byte, error),
-) {
-	select {
-	case f.slots <- struct{}{}:
-		defer func() { <-f.slots }()
-	default:
-		writeError(writer, fmt.Errorf("directory node is already forwarding %d requests", maxForwardedRequests))
-		return
-	}
+// useSlot calls use with the stream of request while it holds one of slots.
+func useSlot(slots *semaphore.Weighted, request *http.Request, use func(stream string) error) error {
 	stream, err := api.GetStreamName(request)
-	var body []byte
-	if err == nil {
-		body, err = readBody(stream)
-	}
-	if err == nil {
-		err = waitForClose(request.Context(), f.warm)
-	}
 	if err != nil {
-		writeError(writer, err)
-		return
+		return err
+	}
+	if !slots.TryAcquire(1) {
+		return fmt.Errorf("directory node is already forwarding %d such requests", maxForwardedRequests)
+	}
+	defer slots.Release(1)
+	return use(stream)
+}
+
+// forwardRequest returns an error only if it has written nothing.
+func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Request, stream string, body []byte) (err error) {
+	if err := waitForClose(request.Context(), f.warm); err != nil {
+		return err
 	}
 	proxy := httputil.ReverseProxy{
 		Rewrite:   func(proxied *httputil.ProxyRequest) { proxied.Out.Header.Del("Expect") },
@@ -117,10 +109,11 @@ func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Req
 			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.
 			return nil
 		},
-		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) { writeError(writer, err) },
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 		ErrorLog:     slog.NewLogLogger(f.options.Logger.Handler(), slog.LevelDebug),
 	}
 	proxy.ServeHTTP(writer, request)
+	return err
 }
 
 // listServers returns the servers to try, in an order that is stable for one stream:

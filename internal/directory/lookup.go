@@ -64,7 +64,9 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	if err := waitForClose(request.Context(), s.warm); err != nil {
 		return "", err
 	}
-	if err := s.checkRoutable(request.Context(), route.Stream, route.Kind == placement.ViewerDisplaced || query.Has(api.QueryAfter)); err != nil {
+	acceptsEnded := route.Kind == placement.ViewerDisplaced || query.Has(api.QueryAfter) ||
+		request.Pattern == api.RouteHLSRewind || request.Pattern == api.RouteHLSSession
+	if err := s.checkRoutable(request.Context(), route.Stream, acceptsEnded); err != nil {
 		return "", err
 	}
 	decision := s.routeViewer(time.Now(), route)
@@ -88,9 +90,9 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 		}
 	}
 	if rawQuery == "" {
-		return target.PublicURL + request.URL.Path, nil
+		return target.PublicURL + request.URL.EscapedPath(), nil
 	}
-	return target.PublicURL + request.URL.Path + "?" + rawQuery, nil
+	return target.PublicURL + request.URL.EscapedPath() + "?" + rawQuery, nil
 }
 
 // rewriteQuery names the viewer's region for a node that would otherwise assume its own.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,12 +59,22 @@ func TestLookupStatuses(t *testing.T) {
 		f.lookUp(eastURL+"/v1/streams/unknown/live", http.StatusNotFound)
 		f.lookUp(eastURL+"/v1/streams/ended/live", http.StatusNotFound)
 		f.lookUp(eastURL+"/v1/streams/ended/live?after=4", http.StatusTemporaryRedirect)
+		f.lookUp(eastURL+"/hls/ended/index.m3u8", http.StatusNotFound)
+		f.lookUp(eastURL+"/hls/ended/rewind.m3u8", http.StatusTemporaryRedirect)
+		f.lookUp(eastURL+"/hls/ended/s/token/1/east/4.ts", http.StatusTemporaryRedirect)
 		f.lookUp(eastURL+"/v1/streams/a%20b/live", http.StatusBadRequest)
 		f.lookUp(chessURL+"?after=x", http.StatusBadRequest)
 		f.lookUp(chessURL+"?region=unknown&token=invalid", http.StatusTemporaryRedirect)
 		f.metadata.stopEtcd()
 		f.lookUp(eastURL+"/v1/streams/unknown/live", http.StatusServiceUnavailable)
 		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+	})
+}
+
+func TestRedirectKeepsThePathEscaped(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const path = "/hls/chess/s/a%2F..%2F%3Fx/1/east/f%23"
+		checkMatch(t, f.lookUp(eastURL+path, http.StatusTemporaryRedirect), `http://east-server-\d`+regexp.QuoteMeta(path))
 	})
 }
 
@@ -166,6 +177,36 @@ func TestForwardingChecksRequestsAndOutlivesUploader(t *testing.T) {
 		f.directories["east-directory-0"].mux.ServeHTTP(response,
 			httptest.NewRequestWithContext(canceled, http.MethodPut, "/ingest/chess/"+streamKey+"/index0.ts", strings.NewReader("video")))
 		checkMatch(t, response.Body.String(), ".* PUT .*/index0.ts video")
+	})
+}
+
+// blockedWriter is the response of a client that does not read until resumed is closed.
+type blockedWriter struct {
+	*httptest.ResponseRecorder
+	resumed <-chan struct{}
+}
+
+func (w blockedWriter) Write(body []byte) (int, error) {
+	<-w.resumed
+	return len(body), nil
+}
+
+func TestSlowFetchesDoNotBlockUploads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const fetchURL = eastURL + "/v1/streams/chess/segments/4"
+		f.sendRequest(http.MethodGet, fetchURL, "", "", http.StatusOK)
+		resumed := make(chan struct{})
+		var fetches sync.WaitGroup
+		defer fetches.Wait()
+		defer close(resumed)
+		for range directory.MaxForwardedRequests {
+			fetches.Go(func() {
+				f.directories["east-directory-0"].mux.ServeHTTP(blockedWriter{httptest.NewRecorder(), resumed}, httptest.NewRequest(http.MethodGet, fetchURL, nil))
+			})
+			synctest.Wait()
+		}
+		f.lookUp(fetchURL, http.StatusServiceUnavailable)
+		f.sendRequest(http.MethodPut, eastURL+"/v1/streams/chess/broadcasts/b/segments/0", streamKey, "bytes", http.StatusOK)
 	})
 }
 

@@ -3,7 +3,6 @@ package directory
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -50,10 +49,10 @@ func (s *Service) confirmLocation(ctx context.Context, stream string) (*cluster.
 	return s.findLocation(stream), nil
 }
 
-// checkRoutable returns nil if stream is live, or if it is in the window and the viewer resumes:
-// that viewer still needs the last segment and the 410.
-func (s *Service) checkRoutable(ctx context.Context, stream string, resumes bool) error {
-	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (location.Live || resumes) }
+// checkRoutable returns nil if stream is live, or if it is in the window and acceptsEnded is true:
+// a viewer that resumes still needs the last segment and the 410, and one that rewinds the window.
+func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded bool) error {
+	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (location.Live || acceptsEnded) }
 	if isRoutable(s.findLocation(stream)) {
 		return nil
 	}
@@ -64,9 +63,5 @@ func (s *Service) checkRoutable(ctx context.Context, stream string, resumes bool
 	if err != nil {
 		return err
 	}
-	return newOfflineProblem(stream)
-}
-
-func newOfflineProblem(stream string) *api.Problem {
-	return api.NewProblem(http.StatusNotFound, api.ProblemStreamOffline, "stream %q is offline or unknown", stream)
+	return api.NewOfflineProblem(stream)
 }

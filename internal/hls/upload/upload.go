@@ -25,6 +25,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -166,13 +167,13 @@ func (s *Service) authorizeRequest(request *http.Request) (string, error) {
 	defer cancel()
 	err = s.options.Metadata.VerifyKey(ctx, stream, request.PathValue("key"))
 	if errors.Is(err, metadata.ErrInvalidKey) {
-		return "", api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the key in the path is not valid for stream %s", stream)
+		return "", api.NewInvalidKeyProblem(stream)
 	}
 	return stream, err
 }
 
 func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder) error {
-	body, err := ingest.ReadBody(writer, request, maxPlaylistBytes)
+	body, err := requestbody.ReadAll(writer, request, maxPlaylistBytes)
 	if err != nil {
 		return err
 	}
@@ -211,7 +212,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	defer source.sequencer.removeTicket(queued)
-	if upload.Body, err = ingest.ReadBody(writer, request, s.options.MaxSegmentBytes); err != nil {
+	if upload.Body, err = requestbody.ReadAll(writer, request, s.options.MaxSegmentBytes); err != nil {
 		return err
 	}
 

@@ -1,0 +1,59 @@
+package requestbody
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+const maxTestBytes = 100
+
+// fakeKeys knows the keys "valid" and "invalid", and cannot tell about any other.
+type fakeKeys struct{}
+
+func (fakeKeys) VerifyKey(ctx context.Context, _, key string) error {
+	switch key {
+	case "valid":
+		return nil
+	case "invalid":
+		return metadata.ErrInvalidKey
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestUnverifiedBodiesShareOneMemoryLimit(t *testing.T) {
+	reader := NewReader(fakeKeys{}, time.Millisecond, maxTestBytes)
+	// checkUpload calls whileBuffered before the request ends, if the body is accepted.
+	checkUpload := func(key string, size, expectedStatus int, whileBuffered func()) {
+		t.Helper()
+		response := httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodPut, "/", bytes.NewReader(make([]byte, size)))
+		if err := reader.UseBody(response, request, "show", key, func([]byte) error { whileBuffered(); return nil }); err != nil {
+			api.WriteError(response, err)
+		}
+		if response.Code != expectedStatus {
+			t.Fatalf("upload of %d bytes with key %q = %d, expected %d", size, key, response.Code, expectedStatus)
+		}
+	}
+	var bufferBodies func(count int)
+	bufferBodies = func(count int) {
+		if count > 0 {
+			checkUpload("unverified", maxTestBytes, http.StatusOK, func() { bufferBodies(count - 1) })
+			return
+		}
+		checkUpload("unverified", 1, http.StatusServiceUnavailable, func() {})
+		checkUpload("valid", maxTestBytes, http.StatusOK, func() {})
+		checkUpload("invalid", 1, http.StatusUnauthorized, func() {})
+		checkUpload("", 1, http.StatusUnauthorized, func() {})
+	}
+	bufferBodies(maxUnverifiedBodies)
+	checkUpload("unverified", maxTestBytes+1, http.StatusRequestEntityTooLarge, func() {})
+	bufferBodies(maxUnverifiedBodies) // Every earlier request has released its memory.
+}
