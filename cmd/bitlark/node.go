@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/alecthomas/kong"
+
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/node"
 )
@@ -13,6 +15,7 @@ import (
 type processFlags struct {
 	Config   config.File `help:"YAML file whose keys are these flag names. Flags and the environment override it." env:"-"`
 	LogLevel slog.Level  `help:"Lowest level to log: debug, info, warn or error." default:"info"`
+	Check    bool        `help:"Check the settings and the files that they name, print the settings, and exit." env:"-"`
 }
 
 func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
@@ -27,9 +30,12 @@ type ServerCommand struct {
 }
 
 // Run serves until ctx ends, or until the drain that SIGTERM starts has finished.
-func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal) error {
+func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, parsed *kong.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
+	}
+	if c.Process.Check {
+		return printSettings(parsed, checkNodeFiles(c.Settings.Node, nil))
 	}
 	return node.RunServer(ctx, c.Settings, c.Process.newEnvironment(terminated))
 }
@@ -41,9 +47,12 @@ type DirectoryCommand struct {
 }
 
 // Run serves until ctx ends, or until the requests that were running at SIGTERM have finished.
-func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal) error {
+func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal, parsed *kong.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
+	}
+	if c.Process.Check {
+		return checkDirectory(parsed, c.Settings)
 	}
 	return node.RunDirectory(ctx, c.Settings, c.Process.newEnvironment(terminated))
 }
@@ -55,9 +64,13 @@ type MetadataCommand struct {
 }
 
 // Run serves until ctx ends.
-func (c *MetadataCommand) Run(ctx context.Context) error {
+func (c *MetadataCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
+	}
+	if c.Process.Check {
+		_, err := c.Settings.ReadSecrets()
+		return printSettings(parsed, err)
 	}
 	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment(nil))
 }

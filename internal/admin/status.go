@@ -38,26 +38,40 @@ type regionReport struct {
 // cachedValue computes a value at most once in each cacheLifetime. Concurrent callers wait for
 // one computation, which has a timeout of its own.
 type cachedValue[T any] struct {
-	mu         sync.Mutex // Guards the fields below.
-	computedAt time.Time  // Zero while the computation runs.
-	wait       func() T
+	mu     sync.Mutex // Guards latest.
+	latest *computation[T]
+}
+
+type computation[T any] struct {
+	done       chan struct{} // Closed once the fields below are set.
+	value      T
+	finishedAt time.Time
+}
+
+func (c *computation[T]) isExpired() bool {
+	select {
+	case <-c.done:
+		return time.Since(c.finishedAt) > cacheLifetime
+	default:
+		return false
+	}
 }
 
 func (c *cachedValue[T]) getValue(ctx context.Context, compute func(context.Context) T) T {
 	c.mu.Lock()
-	if c.wait == nil || (!c.computedAt.IsZero() && time.Since(c.computedAt) > cacheLifetime) {
-		c.computedAt = time.Time{}
-		c.wait = sync.OnceValue(func() T {
-			value := compute(context.WithoutCancel(ctx))
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.computedAt = time.Now()
-			return value
-		})
+	isMiss := c.latest == nil || c.latest.isExpired()
+	if isMiss {
+		c.latest = &computation[T]{done: make(chan struct{})}
 	}
-	wait := c.wait
+	latest := c.latest
 	c.mu.Unlock()
-	return wait()
+	if isMiss {
+		latest.value = compute(context.WithoutCancel(ctx))
+		latest.finishedAt = time.Now()
+		close(latest.done)
+	}
+	<-latest.done
+	return latest.value
 }
 
 // mapConcurrently returns the result of convert for each input, in the order of inputs.

@@ -37,3 +37,21 @@ func TestInvalidRegionMapIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func FuzzForwardedHeader(f *testing.F) {
+	f.Add("198.51.100.7, [2001:db8::1]:443, 10.0.0.2")
+	f.Add(",unknown,::ffff:10.0.0.1%eth0")
+	resolver, err := NewResolver([]string{"10.0.0.0/8"}, nil)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Fuzz(func(t *testing.T, forwarded string) {
+		header := http.Header{"X-Forwarded-For": {forwarded}}
+		if actual := resolver.GetAddress(&http.Request{RemoteAddr: "192.0.2.1:1", Header: header}); actual.String() != "192.0.2.1" {
+			t.Errorf("address of an untrusted sender = %v, expected 192.0.2.1", actual)
+		}
+		if actual := resolver.GetAddress(&http.Request{RemoteAddr: "10.0.0.1:1", Header: header}); !actual.IsValid() {
+			t.Error("address behind a trusted proxy is invalid")
+		}
+	})
+}

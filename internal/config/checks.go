@@ -22,9 +22,25 @@ func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
 	return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
 }
 
+func checkListenAddress(key, value string) error {
+	if _, port, err := net.SplitHostPort(value); err != nil || port == "" {
+		return fmt.Errorf("%s is %q, expected :port or host:port", key, value)
+	}
+	return nil
+}
+
 func checkAddress(key, value string) error {
-	if host, port, err := net.SplitHostPort(value); err != nil || host == "" || port == "" {
+	host, port, err := net.SplitHostPort(value)
+	if err != nil || host == "" || port == "" {
 		return fmt.Errorf("%s is %q, expected host:port", key, value)
+	}
+	return checkReachable(key, host)
+}
+
+// checkReachable rejects a listen address that was copied to a setting that others dial.
+func checkReachable(key, host string) error {
+	if net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s has the host %s, expected a name or address that others can reach", key, host)
 	}
 	return nil
 }
@@ -35,5 +51,5 @@ func checkBaseURL(key, value string) error {
 		parsed.Scheme+"://"+parsed.Host != strings.TrimSuffix(value, "/") {
 		return fmt.Errorf("%s is %q, expected http://host[:port] or https://host[:port]", key, value)
 	}
-	return nil
+	return checkReachable(key, parsed.Hostname())
 }

@@ -63,6 +63,10 @@ func TestErrorNamesTheKey(t *testing.T) {
 		"latitude: 91":             "latitude is 91",
 		"listen: [a, b]":           `key "listen"`,
 		"tls-cert-file: a.pem":     "tls-key-file",
+		"listen:":                  `listen is ""`,
+		"private-streams: [Paid]":  `private-streams has "Paid"`,
+		"private-streams: paid-*":  "playback-secret-file",
+		"drain-timeout: 90":        "drain-timeout",
 		"max-bitrate-mbps: NaN":    "max-bitrate-mbps",
 		"---\nlisten: localhost:1": "more than one",
 	} {
@@ -77,9 +81,40 @@ func TestSecretFile(t *testing.T) {
 	if err != nil || len(secrets) != 2 || string(secrets[0]) != "0123456789abcdef" {
 		t.Errorf("secrets = %q, %v; expected two without white space", secrets, err)
 	}
-	for _, path := range []string{"", writeFile(t, "\n"), writeFile(t, "short")} {
+	for _, path := range []string{"", writeFile(t, "\n"), writeFile(t, "short"), writeFile(t, "# The previous secret:\n0123456789abcdef")} {
 		if _, err := (Common{SecretFile: path}).ReadSecrets(); err == nil || !strings.Contains(err.Error(), "secret-file") {
 			t.Errorf("error for %q = %v, expected it to name secret-file", path, err)
 		}
 	}
+}
+
+func TestWildcardAddressIsNotAdvertised(t *testing.T) {
+	for _, flag := range []string{"--public-url=http://0.0.0.0:8080", "--peer-address=[::]:7070"} {
+		if _, err := parseServer(t, validServerYAML, flag); err == nil || !strings.Contains(err.Error(), "others can reach") {
+			t.Errorf("error for %s = %v, expected a rejection of the host", flag, err)
+		}
+	}
+}
+
+func TestEmptyListSetsNothing(t *testing.T) {
+	settings, err := parseServer(t, validServerYAML+"trusted-proxies: []\nprivate-streams:\n")
+	if err != nil || len(settings.TrustedProxies) > 0 || len(settings.PrivateStreams) > 0 {
+		t.Errorf("settings = %+v, %v; expected empty lists", settings, err)
+	}
+}
+
+func TestEmptyRegionMapIsRejected(t *testing.T) {
+	if _, err := (Directory{RegionMapFile: writeFile(t, "")}).ReadRegionMap(); err == nil || !strings.Contains(err.Error(), "has no region") {
+		t.Errorf("error = %v, expected that the file has no region", err)
+	}
+}
+
+func FuzzSettingsFile(f *testing.F) {
+	f.Add(validServerYAML)
+	f.Add("id: &name a\nregion: *name\ntrusted-proxies: [{a: b}]\n---\n")
+	f.Fuzz(func(t *testing.T, content string) {
+		if settings, err := parseServer(t, content); err == nil && (settings.ID == "" || !(settings.CapacityMbps > 0)) {
+			t.Errorf("accepted settings %+v", settings)
+		}
+	})
 }

@@ -25,6 +25,7 @@ type Metadata struct {
 func (m Metadata) CheckSettings() error {
 	return errors.Join(
 		checkName("id", m.ID),
+		checkListenAddress("listen", m.Listen),
 		checkRequired("data-dir", m.DataDir),
 		checkEtcdURL("client-listen-url", m.ClientListenURL),
 		checkEtcdURL("client-url", m.ClientURL),

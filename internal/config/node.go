@@ -86,6 +86,9 @@ func (d Directory) ReadRegionMap() (prefixesByRegion map[string][]string, err er
 		return nil, nil
 	}
 	err = ReadYAMLFile(d.RegionMapFile, &prefixesByRegion)
+	if err == nil && len(prefixesByRegion) == 0 {
+		err = errors.New("file has no region")
+	}
 	for region := range prefixesByRegion {
 		err = errors.Join(err, checkName("region", region))
 	}
@@ -105,6 +108,8 @@ func (n Node) checkNode() error {
 		checkRange("max-segment-bytes", n.MaxSegmentBytes, 1, 128<<20),
 		n.PublicTLS.checkFiles("tls-"),
 		n.PeerTLS.checkFiles("peer-"),
+		checkListenAddress("listen", n.Listen),
+		checkListenAddress("peer-listen", n.PeerListen),
 		checkAddress("peer-address", n.PeerAddress),
 		checkEtcdSettings(n.EtcdEndpoints, n.EtcdTLS),
 	}

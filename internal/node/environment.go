@@ -31,9 +31,7 @@ type Environment struct {
 
 func (e Environment) applyDefaults(id string) Environment {
 	if e.Dial == nil {
-		e.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		e.Dial = dialTCP
 	}
 	if e.Listen == nil {
 		e.Listen = func(address string) (net.Listener, error) {
@@ -56,4 +54,8 @@ func (e Environment) applyDefaults(id string) Environment {
 	}
 	e.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return e
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }

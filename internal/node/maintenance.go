@@ -10,16 +10,16 @@ func OpenMaintenance(settings config.EtcdAccess) (*metadata.Maintenance, error) 
 	if err := settings.CheckSettings(); err != nil {
 		return nil, err
 	}
-	m := &member{Environment: Environment{}.applyDefaults("maintenance")}
+	var keys keyring
 	var err error
 	if settings.EtcdTLS.CAFile == "" {
-		if m.secrets, err = config.ReadSecretFile("secret-file", settings.SecretFile); err != nil {
+		if keys.secrets, err = config.ReadSecretFile("secret-file", settings.SecretFile); err != nil {
 			return nil, err
 		}
 	}
-	etcdTLS, err := m.loadMutualTLS("etcd-", settings.EtcdTLS)
+	etcdTLS, err := keys.loadMutualTLS("etcd-", settings.EtcdTLS)
 	if err != nil {
 		return nil, err
 	}
-	return metadata.NewMaintenance(metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: m.Dial, Logger: m.Logger})
+	return metadata.NewMaintenance(metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: dialTCP})
 }

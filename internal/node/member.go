@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -11,26 +10,21 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // member is what a server and a directory node have in common.
 type member struct {
 	Environment
+	keyring
 	self     cluster.Member
-	secrets  credentials.Secrets
-	signer   *token.Signer
 	metadata *metadata.Client
 	network  *peer.Network
 
-	publicListener  net.Listener
-	publicTLS       *tls.Config
-	privateStreams  []string
-	playbackSecrets credentials.Secrets
+	publicListener net.Listener
+	privateStreams []string
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }
@@ -46,7 +40,8 @@ type identity struct {
 // newMember opens the listeners of a node. They stay open until runServices returns or ctx ends.
 func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
-		Environment: environment.applyDefaults(settings.ID),
+		Environment:    environment.applyDefaults(settings.ID),
+		privateStreams: settings.PrivateStreams,
 		self: cluster.Member{
 			ID:          cluster.NodeID(settings.ID),
 			Role:        own.role,
@@ -59,53 +54,30 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			Live:        true,
 		},
 	}
-	var err error
-	if m.secrets, err = settings.ReadSecrets(); err != nil {
+	err := m.loadCredentials(settings)
+	if err != nil {
 		return nil, err
 	}
-	if m.signer, err = token.NewSigner(m.secrets.DeriveKeys("viewer token")); err != nil {
-		return nil, err
+	for _, certificate := range m.certificates {
+		m.addServices(func(ctx context.Context) error {
+			certificate.ReloadFiles(ctx, m.Logger)
+			return nil
+		})
 	}
-	if m.privateStreams = settings.PrivateStreams; len(m.privateStreams) > 0 {
-		if m.playbackSecrets, err = config.ReadSecretFile("playback-secret-file", settings.PlaybackSecretFile); err != nil {
-			return nil, err
-		}
-	}
-	if err = m.openPublicListener(ctx, settings); err != nil {
+	if m.publicListener, err = openListener(ctx, m.Environment, "listen", settings.Listen); err != nil {
 		return nil, err
 	}
 	return m, m.connectCluster(ctx, settings, own.position)
 }
 
-func (m *member) openPublicListener(ctx context.Context, settings config.Node) (err error) {
-	if settings.PublicTLS.CertFile != "" {
-		if m.publicTLS, err = m.loadTLS("tls-", settings.PublicTLS, ""); err != nil {
-			return err
-		}
-	}
-	m.publicListener, err = openListener(ctx, m.Environment, "listen", settings.Listen)
-	return err
-}
-
 func (m *member) connectCluster(ctx context.Context, settings config.Node, position metadata.Position) error {
-	etcdTLS, err := m.loadMutualTLS("etcd-", settings.EtcdTLS)
-	if err != nil {
-		return err
-	}
-	peerTLS, err := m.loadMutualTLS("peer-", settings.PeerTLS)
-	if err != nil {
-		return err
-	}
 	peerListener, err := openListener(ctx, m.Environment, "peer-listen", settings.PeerListen)
 	if err != nil {
 		return err
 	}
-	if settings.PeerPlaintext {
-		peerTLS = nil
-	}
-	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: peerTLS, Logger: m.Logger}
+	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
 	m.metadata, err = metadata.NewClient(metadata.Options{
-		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: m.Dial, Logger: m.Logger,
+		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
 		Position: position, IsRunning: newBootProbe(peerOptions),
 	})
 	if err != nil {

@@ -59,8 +59,8 @@ func TestDashboardShowsARaidAndAFailover(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitForMatch(window, "#stream-rows", `^raided 60 4 small 1 \d$`)
-	waitForMatch(window, "#stream-chart", `^60 viewers 4 replicas`)
-	waitForMatch(window, ".server.holder", `^(server-\d-\d \d+ viewers (owner|backup|replica) [1-9]\d* ?){4}$`)
+	waitForMatch(window, "#stream-chart", `^peak 60 viewers peak 4 replicas`)
+	waitForMatch(window, ".server.holder", `^(server-\d-\d \d+ viewers (owner|backup|replica): [1-9]\d* ?){4}$`)
 	waitForMatch(window, "#totals", `^Viewers 61 Load \d\d% .* Mean lag [1-9]\d* ms`)
 	window.saveScreenshot("dashboard-raid")
 

@@ -16,6 +16,12 @@ const formatCount = (value) => Math.round(value).toLocaleString("en");
 const formatShare = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
 
 /**
+ * @param {number} count
+ * @param {string} plural
+ */
+const formatQuantity = (count, plural) => `${formatCount(count)} ${count === 1 ? plural.slice(0, -1) : plural}`;
+
+/**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string} className
@@ -108,7 +114,7 @@ export function createStreamRows(samples, selectedStream) {
 export function createStreamChart(samples, stream) {
   const seriesList = listStreamSeries(stream);
   const peaks = seriesList.map(({ className, getValue }) =>
-    createElement("span", className, `${formatCount(Math.max(...samples.map(getValue)))} ${className}`));
+    createElement("span", className, `peak ${formatQuantity(Math.max(...samples.map(getValue)), className)}`));
   return [
     createElement("p", "axis", ...peaks),
     createChart(samples, ...seriesList),
@@ -127,9 +133,9 @@ function createServer(server, placement) {
   Object.assign(meter, { low: 0.7, high: 0.85, optimum: 0, value: server.reserved_bps / server.capacity_bps });
   const element = createElement("div", `server ${server.state} ${role && "holder"}`,
     createElement("p", "detail", server.id),
-    createElement("p", isAnswering(server) ? "" : "problem", server.state === "serving" ? `${formatCount(server.viewer_count)} viewers` : server.state),
+    createElement("p", isAnswering(server) ? "" : "problem", server.state === "serving" ? formatQuantity(server.viewer_count, "viewers") : server.state),
     meter,
-    createElement("p", "detail replicas", role ? `${role} ${formatCount(replica?.viewer_count ?? 0)}` : "\u00a0"));
+    createElement("p", "detail replicas", role ? `${role}: ${formatCount(replica?.viewer_count ?? 0)}` : "\u00a0"));
   element.title = [
     `${server.id}: ${server.state}`,
     `${formatShare(meter.value)} of ${formatCount(server.capacity_bps / 1e6)} Mbit/s`,
@@ -150,7 +156,7 @@ export function createRegion(region, placement) {
   return createElement("div", "panel",
     createElement("div", "axis",
       createElement("h2", "", region.name),
-      createElement("p", "", `${formatCount(sumValues(servers, (server) => server.viewer_count))} viewers, ${formatShare(computeLoad(servers))} load`)),
+      createElement("p", "", `${formatQuantity(sumValues(servers, (server) => server.viewer_count), "viewers")}, ${formatShare(computeLoad(servers))} load`)),
     createElement("div", servers.length > MAX_LABELLED_SERVERS ? "servers compact" : "servers", ...servers.map((server) => createServer(server, placement))),
     createElement("p", "detail", `${directories.length - missing.length} of ${directories.length} directory nodes up`),
     ...missing.map((node) => createElement("p", "detail problem", `${node.id} is ${node.state}`)));

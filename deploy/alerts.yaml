@@ -1,0 +1,62 @@
+# Prometheus rules. They expect all nodes in one scrape job named bitlark.
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: bitlark
+    rules:
+      - alert: BitlarkNodeDown
+        expr: up{job="bitlark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: BitlarkEtcdUnreachable
+        expr: bitlark_node_etcd_contact_age_seconds > 30
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot use etcd, so new broadcasts and takeovers wait."}
+      - alert: BitlarkEtcdHasNoLeader
+        expr: etcd_server_has_leader{job="bitlark"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The etcd member {{ $labels.instance }} is not part of a quorum."}
+      - alert: BitlarkWindowUnrepaired
+        expr: bitlark_ingest_unrepaired_segments > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} segments on {{ $labels.instance }} have only one copy."}
+      - alert: BitlarkDiskFailing
+        expr: increase(bitlark_segmentlog_failed_commits_total[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its disk."}
+      - alert: BitlarkDiskSlow
+        expr: histogram_quantile(0.99, rate(bitlark_segmentlog_commit_seconds_bucket[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Saves on {{ $labels.instance }} take {{ $value | humanizeDuration }}."}
+      - alert: BitlarkRegionNearlyFull
+        expr: |
+          sum by (region) (bitlark_delivery_free_bps * on (instance) group_left (region) bitlark_node_info)
+            / sum by (region) (bitlark_node_capacity_bps * on (instance) group_left (region) bitlark_node_info) < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Region {{ $labels.region }} has {{ $value | humanizePercentage }} of its capacity left for new viewers."}
+      - alert: BitlarkViewersRefused
+        expr: |
+          sum(rate(bitlark_directory_lookups_total{outcome="refused"}[2m]))
+            / sum(rate(bitlark_directory_lookups_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of lookups find no capacity."}
+      - alert: BitlarkDeliveryLagging
+        expr: histogram_quantile(0.99, rate(bitlark_delivery_segment_age_seconds_bucket[5m])) > 4
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Deliveries of {{ $labels.instance }} start {{ $value | humanizeDuration }} after the save."}
+      - alert: BitlarkDirectoryHearsNoServer
+        expr: bitlark_directory_reporting_servers == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no report from a server of its region."}
+      - alert: BitlarkServerLeftDrained
+        expr: bitlark_node_draining == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is running but out of service."}

@@ -1,0 +1,15 @@
+# docs/deployment.md shows how to replace the names in capitals.
+id: directory-THIS_NAME
+region: main
+latitude: 0
+longitude: 0
+
+listen: :8080
+public-url: http://THIS_HOST:8080
+peer-listen: :7070
+peer-address: THIS_HOST:7070
+etcd-endpoints: [https://HOST_A:2379, https://HOST_B:2379, https://HOST_C:2379]
+secret-file: /etc/bitlark/cluster-secret
+
+admin-token-file: /etc/bitlark/admin-token
+# region-map-file: /etc/bitlark/regions.yaml

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// keyring holds the contents of a node's secret and certificate files.
+type keyring struct {
+	secrets         credentials.Secrets
+	playbackSecrets credentials.Secrets
+	signer          *token.Signer
+	// publicTLS and peerTLS are nil for unencrypted connections.
+	publicTLS, peerTLS, etcdTLS *tls.Config
+	// certificates are the operator's, which the node must keep reloading.
+	certificates []*credentials.ReloadingCertificate
+}
+
+// CheckCredentials reads the secret and certificate files of settings as a starting node does.
+func CheckCredentials(settings config.Node) error { return new(keyring).loadCredentials(settings) }
+
+func (k *keyring) loadCredentials(settings config.Node) (err error) {
+	if k.secrets, err = settings.ReadSecrets(); err != nil {
+		return err
+	}
+	if k.signer, err = token.NewSigner(k.secrets.DeriveKeys("viewer token")); err != nil {
+		return err
+	}
+	if len(settings.PrivateStreams) > 0 {
+		if k.playbackSecrets, err = config.ReadSecretFile("playback-secret-file", settings.PlaybackSecretFile); err != nil {
+			return err
+		}
+	}
+	if settings.PublicTLS.CertFile != "" {
+		if k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, ""); err != nil {
+			return err
+		}
+	}
+	if !settings.PeerPlaintext {
+		if k.peerTLS, err = k.loadMutualTLS("peer-", settings.PeerTLS); err != nil {
+			return err
+		}
+	}
+	k.etcdTLS, err = k.loadMutualTLS("etcd-", settings.EtcdTLS)
+	return err
+}
+
+// loadTLS returns a configuration that presents the certificate of files, and verifies the other
+// side against the authorities at authorityPath. keyPrefix names the settings in errors.
+func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath string) (*tls.Config, error) {
+	settings := &tls.Config{MinVersion: tls.VersionTLS12}
+	if files.CertFile != "" {
+		certificate, err := credentials.LoadCertificate(files.CertFile, files.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("%scert-file: %w", keyPrefix, err)
+		}
+		settings.GetCertificate = certificate.GetCertificate
+		settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return certificate.GetCertificate(nil)
+		}
+		k.certificates = append(k.certificates, certificate)
+	}
+	if authorityPath != "" {
+		content, err := os.ReadFile(authorityPath)
+		if err != nil {
+			return nil, fmt.Errorf("%sca-file: %w", keyPrefix, err)
+		}
+		pool := x509.NewCertPool()
+		if !pool.AppendCertsFromPEM(content) {
+			return nil, fmt.Errorf("%sca-file %q has no PEM certificate", keyPrefix, authorityPath)
+		}
+		settings.RootCAs, settings.ClientCAs, settings.ClientAuth = pool, pool, tls.RequireAndVerifyClientCert
+	}
+	return settings, nil
+}
+
+// loadMutualTLS returns the operator's configuration if files names an authority, and otherwise
+// the identity that is derived from the cluster secret.
+func (k *keyring) loadMutualTLS(keyPrefix string, files config.MutualTLSFiles) (*tls.Config, error) {
+	if files.CAFile == "" {
+		return k.secrets.NewClusterTLS()
+	}
+	return k.loadTLS(keyPrefix, files.TLSFiles, files.CAFile)
+}
