@@ -1,0 +1,92 @@
+package ownership_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ownership"
+)
+
+// runScenarios runs scenario for several seeds, on six servers in three regions with one steady
+// broadcast and one-way delays of up to 125 ms.
+func runScenarios(t *testing.T, scenario func(sim *simulation, owner, backup *server)) {
+	for seed := range uint64(20) {
+		sim := newSimulation(seed, 3, 6)
+		sim.maxDelay = 125 * time.Millisecond
+		sim.startBroadcaster(0, false)
+		sim.runFor(5*time.Second + sim.drawDuration(time.Second))
+		scenario(sim, sim.findServer(sim.record.Owner.ID), sim.findServer(sim.record.Backup.ID))
+		sim.checkRecovery()
+		if sim.violation != nil {
+			t.Fatalf("seed %d:\n%s", seed, strings.Join(sim.trace, "\n"))
+		}
+	}
+}
+
+func (sim *simulation) expectFailoverCount(limit int) {
+	if actual := sim.reasonCounts[ownership.ReasonFailover]; actual > limit {
+		sim.reportViolation("%d failovers, expected at most %d", actual, limit)
+	}
+}
+
+func TestBackupSucceedsAPausedOwner(t *testing.T) {
+	runScenarios(t, func(sim *simulation, owner, backup *server) {
+		owner.pausedUntil = sim.now.Add(10 * time.Second)
+		if !sim.runUntil(2500*time.Millisecond, func() bool { return sim.record.Owner.ID == backup.member.ID }) {
+			sim.reportViolation("record = %+v, expected the backup to own the stream", sim.record)
+		}
+		sim.runFor(20 * time.Second)
+		sim.expectFailoverCount(1)
+	})
+}
+
+func TestPauseOfAllServersStartsNoTakeover(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, _ *server) {
+		for _, s := range sim.servers {
+			s.pausedUntil = sim.now.Add(10*time.Second + sim.drawDuration(100*time.Millisecond))
+		}
+		sim.runFor(20 * time.Second)
+		sim.expectFailoverCount(0)
+	})
+}
+
+func TestOverloadStartsNoTakeoverStorm(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, _ *server) {
+		for range 60 { // Every server stalls for a third of the time, for up to 1.2 s at once.
+			for _, s := range sim.servers {
+				sim.schedule(sim.drawDuration(2*time.Second), func() {
+					s.pausedUntil = getLater(s.pausedUntil, sim.now.Add(sim.drawDuration(1200*time.Millisecond)))
+				})
+			}
+			sim.runFor(2 * time.Second)
+		}
+		sim.expectFailoverCount(2)
+	})
+}
+
+func TestSlowLinksStartNoTakeoverStorm(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, _ *server) {
+		sim.maxDelay = 800 * time.Millisecond
+		sim.runFor(2 * time.Minute)
+		sim.expectFailoverCount(2)
+	})
+}
+
+func TestCutOffBackupDoesNotTakeTheStream(t *testing.T) {
+	runScenarios(t, func(sim *simulation, owner, backup *server) {
+		sim.startPartition([]*server{backup}, sim.now.Add(20*time.Second))
+		sim.runFor(30 * time.Second)
+		if sim.record.Owner.ID != owner.member.ID {
+			sim.reportViolation("record = %+v, expected %s to stay the owner", sim.record, owner.member.ID)
+		}
+		sim.expectFailoverCount(1)
+	})
+}
+
+func TestSuspicionDuringAMetadataOutageStopsNothing(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, backup *server) {
+		sim.metadataDownUntil, backup.pausedUntil = sim.now.Add(time.Hour), sim.now.Add(10*time.Second)
+		sim.runFor(time.Minute) // checkRecovery then requires saves and proofs while the outage lasts.
+	})
+}
