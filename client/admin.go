@@ -28,22 +28,12 @@ type Admin struct {
 	options AdminOptions
 }
 
-// StreamStatus describes where a stream is saved and served.
-type StreamStatus struct {
-	Epoch    uint64          `json:"epoch"`
-	Owner    string          `json:"owner"`
-	Backup   string          `json:"backup"`
-	Replicas []ReplicaStatus `json:"replicas"`
-}
-
-// ReplicaStatus describes one replica of a stream.
-type ReplicaStatus struct {
-	Server      string `json:"server"`
-	Region      string `json:"region"`
-	ViewerCount int    `json:"viewer_count"`
-	// Source is the server from which the replica pulls. It is empty on the owner and the backup.
-	Source string `json:"source"`
-}
+type (
+	// StreamStatus describes where a stream is saved and served.
+	StreamStatus = api.StreamStatus
+	// ReplicaStatus describes one replica of a stream.
+	ReplicaStatus = api.ReplicaStatus
+)
 
 // NewAdmin validates options.
 func NewAdmin(options AdminOptions) (*Admin, error) {
@@ -56,9 +46,7 @@ func NewAdmin(options AdminOptions) (*Admin, error) {
 
 // RotateKey returns a new key for stream and revokes the earlier one.
 func (a *Admin) RotateKey(ctx context.Context, stream string) (string, error) {
-	var result struct {
-		Key string `json:"key"`
-	}
+	var result api.KeyResult
 	err := a.callStreamEndpoint(ctx, http.MethodPost, stream, "/key", &result)
 	return result.Key, err
 }

@@ -3,7 +3,6 @@
 package client
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -108,18 +107,6 @@ func computeBackoff(failureCount int) time.Duration {
 	}
 	limit := min(minBackoff<<min(failureCount-3, 8), maxBackoff)
 	return limit/2 + rand.N(limit/2)
-}
-
-// sleepFor waits for delay, and returns the cause of ctx if that ends first.
-func sleepFor(ctx context.Context, delay time.Duration) error {
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // stripURL removes the URL, which may contain a token, from an error of package url or http.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -39,8 +40,8 @@ func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (D
 	if err := v.beginStep(cancel); err != nil {
 		return Delivery{}, false, err
 	}
-	if delay := time.Until(v.retryAt); delay > 0 && sleepFor(ctx, delay) != nil {
-		return Delivery{}, false, nil //nolint:nilerr // Next examines the cause of the interruption.
+	if delay := time.Until(v.retryAt); delay > 0 && !timing.SleepFor(ctx, delay) {
+		return Delivery{}, false, nil // Next examines the cause of the interruption.
 	}
 	isLookup := v.target == nil
 	target, timeout := v.selectTarget()

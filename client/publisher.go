@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // DefaultMaxBacklog is the backlog that the cluster accepts at once.
@@ -125,11 +126,10 @@ func (p *Publisher) Publish(ctx context.Context, segment Segment) (uint64, error
 		}
 		if ctx.Err() == nil && p.resolveRejection(err) {
 			p.options.OnRetry(err)
-			sleepErr := sleepFor(ctx, max(getRetryAfter(err), computeBackoff(rejectionCount)))
-			if sleepErr == nil {
+			if timing.SleepFor(ctx, max(getRetryAfter(err), computeBackoff(rejectionCount))) {
 				continue
 			}
-			err = errors.Join(sleepErr, err)
+			err = errors.Join(context.Cause(ctx), err)
 		}
 		return 0, fmt.Errorf("publish index %d of stream %s: %w", p.nextIndex, p.options.Stream, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 func startViewer(t *testing.T, nodes map[string]fakeNode, directories ...string) (*Viewer, *fakeTransport) {
@@ -133,8 +134,8 @@ func TestViewerJoinsOverloadedCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		delayNode := func(node fakeNode) fakeNode {
 			return func(request *http.Request) (*http.Response, error) {
-				if err := sleepFor(request.Context(), 5*time.Second); err != nil {
-					return nil, err
+				if !timing.SleepFor(request.Context(), 5*time.Second) {
+					return nil, context.Cause(request.Context())
 				}
 				return node(request)
 			}

@@ -12,7 +12,6 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/directory"
-	"bitlark.example/bitlark/internal/directory/wire"
 )
 
 const (
@@ -111,7 +110,7 @@ func (s *Service) collectRegion(ctx context.Context, roster *cluster.Roster, reg
 	if region == s.options.Self.Region {
 		return s.regionReport.getValue(ctx, s.collectOwnRegion)
 	}
-	directories := wire.RankMembers(region, roster.ListMembers(cluster.RoleDirectory, region))
+	directories := cluster.RankMembers(region, roster.ListMembers(cluster.RoleDirectory, region))
 	for _, member := range directories[:min(len(directories), maxRegionAttempts)] {
 		if !member.Live {
 			break

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -24,6 +23,7 @@ const (
 	ProblemIndexPassed     ProblemType = "urn:bitlark:index-passed"
 	ProblemBroadcastEnded  ProblemType = "urn:bitlark:broadcast-ended"
 	ProblemStreamBusy      ProblemType = "urn:bitlark:stream-busy"
+	ProblemNodeInUse       ProblemType = "urn:bitlark:node-in-use"
 	ProblemTooLarge        ProblemType = "urn:bitlark:too-large"
 	ProblemRateExceeded    ProblemType = "urn:bitlark:rate-exceeded"
 	ProblemNoCapacity      ProblemType = "urn:bitlark:no-capacity"
@@ -90,8 +90,6 @@ func WriteError(writer http.ResponseWriter, err error) {
 		problem = NewProblem(http.StatusServiceUnavailable, ProblemUnavailable, "%v", err)
 	}
 	header := writer.Header()
-	header.Set("Content-Type", "application/problem+json")
-	header.Set("Cache-Control", "no-store")
 	if problem.RetryAfter > 0 || problem.Status == http.StatusServiceUnavailable {
 		seconds := max((problem.RetryAfter+time.Second-1)/time.Second, 1)
 		header.Set("Retry-After", strconv.FormatInt(int64(seconds), 10))
@@ -99,6 +97,5 @@ func WriteError(writer http.ResponseWriter, err error) {
 	if problem.Status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")
 	}
-	writer.WriteHeader(problem.Status)
-	_ = json.NewEncoder(writer).Encode(problem) // A write error means that the client has left.
+	writeJSON(writer, "application/problem+json", problem.Status, problem)
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -24,4 +25,16 @@ func SetSegmentHeaders(header http.Header, info segment.Info) {
 		// The broadcaster chose the type. A browser must not run the body as a page of this origin.
 		header["Content-Security-Policy"] = []string{"sandbox"}
 	}
+}
+
+// ConvertReadError returns the Problem of a window read that has ended with segment.ErrNotSaved
+// or segment.ErrExpired. It returns any other err unchanged.
+func ConvertReadError(err error, number uint64) error {
+	switch {
+	case errors.Is(err, segment.ErrNotSaved):
+		return NewProblem(http.StatusNotFound, ProblemSegmentNotSaved, "segment %d is not saved yet", number)
+	case errors.Is(err, segment.ErrExpired):
+		return NewProblem(http.StatusGone, ProblemSegmentExpired, "segment %d has expired or was never used", number)
+	}
+	return err
 }

@@ -9,6 +9,9 @@ import (
 // give to the viewer.
 const QuerySignature = "signature"
 
+// MaxSignatureLength bounds the copied parameter, which nothing verifies on a public stream.
+const MaxSignatureLength = 128
+
 // signatureSeparator occurs in neither a token nor a signature.
 const signatureSeparator = "~"
 

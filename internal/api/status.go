@@ -10,9 +10,6 @@ const (
 	RouteRemoveNode    = "DELETE /v1/admin/nodes/{id}"
 )
 
-// ProblemNodeInUse is the type of a 409 response to a drain or a removal.
-const ProblemNodeInUse ProblemType = "urn:bitlark:node-in-use"
-
 // NodeState is the condition of a server or a directory node.
 type NodeState string
 

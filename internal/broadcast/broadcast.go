@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -60,13 +61,9 @@ func paceSource(ctx context.Context, source Source, queue chan<- client.Segment)
 	dueAt := time.Now().Add(-MaxLead)
 	return source(func(segment media.Segment) error {
 		// A source that has stalled may catch up by MaxLead, and no more.
-		if earliest := time.Now().Add(-MaxLead); dueAt.Before(earliest) {
-			dueAt = earliest
-		}
+		dueAt = timing.GetLater(dueAt, time.Now().Add(-MaxLead))
 		dueAt = dueAt.Add(segment.Duration - segment.Duration/clockToleranceDivisor)
-		select {
-		case <-time.After(time.Until(dueAt)):
-		case <-ctx.Done():
+		if !timing.SleepFor(ctx, time.Until(dueAt)) {
 			return ctx.Err()
 		}
 		select {

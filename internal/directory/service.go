@@ -21,6 +21,7 @@ import (
 	"bitlark.example/bitlark/internal/directory/directorypb"
 	"bitlark.example/bitlark/internal/directory/wire"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timing"
@@ -111,8 +112,8 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteUpload, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteEndBroadcast, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteHLSIngest, s.forwarder.handleUpload)
-	mux.Handle(routeRotateKey, s.RequireAdmin(http.HandlerFunc(s.handleRotateKey)))
-	mux.Handle(routeStreamStatus, s.RequireAdmin(http.HandlerFunc(s.handleStreamStatus)))
+	mux.Handle(api.RouteRotateKey, s.RequireAdmin(api.NewJSONHandler(s.rotateKey)))
+	mux.Handle(api.RouteStreamStatus, s.RequireAdmin(api.NewJSONHandler(s.getStreamStatus)))
 }
 
 // Run serves the internal protocol and plans replicas until ctx ends.
@@ -131,7 +132,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return s.options.Metadata.WatchStreams(groupContext, streamObserver{s}) })
 	group.Go(func() error {
-		wire.RunPerKey(groupContext, s.options.Metadata, s.listSummaryRegions, s.followSummaries)
+		cluster.RunPerKey(groupContext, s.options.Metadata, s.listSummaryRegions, s.followSummaries)
 		return nil
 	})
 	s.warmUp(groupContext)
@@ -168,10 +169,8 @@ func (s *Service) warmUp(ctx context.Context) {
 
 // waitForClose returns nil once channel is closed.
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {
-	select {
-	case <-channel: // Only a non-blocking receive avoids the channel's lock.
+	if notify.IsClosed(channel) { // Only a non-blocking receive avoids the channel's lock.
 		return nil
-	default:
 	}
 	select {
 	case <-channel:

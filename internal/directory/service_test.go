@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/directory"
 	"bitlark.example/bitlark/internal/placement"
@@ -221,7 +222,7 @@ func TestAdminListsReplicasOfReachableRegions(t *testing.T) {
 		f.lookUp(chessURL, http.StatusTemporaryRedirect)
 		f.lookUp("http://west-directory-1/v1/streams/chess/live", http.StatusTemporaryRedirect)
 		time.Sleep(placement.ReportInterval)
-		getStatus := func() (status directory.StreamStatus) {
+		getStatus := func() (status api.StreamStatus) {
 			if err := json.NewDecoder(f.sendRequest(http.MethodGet, statusURL, adminToken, "", http.StatusOK).Body).Decode(&status); err != nil {
 				t.Fatal(err)
 			}

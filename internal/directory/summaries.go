@@ -50,7 +50,7 @@ func (s *Service) listSummaryRegions(roster *cluster.Roster) []string {
 func (s *Service) followSummaries(ctx context.Context, region string) {
 	for ok := true; ok; ok = timing.SleepFor(ctx, resubscribeDelay) {
 		members := s.options.Metadata.GetRoster().ListMembers(cluster.RoleDirectory, region)
-		for _, directory := range wire.RankMembers(string(s.options.Self.ID), members) {
+		for _, directory := range cluster.RankMembers(string(s.options.Self.ID), members) {
 			err := s.receiveSummaries(ctx, directory)
 			s.options.Logger.Debug("summary subscription ended", "directory", directory.ID, "error", err)
 		}

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -100,7 +101,7 @@ func (b *watchBarrier) setTarget(revision int64) <-chan struct{} {
 	b.targetRevision, b.targetReached = revision, reached
 	b.mu.Unlock()
 	if !b.advanceRevision(0) {
-		signalChannel(b.progressNeeded)
+		notify.SendSignal(b.progressNeeded)
 	}
 	return reached
 }
@@ -115,11 +116,4 @@ func (b *watchBarrier) advanceRevision(revision int64) bool {
 		b.targetReached = nil
 	}
 	return b.targetReached == nil
-}
-
-func signalChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 )
 
 const (
@@ -25,16 +26,7 @@ var ErrDuplicateID = errors.New("each node needs an id of its own")
 // once. Call it at most once.
 func (c *Client) Resign() { close(c.resigned) }
 
-func (c *Client) isRegistered() bool { return isClosed(c.registered) }
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
+func (c *Client) isRegistered() bool { return notify.IsClosed(c.registered) }
 
 // holdLease keeps this process registered. Its only error is ErrDuplicateID.
 func (c *Client) holdLease(ctx context.Context) error {
@@ -61,7 +53,7 @@ func (c *Client) holdLease(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-			if isClosed(c.resigned) {
+			if notify.IsClosed(c.resigned) {
 				c.revokeLease(context.WithoutCancel(ctx), lease)
 			}
 			return nil

@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -38,7 +39,7 @@ func (c *Client) SetDraining() {
 	member := *c.self.Load()
 	member.Draining = true
 	c.self.Store(&member)
-	signalChannel(c.selfChanged)
+	notify.SendSignal(c.selfChanged)
 }
 
 // RemoveMember deletes the registration of a node that has left the cluster for good. It returns
@@ -77,7 +78,7 @@ func (c *Client) followMembers(ctx context.Context) {
 		if member, _ := roster.GetMember(self.ID); member.Live && member.BootID == self.BootID {
 			markRegistered()
 		} else if member.Live && c.isRegistered() {
-			signalChannel(c.selfChanged) // The next registration tells whether the ID is lost.
+			notify.SendSignal(c.selfChanged) // The next registration tells whether the ID is lost.
 		}
 		timing.SleepFor(ctx, time.Duration(len(members))*rosterDelayPerMember)
 	}
@@ -99,7 +100,7 @@ func (f *memberFollower) resetKeys(entries []*mvccpb.KeyValue) {
 	for _, entry := range entries {
 		f.applyEntry(entry, true)
 	}
-	signalChannel(f.changed)
+	notify.SendSignal(f.changed)
 }
 
 func (f *memberFollower) applyEvents(events []*clientv3.Event) {
@@ -108,7 +109,7 @@ func (f *memberFollower) applyEvents(events []*clientv3.Event) {
 	for _, event := range events {
 		f.applyEntry(event.Kv, event.Type == clientv3.EventTypePut)
 	}
-	signalChannel(f.changed)
+	notify.SendSignal(f.changed)
 }
 
 func (f *memberFollower) applyEntry(entry *mvccpb.KeyValue, present bool) {

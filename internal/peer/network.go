@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -123,12 +124,10 @@ func (n *Network) Run(ctx context.Context) error {
 			handshakes.Go(func() { n.acceptConnection(ctx, connection) })
 			continue
 		}
-		select {
-		case <-ctx.Done():
+		if !timing.SleepFor(ctx, acceptRetryDelay) {
 			return nil
-		case <-time.After(acceptRetryDelay):
-			n.rejectionLog.Do(func() { n.options.Logger.Warn("peer accept failed", "error", err) })
 		}
+		n.rejectionLog.Do(func() { n.options.Logger.Warn("peer accept failed", "error", err) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 )
 
 const (
@@ -71,10 +72,7 @@ func (s *session) enqueueFrame(message frame) bool {
 	}
 	s.queue = append(s.queue, message)
 	s.queuedBytes += message.getSize()
-	select {
-	case s.queued <- struct{}{}:
-	default:
-	}
+	notify.SendSignal(s.queued)
 	return true
 }
 

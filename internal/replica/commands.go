@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // reportedCurrentAge is the proof age up to which a report says Current. A healthy replica on
@@ -42,7 +43,7 @@ func (h *Hub) WithdrawOrigin(stream string) {
 func (h *Hub) HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration) {
 	r, now := h.lockReplica(location.Stream), time.Now()
 	defer r.mu.Unlock()
-	r.heldUntil = getLaterTime(r.heldUntil, now.Add(duration))
+	r.heldUntil = timing.GetLater(r.heldUntil, now.Add(duration))
 	r.applyDirectoryAnswer(location, sources, now)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica/replicapb"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // A source that answers but has no fresh proof is either cut off, or waits for a takeover like
@@ -34,7 +35,7 @@ func (r *Replica) checkProofAge(now time.Time) {
 		r.recordFailure(reasonOutdated, now)
 		r.setSource(u.fresherSource, now)
 	}
-	if now.Sub(getLaterTime(u.probedAt, u.subscribedAt)) < probeInterval {
+	if now.Sub(timing.GetLater(u.probedAt, u.subscribedAt)) < probeInterval {
 		return
 	}
 	u.probedAt = now

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -157,14 +158,7 @@ func (r *Replica) applyUpdate(update func(r *Replica)) bool {
 }
 
 // isStarted is false while a subscription or an Acquire waits for the location. It needs no lock.
-func (r *Replica) isStarted() bool {
-	select {
-	case <-r.started:
-		return true
-	default:
-		return false
-	}
-}
+func (r *Replica) isStarted() bool { return notify.IsClosed(r.started) }
 
 func (r *Replica) isInUse(now time.Time) bool {
 	return r.referenceCount > 0 || len(r.subscribers) > 0 || now.Before(r.heldUntil)
@@ -224,11 +218,4 @@ func (r *Replica) publishCurrentAt() {
 		currentAt = r.proof.ValidAt
 	}
 	r.currentAt.Store(&currentAt)
-}
-
-func getLaterTime(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

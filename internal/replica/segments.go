@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -44,7 +45,7 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 		return
 	}
 	isNewest := index == len(r.segments)
-	expiresAt := getLaterTime(added.SavedAt.Add(retentionDuration), now.Add(minRetentionDuration))
+	expiresAt := timing.GetLater(added.SavedAt.Add(retentionDuration), now.Add(minRetentionDuration))
 	r.segments = slices.Insert(r.segments, index, retainedSegment{added, expiresAt})
 	r.expireSegments(now)
 	r.completeFetch(added.Number, added, nil)
@@ -113,7 +114,7 @@ func (r *Replica) addPendingProof(proof segment.Proof, now time.Time) {
 // decreases, and an end lasts until a higher number exists.
 func (r *Replica) mergeProof(proof segment.Proof, now time.Time) bool {
 	merged := r.proof
-	merged.ValidAt = getLaterTime(merged.ValidAt, proof.ValidAt)
+	merged.ValidAt = timing.GetLater(merged.ValidAt, proof.ValidAt)
 	if proof.NewestNumber > merged.NewestNumber {
 		merged.NewestNumber, merged.Ended = proof.NewestNumber, proof.Ended
 	} else if proof.NewestNumber == merged.NewestNumber && proof.Ended {
@@ -133,7 +134,7 @@ func (r *Replica) mergeProof(proof segment.Proof, now time.Time) bool {
 func (r *Replica) getNewestProofTime() time.Time {
 	newest := r.proof.ValidAt
 	for _, pending := range r.pendingProofs {
-		newest = getLaterTime(newest, pending.ValidAt)
+		newest = timing.GetLater(newest, pending.ValidAt)
 	}
 	return newest
 }

@@ -1,4 +1,4 @@
-// Package timing provides delays that a context can interrupt.
+// Package timing provides delays that a context can interrupt, and comparisons of instants.
 package timing
 
 import (
@@ -8,10 +8,18 @@ import (
 
 // SleepFor returns true after duration, or false as soon as ctx ends.
 func SleepFor(ctx context.Context, duration time.Duration) bool {
+	return WaitForChange(ctx, nil, duration) == nil
+}
+
+// WaitForChange returns nil once changed is closed or timeout has elapsed, and ctx.Err() if ctx
+// has ended.
+func WaitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Duration) error {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
 	select {
+	case <-changed:
+	case <-timer.C:
 	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
+	return ctx.Err()
 }

@@ -140,11 +140,11 @@ func (a *Agent) getCallOrder() *callOrder {
 	if order := a.order.Load(); order != nil && order.roster == roster {
 		return order
 	}
-	directories := wire.RankMembers(string(self.ID), roster.ListMembers(cluster.RoleDirectory, self.Region))
+	directories := cluster.RankMembers(string(self.ID), roster.ListMembers(cluster.RoleDirectory, self.Region))
 	limit := len(directories) + fallbackRegionCount
 	for _, region := range roster.ListNearestRegions(self.Region) {
 		if members := roster.ListMembers(cluster.RoleDirectory, region); len(members) > 0 && len(directories) < limit {
-			directories = append(directories, wire.RankMembers(string(self.ID), members)[0])
+			directories = append(directories, cluster.RankMembers(string(self.ID), members)[0])
 		}
 	}
 	order := &callOrder{roster, directories}

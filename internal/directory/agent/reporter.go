@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/directory/directorypb"
 	"bitlark.example/bitlark/internal/directory/wire"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -63,7 +64,7 @@ func (a *Agent) Run(ctx context.Context, hub Hub, deliveryService Delivery) erro
 	var sampler sync.WaitGroup
 	defer sampler.Wait()
 	sampler.Go(func() { r.sampleServer(ctx) })
-	wire.RunPerKey(ctx, a.options.Metadata, r.listDirectories, r.maintainSession)
+	cluster.RunPerKey(ctx, a.options.Metadata, r.listDirectories, r.maintainSession)
 	return nil
 }
 
@@ -154,10 +155,7 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 			r.executeCommand(command)
 			continue
 		}
-		select {
-		case heartbeats <- struct{}{}:
-		default:
-		}
+		notify.SendSignal(heartbeats)
 	}
 }
 

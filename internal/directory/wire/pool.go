@@ -1,11 +1,8 @@
 package wire
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +11,6 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/directory/directorypb"
 	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 // Protocol is the peer protocol of the directory's gRPC service.
@@ -73,92 +69,4 @@ func (p *Pool) Close() {
 		connection.Close()
 	}
 	p.connections = nil
-}
-
-// RankMembers returns the live members before the others, each group in the rendezvous order of key.
-func RankMembers(key string, members []cluster.Member) []cluster.Member {
-	getScore := func(member cluster.Member) uint64 {
-		score := cluster.ComputeRendezvousScore(key, member.ID) >> 1
-		if member.Live {
-			score |= 1 << 63
-		}
-		return score
-	}
-	return slices.SortedFunc(slices.Values(members), func(a, b cluster.Member) int {
-		return cmp.Compare(getScore(b), getScore(a))
-	})
-}
-
-// CallHedged returns the first successful response of directories, and the node that gave it. It
-// calls them in order: the next one when a call fails or hedgeDelay has passed.
-func CallHedged[Response any](ctx context.Context, pool *Pool, directories []cluster.Member, hedgeDelay time.Duration,
-	call func(context.Context, directorypb.DirectoryClient) (*Response, error),
-) (*Response, cluster.NodeID, error) {
-	type outcome struct {
-		response  *Response
-		directory cluster.NodeID
-		err       error
-	}
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan outcome, len(directories))
-	lastError := errors.New("the cluster has none")
-	for startedCount, failedCount := 0, 0; failedCount < len(directories); {
-		var hedge <-chan time.Time
-		if startedCount < len(directories) {
-			directory := directories[startedCount]
-			startedCount++
-			hedge = time.After(hedgeDelay)
-			calls.Go(func() {
-				result := outcome{directory: directory.ID}
-				var client directorypb.DirectoryClient
-				if client, result.err = pool.GetClient(directory); result.err == nil {
-					result.response, result.err = call(ctx, client)
-				}
-				outcomes <- result
-			})
-		}
-		select {
-		case <-hedge:
-		case result := <-outcomes:
-			if result.err == nil {
-				return result.response, result.directory, nil
-			}
-			failedCount++
-			lastError = result.err
-		}
-	}
-	return nil, "", fmt.Errorf("no directory node answered: %w", lastError)
-}
-
-// RunPerKey keeps one call of run active for each key that listKeys derives from the roster, and
-// cancels the calls of keys that disappear. It returns after ctx ends and all calls have returned.
-func RunPerKey[Key comparable](ctx context.Context, source cluster.RosterSource, listKeys func(*cluster.Roster) []Key, run func(context.Context, Key)) {
-	const rosterPollInterval = 100 * time.Millisecond
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	cancels := make(map[Key]context.CancelFunc)
-	var roster *cluster.Roster
-	for ok := true; ok; ok = timing.SleepFor(ctx, rosterPollInterval) {
-		if source.GetRoster() == roster {
-			continue
-		}
-		roster = source.GetRoster()
-		keys := listKeys(roster)
-		for key, cancel := range cancels {
-			if !slices.Contains(keys, key) {
-				cancel()
-				delete(cancels, key)
-			}
-		}
-		for _, key := range keys {
-			if cancels[key] == nil {
-				callContext, cancel := context.WithCancel(ctx)
-				cancels[key] = cancel
-				calls.Go(func() { run(callContext, key) })
-			}
-		}
-	}
 }

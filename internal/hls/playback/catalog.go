@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -177,11 +178,7 @@ func (c *catalog) waitForUnseenSegment(ctx context.Context, stream string, viewe
 	}
 	changed, delay := index.changed, min(time.Until(computeOverdueTime(index.newest)), entryHoldTime)
 	c.mu.Unlock()
-	select {
-	case <-changed:
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
+	_ = timing.WaitForChange(ctx, changed, delay) // The request that follows reports the end of ctx.
 }
 
 // computeOverdueTime returns when the successor of newest counts as late.

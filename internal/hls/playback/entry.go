@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -20,8 +21,6 @@ const (
 	// restartWaitTime is how long a join waits on an ended broadcast. A directory node sends a
 	// viewer here only if it knows of a newer one.
 	restartWaitTime = time.Second
-	// maxSignatureBytes bounds a parameter that nothing verifies on a public stream.
-	maxSignatureBytes = 128
 )
 
 // handleEntry admits a viewer and returns its multivariant playlist.
@@ -41,7 +40,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		region = ""
 	}
 	path := sessionPath{stream: stream, region: cmp.Or(region, s.options.Self.Region)}
-	if signature := query.Get(api.QuerySignature); len(signature) <= maxSignatureBytes {
+	if signature := query.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		path.signature = signature
 	}
 	viewer := delivery.SessionRequest{Stream: stream, Region: path.region, Hops: parseHops(query)}
@@ -82,19 +81,12 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 		}
 		delay := min(time.Until(waitUntil), time.Until(holdUntil))
 		if delay <= 0 && infos == nil {
-			return nil, nil, newOfflineProblem(stream)
+			return nil, nil, api.NewOfflineProblem(stream)
 		} else if delay <= 0 {
 			return snapshot, infos, nil
 		}
-		select {
-		case <-snapshot.Changed:
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
+		if err := timing.WaitForChange(ctx, snapshot.Changed, delay); err != nil {
+			return nil, nil, err
 		}
 	}
-}
-
-func newOfflineProblem(stream string) *api.Problem {
-	return api.NewProblem(http.StatusNotFound, api.ProblemStreamOffline, "the broadcast of stream %s has ended", stream)
 }

@@ -97,7 +97,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return err
 	}
 	if len(snapshot.Segments) == 0 {
-		return newOfflineProblem(path.stream)
+		return api.NewOfflineProblem(path.stream)
 	}
 	session.SignToken() // Commits a slot that this request has created.
 	listed := selection{firstNumber: path.firstNumber}
@@ -112,13 +112,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 
 func fetchSegment(ctx context.Context, session Session, number uint64) (*segment.Segment, error) {
 	fetched, err := session.FetchSegment(ctx, number)
-	switch {
-	case errors.Is(err, segment.ErrNotSaved):
-		return nil, api.NewProblem(http.StatusNotFound, api.ProblemSegmentNotSaved, "segment %d is not saved yet", number)
-	case errors.Is(err, segment.ErrExpired):
-		return nil, api.NewProblem(http.StatusGone, api.ProblemSegmentExpired, "segment %d has expired or never existed", number)
-	}
-	return fetched, err
+	return fetched, api.ConvertReadError(err, number)
 }
 
 func serveSegment(ctx context.Context, writer http.ResponseWriter, session Session, number uint64) error {
@@ -160,7 +154,7 @@ func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseW
 		return err
 	}
 	if len(snapshot.Segments) == 0 {
-		return newOfflineProblem(stream)
+		return api.NewOfflineProblem(stream)
 	}
 	listed := selection{}
 	if snapshot.Segments[len(snapshot.Segments)-1].DiscontinuityCount == discontinuityCount {

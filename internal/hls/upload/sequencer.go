@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -116,11 +117,8 @@ func (s *sequencer) waitForTurn(ctx context.Context, waiting *ticket, needsIniti
 			return initialization, nil
 		}
 		s.mu.Unlock()
-		select {
-		case <-changed:
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for the uploads before index %d: %w", waiting.index, ctx.Err())
+		if err := timing.WaitForChange(ctx, changed, delay); err != nil {
+			return nil, fmt.Errorf("wait for the uploads before index %d: %w", waiting.index, err)
 		}
 	}
 }

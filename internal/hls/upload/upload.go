@@ -6,7 +6,6 @@ package upload
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
@@ -240,11 +239,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return err
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	if result.Created {
-		writer.WriteHeader(http.StatusCreated)
-	}
-	_ = json.NewEncoder(writer).Encode(api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs}) // ffmpeg has left.
+	api.WriteUploadResult(writer, api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs}, result.Created)
 	return nil
 }
 
