@@ -117,10 +117,10 @@ func (s *Service) submitToOwner(ctx context.Context, route *ingestpb.Route, requ
 			}
 		})
 	}
-	response, err := callHolder(ctx, s.holders, owner, holder.Submit, request)
-	if owner != self && err == nil {
+	if owner != self {
 		s.options.Egress.Charge(len(request.Body))
 	}
+	response, err := callHolder(ctx, s.holders, owner, holder.Submit, request)
 	for err != nil && waitFor(ctx, submitRetryDelay) {
 		response, err = callHolder(ctx, s.holders, owner, holder.Submit, request)
 	}

@@ -34,10 +34,23 @@ func (n *Node) isSuspected(id cluster.NodeID) bool {
 	return p != nil && (p.disconnected || (!p.answeredPingAt.IsZero() && p.lastPingAt.Sub(p.answeredPingAt) >= silenceTimeout))
 }
 
-// getSilenceTimeout returns the timeout for partner id, damped by recent round trips to it and by
-// recent stalls of this process.
-func (n *Node) getSilenceTimeout(id cluster.NodeID) time.Duration {
-	return silenceTimeout + min(n.openPeer(id).roundTrip.getValue(n.now)+n.stall.getValue(n.now), maxDamping)
+// getSilenceTimeout returns the timeout for a partner that has been silent since silentSince. It is
+// damped by recent round trips, by recent stalls of this process, and by recent failovers.
+func (n *Node) getSilenceTimeout(id cluster.NodeID, silentSince time.Time) time.Duration {
+	p := n.openPeer(id)
+	timeout := silenceTimeout + min(p.roundTrip.getValue(n.now)+n.stall.getValue(n.now), maxDamping)
+	if !p.disconnected && silentSince.After(n.firstFailoverAt) && silentSince.Sub(n.lastFailoverAt) < failoverDampingTime {
+		timeout += failoverDamping
+	}
+	return timeout
+}
+
+// recordFailover extends the current series of failovers, or starts one.
+func (n *Node) recordFailover() {
+	if n.now.Sub(n.lastFailoverAt) > failoverDampingTime {
+		n.firstFailoverAt = n.now
+	}
+	n.lastFailoverAt = n.now
 }
 
 // sendPings sends one ping for all streams that this server shares with a partner.
@@ -171,7 +184,7 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 // hasPartnerFailed reports whether the partner of a holder must be replaced.
 func (s *stream) hasPartnerFailed() bool {
 	now := s.node.now
-	return s.partnerRestarted || s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
+	return s.partnerRestarted || s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID, s.silentSince)
 }
 
 func (s *stream) isAppendOverdue() bool {

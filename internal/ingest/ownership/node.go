@@ -44,6 +44,8 @@ type Node struct {
 	now       time.Time
 	// stall is the longest recent time during which this process did not run.
 	stall decayingMax
+	// The most recent series of failovers that this server has completed.
+	firstFailoverAt, lastFailoverAt time.Time
 
 	streamsByName map[string]*stream
 	streams       []*stream // Ascending by name.

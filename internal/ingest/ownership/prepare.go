@@ -41,9 +41,9 @@ func (s *stream) selectCandidate(ranking []cluster.NodeID, tail *unsavedSegment)
 		if isPrepared && (tail == nil || c.storedTail == tail.getKey()) {
 			return c
 		}
-		// Only a server that has just answered is sent a body.
+		// Only a server that has just answered is sent a body, and only once.
 		isFirstCopy := isPrepared && c.askedTail != tail.getKey()
-		if isFirstCopy || now.Sub(c.askedAt) >= prepareRetryInterval {
+		if isFirstCopy || (!isPrepared && now.Sub(c.askedAt) >= prepareRetryInterval) {
 			if isFirstCopy || c.waitingSince.IsZero() {
 				c.waitingSince = now
 			}

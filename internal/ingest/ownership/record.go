@@ -62,6 +62,9 @@ func (s *stream) ensureRecentRecord() bool {
 
 func (s *stream) advanceRead() {
 	now, access := s.node.now, &s.access
+	if s.role != roleNone && !access.reading && access.swap == nil && now.Sub(s.silentSince) > 2*silenceTimeout {
+		s.scheduleRead(pingInterval) // While a damped takeover waits, the record gives the proofs.
+	}
 	if now.Before(s.awaitEpochUntil) {
 		s.scheduleRead(recordRecheckDelay)
 	}
@@ -109,6 +112,9 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 		if swapped && attempt.reason != reasonNone {
 			n.effects.ReportEpoch(current, attempt.reason)
 			s.announceEpoch(current, attempt)
+		}
+		if swapped && attempt.reason == ReasonFailover {
+			n.recordFailover()
 		}
 		s.handleMetadataAnswer(current, attempt.startedAt)
 	}

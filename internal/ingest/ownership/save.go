@@ -18,7 +18,6 @@ type unsavedSegment struct {
 	// replicatingAt is a lower bound of the segment's first exposure.
 	replicatingAt time.Time
 	retryAt       time.Time
-	retryDelay    time.Duration
 	timeoutAt     time.Time
 }
 
@@ -69,8 +68,7 @@ func (s *stream) advanceSave() {
 	if !pending.replicating {
 		pending.replicating, pending.replicatingAt, pending.timeoutAt = true, now, now.Add(appendTimeout)
 	}
-	pending.retryDelay = min(max(2*pending.retryDelay, appendRetryInterval), appendTimeout)
-	pending.retryAt = now.Add(pending.retryDelay)
+	pending.retryAt = now.Add(appendRetryInterval)
 	message := &ingestpb.Append{Segment: ingestpb.EncodeSegment(pending.SegmentRecord)}
 	s.sendMessage(s.record.Backup.ID, &ingestpb.Message{Kind: &ingestpb.Message_Append{Append: message}}, pending.body)
 }

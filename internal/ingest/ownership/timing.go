@@ -21,6 +21,10 @@ const (
 	maxDamping = 2 * time.Second
 	// dampingDecayRatio is the elapsed time that lowers the damping by one unit of time.
 	dampingDecayRatio = 10
+	// For failoverDampingTime after a failover, a new silence gets failoverDamping more. Displaced
+	// viewers and repair load the survivors then, and each false failover would add more repair.
+	failoverDamping     = 2 * time.Second
+	failoverDampingTime = 20 * time.Second
 	// stallThreshold is the gap between two events that shows that this process did not run.
 	stallThreshold = 3 * TickInterval
 	// partnerGrace is the extra silence allowed to a partner that is changing the epoch.
@@ -30,7 +34,9 @@ const (
 	// confirmationLifetime is how long a pong shows that an epoch is current.
 	confirmationLifetime = 3 * time.Second
 
-	appendRetryInterval = 1500 * time.Millisecond
+	// A connection loses no message unless it closes, which is handled at once. An earlier retry
+	// would only add to the queue of a slow link.
+	appendRetryInterval = 4 * time.Second
 	// appendTimeout is the wait for an acknowledgement that replaces a responsive backup.
 	appendTimeout = 10 * time.Second
 	// writeTimeout is the duration of one disk write that makes a server hand its streams over.
