@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
@@ -48,7 +49,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	}
 	connection := wire.NewTransport(w.newDialer(schedule.Region, rateBps))
 	defer connection.Close()
-	record := w.recorder.NewViewer(history.ViewerInfo{ID: uint64(schedule.Index) + 1, Region: schedule.Region, SlowLink: schedule.Slow})
+	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
 	defer record.Close()
 	session := &viewerSession{worker: w, schedule: schedule, transport: record.WrapTransport(connection), displacingEvent: workload.None}
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)

@@ -95,3 +95,6 @@ func (p *Plan) AssignViewers(worker int) ([]Shards, []workload.Viewer) {
 	}
 	return shards, viewers
 }
+
+// GetViewerID returns the ID of viewer in the history, where 0 stands for no viewer.
+func GetViewerID(viewer workload.Viewer) uint64 { return uint64(viewer.Index) + 1 }

@@ -87,6 +87,8 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		Phases: m.listPhases(), Faults: m.listFaultFigures(), Roles: summarizeRoles(m.sum.Processes), Processes: m.sum.Processes,
 	}
 
+	m.describeViewers(details.History.Violations)
+
 	run := policy.NewRun(report.ModeRun)
 	run.SegmentBytes = m.plan.SegmentBytes
 	run.WallSeconds = (m.plan.GetEndTime() - m.plan.Timeline.LoadStart).Seconds()
@@ -104,6 +106,20 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		measurements.CopyBytes += load.CopyBytes
 	}
 	return &Outcome{Report: report.BuildReport(m.plan.Scenario, run, &measurements, m.listClusterSamples()), Details: details}, nil
+}
+
+// describeViewers adds the region and the link of its viewer to each violation that names one.
+func (m *Merger) describeViewers(violations []history.Violation) {
+	violationsByViewer := make(map[uint64][]*history.Violation)
+	for index := range violations {
+		violation := &violations[index]
+		violationsByViewer[violation.ViewerID] = append(violationsByViewer[violation.ViewerID], violation)
+	}
+	for viewer := range m.plan.Scenario.GenerateViewers(0, 1) {
+		for _, violation := range violationsByViewer[plan.GetViewerID(viewer)] {
+			violation.Detail += fmt.Sprintf(" [region %s, slow link %t]", m.plan.Scenario.Regions[viewer.Region].Name, viewer.Slow)
+		}
+	}
 }
 
 // listFaultIntervals returns the times at which the checker excuses skips and dropped viewers. A
