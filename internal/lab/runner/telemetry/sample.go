@@ -75,16 +75,15 @@ func SendSamples(ctx context.Context, output io.Writer, readLoad func() (Load, e
 		case <-time.After(time.Second - time.Since(origin)%time.Second):
 		}
 		sample := Sample{At: origin.Add(time.Since(origin))}
-		stat, err := self.Stat()
-		if err != nil {
-			return fmt.Errorf("read CPU time: %w", err)
+		// A process that has run out of file descriptors cannot read /proc, and must keep running.
+		// Its CPU time then counts in a later sample.
+		if stat, err := self.Stat(); err == nil {
+			cpuTime := time.Duration(stat.CPUTime() * float64(time.Second))
+			sample.CPUTime, previousCPUTime = cpuTime-previousCPUTime, cpuTime
 		}
-		status, err := self.NewStatus()
-		if err != nil {
-			return fmt.Errorf("read memory use: %w", err)
+		if status, err := self.NewStatus(); err == nil {
+			sample.MemoryBytes = int64(status.RssAnon)
 		}
-		cpuTime := time.Duration(stat.CPUTime() * float64(time.Second))
-		sample.CPUTime, sample.MemoryBytes, previousCPUTime = cpuTime-previousCPUTime, int64(status.RssAnon), cpuTime
 		if sample.Load, err = readLoad(); err != nil {
 			return err
 		}
