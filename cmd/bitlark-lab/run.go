@@ -27,9 +27,10 @@ type runCommand struct {
 
 	baseline.Flags `embed:""`
 
-	SegmentBytes int           `default:"1500" help:"Bytes on the wire for a 1.5 MB segment. Links charge the full size."`
-	WarmUp       time.Duration `help:"Time in which the background load starts. The default follows from its size."`
-	RandomFaults time.Duration `placeholder:"INTERVAL" help:"Add seeded random faults, with this mean time from the end of one to the next."`
+	SegmentBytes      int           `default:"1500" help:"Bytes on the wire for a 1.5 MB segment. Links charge the full size."`
+	CoalesceResponses bool          `help:"Deliver a response's headers with its body. It saves CPU, but delays the headers."`
+	WarmUp            time.Duration `help:"Time in which the background load starts. The default follows from its size."`
+	RandomFaults      time.Duration `placeholder:"INTERVAL" help:"Add seeded random faults, with this mean time from the end of one to the next."`
 
 	DataDir       string `type:"existingdir" placeholder:"DIR" help:"Where the run keeps its nodes' data until it ends. Default: the temporary directory."`
 	LogDir        string `type:"path" placeholder:"DIR" help:"Save the log of each process here."`
@@ -62,7 +63,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags,
-		SegmentBytes: c.SegmentBytes, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, Hosts: []string{drawLoopbackAddress()},
+		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{
 		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,

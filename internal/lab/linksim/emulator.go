@@ -46,6 +46,11 @@ type Options struct {
 	RoundTrips [][]time.Duration
 	// Self is the endpoint for Dial and Listen. It is zero in a process that only calls DialAs.
 	Self Endpoint
+	// CoalesceResponses delivers the headers of a response to a client together with its body, if
+	// the client's link carries that body in 250 ms. It saves a packet and two system calls for
+	// each delivery. It is off because the headers then arrive late, by seconds on a saturated
+	// link. Turn it on when the hosts' CPU limits a run. See journal/load-generator.md.
+	CoalesceResponses bool
 	// DialSocket and ListenSocket open the underlying connections. The default is TCP.
 	DialSocket   func(ctx context.Context, address string) (net.Conn, error)
 	ListenSocket func(address string) (net.Listener, error)

@@ -46,14 +46,32 @@ func (s *sender) enqueueData(now time.Duration, data []byte) int {
 	emulator, route := s.conn.emulator, s.conn.route
 	path := emulator.getPath(route)
 	maxCharge := min(max(int64(path.computeByteRate()*progressInterval.Seconds()), 1), MaxWindowBytes/4)
+	mayCoalesce := emulator.options.CoalesceResponses && route.remote.Kind == KindClient
+	var headers chunk // The first span of data, while the next one may be its whole body.
 	length := 0
 	for length < len(data) && s.bufferedCharge < MaxWindowBytes {
 		span := s.scanner.scanSpan(data[length:], maxCharge)
 		emulator.countTraffic(route.remote.Kind, span)
-		s.enqueueChunk(now, chunk{data: bytes.Clone(data[length : length+span.length]), charge: span.charge})
-		length += span.length
+		end := length + span.length
+		next := chunk{data: data[length:end], charge: span.charge}
+		length = end
+		if headers.data != nil && span.isPayload && end == len(data) && span.charge <= maxCharge/2 {
+			next = chunk{data: data, charge: headers.charge + span.charge}
+		} else if headers.data != nil {
+			s.enqueueCopy(now, headers)
+		}
+		headers = chunk{}
+		if mayCoalesce && !span.isPayload && end == span.length && end < len(data) {
+			headers = next
+			continue
+		}
+		s.enqueueCopy(now, next)
 	}
 	return length
+}
+
+func (s *sender) enqueueCopy(now time.Duration, borrowed chunk) {
+	s.enqueueChunk(now, chunk{data: bytes.Clone(borrowed.data), charge: borrowed.charge})
 }
 
 // enqueueEnd queues the end of the stream behind all data.

@@ -179,3 +179,21 @@ func TestCloseDeliversPendingBytesAndInterruptsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestCoalescedHeadersArriveWithAFastBodyOnly(t *testing.T) {
+	for rateBps, expected := range map[int64]time.Duration{ReferenceRateBps: 120*time.Millisecond + clientLatency, 3e6: clientLatency} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newPipeNetwork(t)
+			server := network.startNode(Endpoint{Kind: KindServer})
+			server.options.CoalesceResponses = true
+			client, accepted := server.connectFrom(network.newEmulator(Endpoint{}), Endpoint{Kind: KindClient, RateBps: rateBps})
+			measureTransfer(t, accepted, client, newSegmentBody(0)) // Opens the window.
+			startedAt := time.Now()
+			_, err := accepted.Write(slices.Concat([]byte("header"), newSegmentBody(1)))
+			requireNoError(t, err)
+			expectBytes(t, client, []byte("header"))
+			expectDuration(t, "time to header", time.Since(startedAt), expected, time.Millisecond)
+			expectBytes(t, client, newSegmentBody(1))
+		})
+	}
+}

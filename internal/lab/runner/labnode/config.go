@@ -18,9 +18,10 @@ const bitsPerMegabit = 1e6
 // Config is the first JSON value on a node's standard input. Exactly one of Server, Directory and
 // Metadata is set.
 type Config struct {
-	Endpoint linksim.Endpoint
-	Links    LinkState
-	Policy   baseline.Flags
+	Endpoint          linksim.Endpoint
+	Links             LinkState
+	Policy            baseline.Flags
+	CoalesceResponses bool
 
 	Server    *config.Server
 	Directory *config.Directory
@@ -50,7 +51,7 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 	nodeConfig := Config{
 		Endpoint: linksim.Endpoint{Kind: linksim.Kind(node.Role), Region: node.Region},
 		Links:    LinkState{RoundTrips: p.BuildRoundTrips()},
-		Policy:   p.Policy,
+		Policy:   p.Policy, CoalesceResponses: p.CoalesceResponses,
 	}
 	common := config.Common{ID: string(node.ID), Listen: node.GetListenAddress(plan.PortPublic), SecretFile: files.SecretFile}
 	switch node.Role {

@@ -23,7 +23,9 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	if err := decoder.Decode(&nodeConfig); err != nil {
 		return fmt.Errorf("decode node configuration: %w", err)
 	}
-	emulator, err := linksim.New(linksim.Options{RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint})
+	emulator, err := linksim.New(linksim.Options{
+		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint, CoalesceResponses: nodeConfig.CoalesceResponses,
+	})
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type Spec struct {
 	Policy              baseline.Flags
 	// SegmentBytes is the size on the wire of a segment of ReferenceSegmentBytes.
 	SegmentBytes int
+	// CoalesceResponses is linksim.Options.CoalesceResponses.
+	CoalesceResponses bool
 	// WarmUp is the time from LoadStart to the measured period, or 0 to derive it from the counts.
 	WarmUp time.Duration
 	Hosts  []string

@@ -30,8 +30,9 @@ type Outcome struct {
 // Details holds the figures that only a run on real processes gives. It is the "run" key of the
 // report's details.
 type Details struct {
-	HostCount   int `json:"host_count"`
-	WorkerCount int `json:"worker_count"`
+	HostCount         int  `json:"host_count"`
+	WorkerCount       int  `json:"worker_count"`
+	CoalesceResponses bool `json:"coalesce_responses"`
 	// MeasuredFrom is the instant of time 0.
 	MeasuredFrom time.Time           `json:"measured_from"`
 	ClockError   report.Milliseconds `json:"clock_error_ms"`
@@ -80,7 +81,8 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	client, clock, clockError := m.sum.Client, m.plan.NewClock(), conditions.ClockError
 	intervals := m.listFaultIntervals(clock, conditions.ExternalFaults)
 	details := Details{
-		HostCount: len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
+		CoalesceResponses: m.plan.CoalesceResponses,
+		HostCount:         len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
 		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.Summarize(), Failures: m.sum.Failures,
 		History: m.checker.Check(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
