@@ -34,7 +34,12 @@ type Options struct {
 // Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
 // running requests shutdownTimeout to finish, closes their connections and returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
+	limiter, err := newConnectionLimiter(options.Logger)
+	if err != nil {
+		return err
+	}
 	server := &http.Server{
+		ConnState:         limiter.trackState,
 		ConnContext:       attachCorkable,
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
