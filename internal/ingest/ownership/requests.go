@@ -100,8 +100,7 @@ func (s *stream) advanceRequests() {
 // isCutOff reports whether an owner hears neither its backup nor the metadata store. The backup
 // has then probably taken over, so the broadcaster should try another server at once.
 func (s *stream) isCutOff() bool {
-	return s.role == roleOwner && s.transition != nil && s.hasPartnerFailed() &&
-		s.node.now.Sub(getLater(s.transition.startedAt, s.access.answeredAt)) > cutOffDelay
+	return s.role == roleOwner && s.transition != nil && s.hasPartnerFailed() && s.isMetadataSilent()
 }
 
 // processRequest returns the outcome of the first queued request, or nil if it must wait.

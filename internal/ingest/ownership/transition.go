@@ -83,6 +83,11 @@ func (s *stream) advanceTransition() {
 		}
 		return
 	}
+	if s.isMetadataSilent() {
+		// Each prepared server polls the record, so a server that cannot swap prepares no more.
+		s.ensureRecentRecord()
+		return
+	}
 	if s.sealReason == reasonNone {
 		if owner, _ := s.selectHolders(nil); owner == nil {
 			s.scheduleRead(recordRecheckDelay)
@@ -101,6 +106,12 @@ func (s *stream) advanceTransition() {
 		prepared := slices.DeleteFunc(slices.Clone(s.transition.candidates), func(c *candidate) bool { return c.stateID == 0 })
 		s.startSwap(s.buildRecord(reason, tail, owner.holder, backup.holder), reason, prepared)
 	}
+}
+
+// isMetadataSilent reports whether the metadata store has left the current transition waiting.
+func (s *stream) isMetadataSilent() bool {
+	isWaiting := s.access.reading || s.access.answeredAt.IsZero()
+	return isWaiting && s.node.now.Sub(getLater(s.transition.startedAt, s.access.answeredAt)) > cutOffDelay
 }
 
 // getUnsavedTail returns the segment that the old epoch may have exposed but that is not known to
