@@ -1,0 +1,151 @@
+package contract
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const maxSegmentBytes = 16 << 20
+
+func probeMalformedUploads(p *probe) {
+	for _, header := range [][]string{
+		{"Bitlark-Duration", "0"}, {"Bitlark-Duration", "-1"}, {"Bitlark-Duration", "NaN"}, {"Bitlark-Duration", "Inf"},
+		{"Bitlark-Duration", "61"}, {"Bitlark-Duration", "2s"}, {"Bitlark-Duration", "1e300"},
+		{"Bitlark-Bitrate", "0"}, {"Bitlark-Bitrate", "-5"}, {"Bitlark-Bitrate", "fast"}, {"Bitlark-Bitrate", "9223372036854775807"},
+		{"Content-Type", strings.Repeat("a", 129)},
+	} {
+		p.expect(fmt.Sprintf("upload with %.40q", header), p.upload("a", 0, "x", header...), 400, "invalid-request")
+	}
+	for _, path := range []string{
+		p.buildPath("/broadcasts/a/segments/-1"), p.buildPath("/broadcasts/a/segments/1.5"),
+		p.buildPath("/broadcasts/a/segments/18446744073709551616"), p.buildPath("/broadcasts/a%00b/segments/0"),
+		p.buildPath("/broadcasts/%ff/segments/0"), p.buildPath("/broadcasts/" + strings.Repeat("a", 129) + "/segments/0"),
+		"/v1/streams/" + strings.Repeat("a", 65) + "/broadcasts/a/segments/0", "/v1/streams/a%2Fb/broadcasts/a/segments/0",
+	} {
+		p.expect("upload to "+path, p.send(http.MethodPut, path, "x", "Authorization", "Bearer "+p.key), 400, "invalid-request")
+	}
+	for _, credentials := range []string{"", "Bearer ", "Bearer x" + p.key, "Basic " + p.key, "Bearer " + p.cluster.AdminToken, "Bearer " + p.rotateKey(p.stream+"-other")} {
+		p.expect("upload with wrong credentials", p.upload("a", 0, "x", "Authorization", credentials), 401, "unauthorized")
+	}
+	p.expect("upload to a stream without a key", p.send(http.MethodPut, p.buildPath("-keyless/broadcasts/a/segments/0"), "x", "Authorization", "Bearer "+p.key), 401, "unauthorized")
+	p.expect("empty upload", p.upload("a", 0, ""), 400, "invalid-request")
+	p.expect("oversized upload", p.upload("a", 0, strings.Repeat("x", maxSegmentBytes+1), "Expect", "100-continue"), 413, "too-large")
+	p.expect("POST of a segment", p.send(http.MethodPost, p.buildPath("/broadcasts/a/segments/0"), "x"), 405, "invalid-request")
+	p.expectPlayback("join after rejected uploads", p.get(p.buildPath("/live")), 404, "stream-offline")
+	p.expectNumber("upload after rejected uploads", p.upload("a", 0, "first"), 201, 1)
+}
+
+// probeTruncatedUploads closes the connection within the body. Nothing may be saved.
+func probeTruncatedUploads(p *probe) {
+	for _, framing := range []string{
+		"Content-Length: 1000\r\n\r\npartial",
+		"Transfer-Encoding: chunked\r\n\r\n7\r\npartial\r\n",
+		"Transfer-Encoding: chunked\r\n\r\n7\r\npartial\r\nzz\r\n",
+		fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", maxSegmentBytes+1, strings.Repeat("x", maxSegmentBytes+1)),
+	} {
+		for _, path := range []string{p.buildPath("/broadcasts/a/segments/0"), "/ingest/" + p.stream + "/" + p.key + "/index0.ts"} {
+			response, err := p.sendRaw("PUT " + path + " HTTP/1.1\r\nHost: bitlark\r\nAuthorization: Bearer " + p.key + "\r\n" + framing)
+			p.require(err == nil && !strings.HasPrefix(response, "HTTP/1.1 2"), "upload with framing %.60q: response %.100q, error %v", framing, response, err)
+		}
+	}
+	p.expectNumber("upload after truncated uploads", p.upload("a", 0, "complete"), 201, 1)
+	p.expectBody("fetch after truncated uploads", p.get(p.buildPath("/segments/1")), "complete")
+}
+
+// sendRaw writes the bytes, closes the sending direction, and returns whatever arrives.
+func (p *probe) sendRaw(request string) (string, error) {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(p.node.URL, "http://"))
+	if err != nil {
+		return "", err
+	}
+	defer connection.Close()
+	if err := connection.SetDeadline(time.Now().Add(15 * time.Second)); err != nil {
+		return "", err
+	}
+	// A node may reject the request by resetting the connection, so these errors are valid outcomes.
+	_, _ = io.WriteString(connection, request)
+	_ = connection.(*net.TCPConn).CloseWrite()
+	response, _ := io.ReadAll(connection)
+	return string(response), nil
+}
+
+func probeUploadStatuses(p *probe) {
+	p.expectNumber("first upload", p.upload("a", 0, "zero", "Content-Type", "video/mp2t"), 201, 1)
+	p.expectNumber("retry", p.upload("a", 0, "zero"), 200, 1)
+	p.expect("other bytes", p.upload("a", 0, "other"), 409, "content-conflict")
+	p.expectNumber("upload after an omitted index", p.upload("a", 2, "two"), 201, 2)
+	p.expect("omitted index", p.upload("a", 1, "one"), 409, "index-passed")
+	p.expectNumber("the same bytes at a new index", p.upload("a", 3, "two"), 201, 3)
+	busy := p.expect("competing broadcast", p.upload("b", 0, "b"), 409, "stream-busy")
+	p.require(busy.header.Get("Retry-After") != "", "stream-busy has no Retry-After")
+
+	fetched := p.expectBody("fetch with an upper-case name", p.get("/v1/streams/"+strings.ToUpper(p.stream)+"/segments/1"), "zero")
+	p.expectHeader("fetch", fetched, "Content-Type", "video/mp2t")
+	p.require(strings.Contains(fetched.header.Get("Cache-Control"), "immutable"), "a fetched segment is not immutable")
+	p.expectPlayback("fetch of the next number", p.get(p.buildPath("/segments/4")), 404, "segment-not-saved")
+	p.expectPlayback("fetch of the highest number", p.get(p.buildPath("/segments/9223372036854775807")), 404, "segment-not-saved")
+
+	p.expect("DELETE with a wrong key", p.endBroadcast("a", "wrong"), 401, "unauthorized")
+	p.expect("DELETE of another broadcast", p.endBroadcast("c", p.key), 204, "")
+	p.expectNumber("upload after ineffective DELETEs", p.upload("a", 4, "four"), 201, 4)
+	p.expect("DELETE", p.endBroadcast("a", p.key), 204, "")
+	p.expect("repeated DELETE", p.endBroadcast("a", p.key), 204, "")
+	p.expect("upload after DELETE", p.upload("a", 5, "five"), 409, "broadcast-ended")
+	p.expectNumber("retry after DELETE", p.upload("a", 4, "four"), 200, 4)
+	p.expectNumber("new broadcast after DELETE", p.upload("b", 0, "b", "Bitlark-Duration", "0.5"), 201, 5)
+	p.expectNumber("retry after a new broadcast", p.upload("a", 0, "zero"), 200, 1)
+	time.Sleep(1100 * time.Millisecond) // Twice the segment duration of broadcast b.
+	p.expectNumber("new broadcast after silence", p.upload("d%2F%20%3F", 7, "d"), 201, 6)
+	p.expect("upload of the replaced broadcast", p.upload("b", 1, "b1"), 409, "broadcast-ended")
+}
+
+func probeRateLimit(p *probe) {
+	body := strings.Repeat("x", 20_000) // 2 s at the declared bitrate.
+	for index := range 8 {
+		p.expectNumber("backlog of 15 s", p.upload("a", index, body), 201, index+1)
+	}
+	var last reply
+	index := 8
+	for ; index < 20 && last.status != http.StatusTooManyRequests; index++ {
+		last = p.upload("a", index, body)
+	}
+	p.expect("backlog of 40 s", last, 429, "rate-exceeded")
+	p.require(last.header.Get("Retry-After") != "", "rate-exceeded has no Retry-After")
+	p.expectNumber("retry above the rate limit", p.upload("a", 0, body), 200, 1)
+}
+
+func probeKeyRotation(p *probe) {
+	for index := range 10 {
+		p.expectNumber("upload with the new key", p.upload("a", index, fmt.Sprint(index)), 201, index+1)
+		newKey := p.rotateKey(p.stream)
+		p.expect("upload with the revoked key", p.upload("a", index, fmt.Sprint(index)), 401, "unauthorized")
+		p.key = newKey
+	}
+}
+
+func probeFFmpegIngest(p *probe) {
+	prefix := "/ingest/" + p.stream + "/"
+	p.expect("ffmpeg upload with a wrong key", p.send(http.MethodPut, prefix+"wrong/index0.ts", "x"), 401, "unauthorized")
+	p.expect("ffmpeg playlist with a wrong key", p.send(http.MethodPut, prefix+"wrong/index.m3u8", "#EXTM3U\n#EXT-X-ENDLIST\n"), 401, "unauthorized")
+	for index := range 2 {
+		body := fmt.Sprint("opaque-", index)
+		saved := p.send(http.MethodPut, fmt.Sprintf("%s%s/index%d.ts", prefix, p.key, index), body)
+		p.require(saved.status/100 == 2, "ffmpeg upload: status %d, body %q", saved.status, saved.body)
+		p.expectBody("fetch of an ffmpeg upload", p.get(p.buildPath(fmt.Sprint("/segments/", index+1))), body)
+	}
+}
+
+func (p *probe) expectNumber(description string, actual reply, status, number int) {
+	p.expect(description, actual, status, "")
+	p.require(actual.status != status || strings.Contains(actual.body, fmt.Sprintf(`"number":%d,`, number)), "%s: body %q, expected number %d", description, actual.body, number)
+}
+
+func (p *probe) expectBody(description string, actual reply, expected string) reply {
+	p.expectPlayback(description, actual, http.StatusOK, "")
+	p.require(actual.body == expected, "%s: body %.100q, expected %q", description, actual.body, expected)
+	return actual
+}

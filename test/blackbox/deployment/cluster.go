@@ -1,0 +1,116 @@
+// Package deployment describes a cluster under test, and controls the processes of a local one.
+package deployment
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// The roles of cluster.json.
+const (
+	RoleServer    = "server"
+	RoleDirectory = "directory"
+	RoleMetadata  = "metadata"
+)
+
+// Node is an entry of cluster.json. PID, DataDirectory and Argv are needed only for local faults.
+type Node struct {
+	ID            string   `json:"id"`
+	Role          string   `json:"role"`
+	Region        string   `json:"region"`
+	URL           string   `json:"url"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	Argv          []string `json:"argv"`
+}
+
+// Cluster is the content of cluster.json.
+type Cluster struct {
+	AdminToken string `json:"admin_token"`
+	Nodes      []Node `json:"nodes"`
+}
+
+// StreamStatus is the admin API's description of a stream.
+type StreamStatus struct {
+	Owner    string `json:"owner"`
+	Backup   string `json:"backup"`
+	Replicas []struct {
+		Server      string `json:"server"`
+		ViewerCount int    `json:"viewer_count"`
+	} `json:"replicas"`
+}
+
+// ReadCluster reads a file in the format of cluster.json.
+func ReadCluster(path string) (*Cluster, error) {
+	var cluster Cluster
+	if err := history.ReadJSON(path, &cluster); err != nil {
+		return nil, err
+	}
+	if len(cluster.ListNodes(RoleDirectory)) == 0 {
+		return nil, fmt.Errorf("%s has no node with role %q", path, RoleDirectory)
+	}
+	return &cluster, nil
+}
+
+// FilterNodes returns the nodes for which isSelected is true.
+func (c *Cluster) FilterNodes(isSelected func(Node) bool) []Node {
+	var nodes []Node
+	for _, node := range c.Nodes {
+		if isSelected(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// ListNodes returns the nodes with the role.
+func (c *Cluster) ListNodes(role string) []Node {
+	return c.FilterNodes(func(node Node) bool { return node.Role == role })
+}
+
+// FindNodeID returns the ID of the node that serves url, or "" if the URL is outside the cluster.
+func (c *Cluster) FindNodeID(url string) string {
+	for _, node := range c.Nodes {
+		if strings.HasPrefix(url+"/", node.URL+"/") {
+			return node.ID
+		}
+	}
+	return ""
+}
+
+// RotateKey creates a key for the stream.
+func (c *Cluster) RotateKey(ctx context.Context, stream string) (string, error) {
+	var reply struct{ Key string }
+	err := c.callAdmin(ctx, http.MethodPost, "/v1/admin/streams/"+stream+"/key", &reply)
+	return reply.Key, err
+}
+
+// GetStreamStatus returns the holders and replicas of the stream.
+func (c *Cluster) GetStreamStatus(ctx context.Context, stream string) (StreamStatus, error) {
+	var status StreamStatus
+	err := c.callAdmin(ctx, http.MethodGet, "/v1/admin/streams/"+stream, &status)
+	return status, err
+}
+
+func (c *Cluster) callAdmin(ctx context.Context, method, path string, reply any) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.ListNodes(RoleDirectory)[0].URL+path, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.AdminToken)
+	response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s %s: status %d", method, path, response.StatusCode)
+	}
+	return json.NewDecoder(response.Body).Decode(reply)
+}

@@ -1,0 +1,161 @@
+//go:build unix
+
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// waitTimeout exceeds the 90 s for which a server may drain after SIGTERM.
+const waitTimeout = 100 * time.Second
+
+// Local is a cluster started by `bitlark dev`. Its methods are not safe for concurrent use.
+type Local struct {
+	Cluster
+	binary        string
+	dataDirectory string
+	supervisor    *exec.Cmd
+	processIDs    map[string]int // By node ID; a killed node has no entry.
+}
+
+// StartLocal runs `binary dev` with the flags in dataDirectory, which must not exist.
+func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
+	if err := os.Mkdir(dataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	local := &Local{binary: binary, dataDirectory: dataDirectory, processIDs: map[string]int{}}
+	argv := append([]string{binary, "dev", "--no-demo", "--data-dir", dataDirectory}, flags...)
+	var err error
+	if local.supervisor, err = startProcess(argv, filepath.Join(dataDirectory, "dev.log")); err != nil {
+		return nil, err
+	}
+	err = waitUntil(func() error { return history.ReadJSON(filepath.Join(dataDirectory, "cluster.json"), &local.Cluster) })
+	if err != nil {
+		return nil, errors.Join(err, local.Stop())
+	}
+	for _, node := range local.Nodes {
+		local.processIDs[node.ID] = node.PID
+	}
+	return local, nil
+}
+
+// Stop ends all processes of the cluster.
+func (l *Local) Stop() error {
+	for _, processID := range l.processIDs {
+		_ = syscall.Kill(processID, syscall.SIGKILL) // A node that has crashed is reported by CheckHealth.
+	}
+	err := l.supervisor.Process.Signal(syscall.SIGTERM)
+	_ = l.supervisor.Wait() // The exit status reflects the killed nodes.
+	return err
+}
+
+// SignalNodes sends the signal to each node.
+func (l *Local) SignalNodes(nodes []Node, signal syscall.Signal) error {
+	for _, node := range nodes {
+		processID, isRunning := l.processIDs[node.ID]
+		if !isRunning {
+			return fmt.Errorf("send %v to %s: the node is not running", signal, node.ID)
+		}
+		if err := syscall.Kill(processID, signal); err != nil {
+			return fmt.Errorf("send %v to %s: %w", signal, node.ID, err)
+		}
+	}
+	return nil
+}
+
+// StopNodes sends the signal to each node, and waits until all have exited.
+func (l *Local) StopNodes(nodes []Node, signal syscall.Signal) error {
+	if err := l.SignalNodes(nodes, signal); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		err := waitUntil(func() error {
+			if syscall.Kill(l.processIDs[node.ID], 0) == nil {
+				return fmt.Errorf("%s is still running after %v", node.ID, signal)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		delete(l.processIDs, node.ID)
+	}
+	return nil
+}
+
+// StartNodes starts stopped nodes from their argv, and waits until all are healthy.
+func (l *Local) StartNodes(nodes []Node) error {
+	for _, node := range nodes {
+		command, err := startProcess(node.Argv, filepath.Join(l.dataDirectory, "logs", node.ID+".log"))
+		if err != nil {
+			return err
+		}
+		l.processIDs[node.ID] = command.Process.Pid
+		go command.Wait() //nolint:errcheck // Reaps the process, which always ends by a signal.
+	}
+	return CheckHealth(nodes)
+}
+
+// DrainServer runs `bitlark drain` for the server.
+func (l *Local) DrainServer(server Node) error {
+	output, err := exec.Command(l.binary, "drain", server.ID, "--timeout=90s",
+		"--url", l.ListNodes(RoleDirectory)[0].URL,
+		"--admin-token-file", filepath.Join(l.dataDirectory, "admin-token")).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("drain %s: %w: %s", server.ID, err, output)
+	}
+	return nil
+}
+
+// CheckHealth waits until /healthz of each node answers 200.
+func CheckHealth(nodes []Node) error {
+	client := &http.Client{Timeout: time.Second}
+	for _, node := range nodes {
+		err := waitUntil(func() error {
+			response, err := client.Get(node.URL + "/healthz")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				return fmt.Errorf("/healthz of %s: status %d", node.ID, response.StatusCode)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func startProcess(argv []string, logPath string) (*exec.Cmd, error) {
+	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command := exec.Command(argv[0], argv[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	return command, command.Start()
+}
+
+func waitUntil(checkCondition func() error) error {
+	deadline := time.Now().Add(waitTimeout)
+	for {
+		err := checkCondition()
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}

@@ -1,0 +1,165 @@
+//go:build unix
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/deployment"
+	"bitlark.example/bitlark/test/blackbox/history"
+	"bitlark.example/bitlark/test/blackbox/traffic"
+)
+
+// redundancyTimeout is the promised time from a disk loss to two copies.
+const redundancyTimeout = 60 * time.Second
+
+// Indexes into the result of drawServers.
+const (
+	ownerIndex = iota
+	backupIndex
+	replicaIndex
+)
+
+type scenario func(*Injector, context.Context) error
+
+// serverScenario acts on the result of drawServers.
+type serverScenario func(*Injector, context.Context, []deployment.Node) error
+
+func listScenarios() map[string]scenario {
+	return map[string]scenario{
+		"kill-owner":    selectServers(ownerIndex, 1, (*Injector).killServer),
+		"kill-backup":   selectServers(backupIndex, 1, (*Injector).killServer),
+		"kill-replica":  selectServers(replicaIndex, 1, (*Injector).killServer),
+		"pause-owner":   selectServers(ownerIndex, 1, (*Injector).pauseServer),
+		"pause-backup":  selectServers(backupIndex, 1, (*Injector).pauseServer),
+		"pause-replica": selectServers(replicaIndex, 1, (*Injector).pauseServer),
+		"drain":         selectServers(ownerIndex, 1, (*Injector).drainServer),
+		"terminate":     selectServers(replicaIndex, 1, (*Injector).terminateServer),
+		"roll-back":     selectServers(ownerIndex, 1, (*Injector).rollBackServer),
+		"wipe-holders":  selectServers(ownerIndex, 2, (*Injector).wipeServersInTurn),
+		"kill-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
+			return i.killNodes(ctx, "kill-holders", history.ScopeHolders, holders, i.drawDuration(0, 25))
+		}),
+		"pause-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
+			return i.pauseNodes(ctx, "pause-holders", history.ScopeHolders, holders)
+		}),
+		"kill-directories": func(i *Injector, ctx context.Context) error {
+			return i.killNodes(ctx, "kill-directories", history.ScopeTransparent, i.drawRegionDirectories(), 20*time.Second)
+		},
+		"pause-directories": func(i *Injector, ctx context.Context) error {
+			return i.pauseNodes(ctx, "pause-directories", history.ScopeTransparent, i.drawRegionDirectories())
+		},
+		"kill-etcd": func(i *Injector, ctx context.Context) error {
+			return i.killNodes(ctx, "kill-etcd", history.ScopeTransparent, i.cluster.ListNodes(deployment.RoleMetadata), 40*time.Second)
+		},
+		"pause-etcd": func(i *Injector, ctx context.Context) error {
+			return i.pauseNodes(ctx, "pause-etcd", history.ScopeTransparent, i.cluster.ListNodes(deployment.RoleMetadata))
+		},
+		"restart-cluster": func(i *Injector, ctx context.Context) error {
+			return i.killNodes(ctx, "restart-cluster", history.ScopeCluster, i.cluster.Nodes, i.drawDuration(0, 15))
+		},
+	}
+}
+
+func selectServers(firstIndex, count int, runScenario serverScenario) scenario {
+	return func(i *Injector, ctx context.Context) error {
+		servers, err := i.drawServers()
+		if err != nil {
+			return err
+		}
+		return runScenario(i, ctx, servers[firstIndex:firstIndex+count])
+	}
+}
+
+// killNodes kills the nodes, runs the steps, and starts the nodes after the downtime.
+func (i *Injector) killNodes(ctx context.Context, name string, scope history.Scope, nodes []deployment.Node,
+	downtime time.Duration, steps ...func() error,
+) error {
+	steps = append([]func() error{func() error { return i.cluster.StopNodes(nodes, syscall.SIGKILL) }}, steps...)
+	return i.recordFault(name, scope, nodes, append(steps, func() error {
+		traffic.Sleep(ctx, downtime)
+		return i.cluster.StartNodes(nodes)
+	})...)
+}
+
+func (i *Injector) pauseNodes(ctx context.Context, name string, scope history.Scope, nodes []deployment.Node) error {
+	durations := []time.Duration{i.drawDuration(1, 4), 10 * time.Second, 30 * time.Second}
+	return i.recordFault(name, scope, nodes,
+		func() error { return i.cluster.SignalNodes(nodes, syscall.SIGSTOP) },
+		func() error {
+			traffic.Sleep(ctx, durations[i.random.IntN(len(durations))])
+			return i.cluster.SignalNodes(nodes, syscall.SIGCONT)
+		})
+}
+
+func (i *Injector) killServer(ctx context.Context, servers []deployment.Node) error {
+	downtime := time.Duration(i.random.IntN(2)) * i.drawDuration(1, 20)
+	return i.killNodes(ctx, "kill", history.ScopeServer, servers, downtime)
+}
+
+func (i *Injector) pauseServer(ctx context.Context, servers []deployment.Node) error {
+	return i.pauseNodes(ctx, "pause", history.ScopeServer, servers)
+}
+
+// drainServer drains a server, which no client may notice, and then replaces its disk.
+func (i *Injector) drainServer(ctx context.Context, servers []deployment.Node) error {
+	err := i.recordFault("drain", history.ScopeTransparent, servers, func() error { return i.cluster.DrainServer(servers[0]) })
+	if err != nil {
+		return err
+	}
+	return i.killNodes(ctx, "wipe-drained", history.ScopeTransparent, servers, 0,
+		func() error { return os.RemoveAll(servers[0].DataDirectory) })
+}
+
+// terminateServer sends SIGTERM. Viewers for which no server has room lose their server, as in a crash.
+func (i *Injector) terminateServer(_ context.Context, servers []deployment.Node) error {
+	return i.recordFault("terminate", history.ScopeServer, servers,
+		func() error { return i.cluster.StopNodes(servers, syscall.SIGTERM) },
+		func() error { return i.cluster.StartNodes(servers) })
+}
+
+// rollBackServer restarts a server on a copy of its disk that is 15 s old.
+func (i *Injector) rollBackServer(ctx context.Context, servers []deployment.Node) error {
+	dataDirectory := servers[0].DataDirectory
+	snapshotDirectory := dataDirectory + ".snapshot"
+	for {
+		err := os.CopyFS(snapshotDirectory, os.DirFS(dataDirectory))
+		if err == nil {
+			break
+		}
+		// The running server may unlink an expired file during the copy.
+		if !errors.Is(err, fs.ErrNotExist) || os.RemoveAll(snapshotDirectory) != nil {
+			return err
+		}
+	}
+	traffic.Sleep(ctx, 15*time.Second)
+	return i.loseDisk(ctx, "roll-back", servers, func() error { return os.Rename(snapshotDirectory, dataDirectory) })
+}
+
+// wipeServersInTurn destroys the disks of both holders of a stream, redundancyTimeout apart.
+func (i *Injector) wipeServersInTurn(ctx context.Context, holders []deployment.Node) error {
+	firstIndex := i.random.IntN(2)
+	for _, index := range []int{firstIndex, 1 - firstIndex} {
+		if err := i.loseDisk(ctx, "wipe", holders[index:index+1]); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loseDisk restarts a server without its data directory, and returns redundancyTimeout after the loss.
+func (i *Injector) loseDisk(ctx context.Context, name string, servers []deployment.Node, steps ...func() error) error {
+	deadline := time.Now().Add(redundancyTimeout)
+	steps = append([]func() error{func() error { return os.RemoveAll(servers[0].DataDirectory) }}, steps...)
+	downtime := time.Duration(i.random.IntN(2)) * i.drawDuration(1, 20)
+	if err := i.killNodes(ctx, name, history.ScopeServer, servers, downtime, steps...); err != nil {
+		return err
+	}
+	traffic.Sleep(ctx, time.Until(deadline))
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package history defines the record of one black-box run: every HTTP exchange and every fault.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// Kind identifies the endpoint of an exchange.
+type Kind string
+
+// The endpoints that the clients use.
+const (
+	KindUpload     Kind = "upload"
+	KindEnd        Kind = "end"
+	KindLive       Kind = "live"
+	KindLeave      Kind = "leave"
+	KindFetch      Kind = "fetch"
+	KindEntry      Kind = "hls-entry"
+	KindPlaylist   Kind = "hls-playlist"
+	KindHLSSegment Kind = "hls-segment"
+)
+
+// Exchange is one request and its response. Times are offsets from History.StartTime on one monotonic clock.
+type Exchange struct {
+	Kind Kind `json:"kind"`
+	// Client groups the exchanges of one viewer, or the attempts of one upload or fetch.
+	Client string `json:"client"`
+	Stream string `json:"stream"`
+	Region string `json:"region,omitempty"`
+	// Node is the ID of the node that was asked.
+	Node string `json:"node"`
+	// LinkRatio is the viewer's link rate divided by the stream's bitrate; 0 is unlimited.
+	LinkRatio float64 `json:"link_ratio,omitempty"`
+	// HasSlowLink reports that the link is not adequate, as docs/promises.md defines it.
+	HasSlowLink bool   `json:"has_slow_link,omitempty"`
+	Broadcast   string `json:"broadcast,omitempty"`
+	Index       uint64 `json:"index,omitempty"`
+
+	StartedAt  time.Duration `json:"started_at"`
+	HeadersAt  time.Duration `json:"headers_at,omitempty"`
+	FinishedAt time.Duration `json:"finished_at"`
+
+	// Status is 0 if no headers arrived. Error is set unless the whole response arrived.
+	Status int    `json:"status"`
+	Error  string `json:"error,omitempty"`
+	// Canceled reports that the client abandoned the request for a reason other than a timeout.
+	Canceled bool   `json:"canceled,omitempty"`
+	Problem  string `json:"problem,omitempty"`
+	Detail   string `json:"detail,omitempty"`
+	// HeaderDefects lists the response's deviations from the header contract.
+	HeaderDefects []string `json:"header_defects,omitempty"`
+
+	// Number is the acknowledged, delivered or requested segment number.
+	Number uint64 `json:"number,omitempty"`
+	// Digest identifies the uploaded or received segment bytes.
+	Digest        string    `json:"digest,omitempty"`
+	Gap           string    `json:"gap,omitempty"`
+	Discontinuity bool      `json:"discontinuity,omitempty"`
+	Playlist      *Playlist `json:"playlist,omitempty"`
+}
+
+// Playlist is the parsed content of an HLS media playlist.
+type Playlist struct {
+	MediaSequence uint64          `json:"media_sequence"`
+	Entries       []PlaylistEntry `json:"entries"`
+	Ended         bool            `json:"ended,omitempty"`
+}
+
+// PlaylistEntry is one listed segment and its discontinuity sequence number.
+type PlaylistEntry struct {
+	Number                uint64 `json:"n"`
+	DiscontinuitySequence uint64 `json:"d"`
+}
+
+// HasStatus reports whether the whole response arrived with one of the statuses.
+func (e *Exchange) HasStatus(statuses ...int) bool {
+	return e.Error == "" && slices.Contains(statuses, e.Status)
+}
+
+// Scope says which effects of a fault the promises tolerate.
+type Scope string
+
+// The scopes, from the least to the most disruptive.
+const (
+	// ScopeTransparent must go unnoticed: a drain, a clock step, or a failure of etcd or directories.
+	ScopeTransparent Scope = "transparent"
+	// ScopeServer is the failure of one server.
+	ScopeServer Scope = "server"
+	// ScopePartition cuts nodes off from other nodes, but not from clients.
+	ScopePartition Scope = "partition"
+	// ScopeHolders is the simultaneous failure of both holders of a stream.
+	ScopeHolders Scope = "holders"
+	// ScopeCluster is the failure of all nodes.
+	ScopeCluster Scope = "cluster"
+)
+
+// Fault is an interval in which Nodes were failing.
+type Fault struct {
+	Name      string    `json:"name"`
+	Scope     Scope     `json:"scope"`
+	Nodes     []string  `json:"nodes"`
+	StartTime time.Time `json:"start_time"`
+	EndTime   time.Time `json:"end_time"`
+}
+
+// History is the record of one run.
+type History struct {
+	StartTime time.Time `json:"start_time"`
+	// MaxTimerDelay is the worst scheduling delay of the recording process.
+	MaxTimerDelay time.Duration `json:"max_timer_delay"`
+	Faults        []Fault       `json:"faults"`
+	Exchanges     []*Exchange   `json:"exchanges"`
+}
+
+// ReadJSON decodes the file at path into value.
+func ReadJSON(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteFile stores the history as JSON.
+func (h *History) WriteFile(path string) error {
+	content, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}

@@ -1,0 +1,160 @@
+//go:build unix
+
+// Command blackbox checks a Bitlark cluster's promises from outside. See docs/verification.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/contract"
+	"bitlark.example/bitlark/test/blackbox/deployment"
+	"bitlark.example/bitlark/test/blackbox/faults"
+	"bitlark.example/bitlark/test/blackbox/history"
+	"bitlark.example/bitlark/test/blackbox/traffic"
+	"bitlark.example/bitlark/test/blackbox/validate"
+)
+
+const defaultExampleCount = 4
+
+func main() {
+	commands := map[string]func(context.Context, *flag.FlagSet) error{
+		"local": runLocal, "record": recordHistory, "validate": validateHistory, "contract": checkContract,
+	}
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
+		log.Fatal("usage: blackbox local|record|validate|contract [flags]")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := commands[os.Args[1]](ctx, flag.NewFlagSet(os.Args[1], flag.ExitOnError))
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func parseFlags(flags *flag.FlagSet) {
+	_ = flags.Parse(os.Args[2:]) // The flag set exits on an error.
+}
+
+func defineLoadFlags(flags *flag.FlagSet) *traffic.Options {
+	options := &traffic.Options{}
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load and the faults")
+	flags.DurationVar(&options.Duration, "duration", 7*time.Minute, "duration of the load")
+	flags.IntVar(&options.BitrateBps, "bitrate-bps", 400_000, "bitrate of each stream")
+	flags.IntVar(&options.ViewerCount, "viewers", 150, "number of background viewers")
+	flags.IntVar(&options.RaidViewerCount, "raid-viewers", 400, "number of viewers in each raid")
+	return options
+}
+
+// runLocal starts a cluster, records a run with faults, and validates it.
+func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
+	options := defineLoadFlags(flags)
+	binary := flags.String("binary", "bin/bitlark", "path of the bitlark binary")
+	outputDirectory := flags.String("output-directory", "bin/blackbox-run", "new directory for data, logs and history.json")
+	port := flags.String("port", "0", "--port of bitlark dev")
+	capacity := flags.String("server-capacity-mbps", "20", "capacity of each of the nine servers")
+	scenarioList := flags.String("faults", strings.Join(faults.ListScenarioNames(), ","), "fault scenarios, separated by commas")
+	parseFlags(flags)
+	scenarios := strings.FieldsFunc(*scenarioList, func(character rune) bool { return character == ',' })
+	for _, name := range scenarios {
+		if !slices.Contains(faults.ListScenarioNames(), name) {
+			return fmt.Errorf("--faults: unknown scenario %q, expected one of %v", name, faults.ListScenarioNames())
+		}
+	}
+
+	cluster, err := deployment.StartLocal(*binary, *outputDirectory, "--port", *port, "--server-capacity-mbps", *capacity)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	load, err := traffic.NewLoad(ctx, &cluster.Cluster, *options)
+	if err != nil {
+		return err
+	}
+	recorded := make(chan *history.History)
+	go func() { recorded <- load.Run(ctx) }()
+	faultContext, cancel := context.WithTimeout(ctx, options.Duration-20*time.Second)
+	defer cancel()
+	injected, faultError := faults.InjectFaults(faultContext, cluster, load.ListContinuousStreams(), scenarios, options.Seed)
+	record := <-recorded
+	record.Faults = injected
+	return errors.Join(faultError, record.WriteFile(filepath.Join(*outputDirectory, "history.json")),
+		deployment.CheckHealth(cluster.Nodes), reportVerdict(record, defaultExampleCount))
+}
+
+// recordHistory runs the load against a cluster whose faults are injected by other means.
+func recordHistory(ctx context.Context, flags *flag.FlagSet) error {
+	options := defineLoadFlags(flags)
+	clusterPath := flags.String("cluster", "cluster.json", "file with the admin token and the nodes")
+	startAt := flags.Int64("start-at", 0, "Unix time at which the load starts; the default is now")
+	outputPath := flags.String("output", "history.json", "file for the history")
+	parseFlags(flags)
+	cluster, err := deployment.ReadCluster(*clusterPath)
+	if err != nil {
+		return err
+	}
+	load, err := traffic.NewLoad(ctx, cluster, *options)
+	if err != nil {
+		return err
+	}
+	traffic.Sleep(ctx, time.Until(time.Unix(*startAt, 0)))
+	return load.Run(ctx).WriteFile(*outputPath)
+}
+
+// validateHistory checks a stored history.
+func validateHistory(_ context.Context, flags *flag.FlagSet) error {
+	historyPath := flags.String("history", "history.json", "file written by local or record")
+	faultsPath := flags.String("faults", "", "JSON list of the faults that were injected during record")
+	exampleCount := flags.Int("examples", defaultExampleCount, "findings to print for each check")
+	parseFlags(flags)
+	var record history.History
+	if err := history.ReadJSON(*historyPath, &record); err != nil {
+		return err
+	}
+	if *faultsPath != "" {
+		if err := history.ReadJSON(*faultsPath, &record.Faults); err != nil {
+			return err
+		}
+	}
+	return reportVerdict(&record, *exampleCount)
+}
+
+func reportVerdict(record *history.History, exampleCount int) error {
+	fmt.Printf("%d exchanges; the recorder's timers were at most %v late\n", len(record.Exchanges), record.MaxTimerDelay.Round(time.Millisecond))
+	for _, fault := range record.Faults {
+		fmt.Printf("fault %.1f-%.1f s: %s %v\n", fault.StartTime.Sub(record.StartTime).Seconds(),
+			fault.EndTime.Sub(record.StartTime).Seconds(), fault.Name, fault.Nodes)
+	}
+	report := validate.ValidateHistory(record)
+	report.WriteSummary(os.Stdout, exampleCount)
+	if report.EvaluationCounts["order/not-increasing"] == 0 {
+		return errors.New("no viewer received two segments, so the history proves nothing")
+	}
+	if violationCount := report.CountViolations(); violationCount > 0 {
+		return fmt.Errorf("%d violations", violationCount)
+	}
+	return nil
+}
+
+// checkContract probes a running cluster that has no faults and spare capacity.
+func checkContract(ctx context.Context, flags *flag.FlagSet) error {
+	clusterPath := flags.String("cluster", "cluster.json", "file with the admin token and the nodes")
+	parseFlags(flags)
+	cluster, err := deployment.ReadCluster(*clusterPath)
+	if err != nil {
+		return err
+	}
+	expectationCount, err := contract.CheckContract(ctx, cluster)
+	fmt.Printf("%d comparisons\n", expectationCount)
+	return err
+}

@@ -1,0 +1,88 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// fetchTimeout is how long one fetch follows redirects and retries. It is shorter than the longest
+// pause of a server, so a fetch that depends on a paused holder fails.
+const fetchTimeout = 15 * time.Second
+
+// observeSegment schedules two fetches of a new number: at once, and at the end of its window.
+func (l *Load) observeSegment(stream *stream, number uint64) {
+	if !stream.addSegment(number) {
+		return
+	}
+	l.requests.Go(func() { l.fetchSegment(context.Background(), stream, number, "new") })
+	l.requests.Go(func() {
+		select {
+		case <-time.After(windowDuration):
+			l.fetchSegment(context.Background(), stream, number, "oldest")
+		case <-l.loadEnded:
+		}
+	})
+}
+
+// runRandomFetches fetches numbers across the window, and numbers after it.
+func (l *Load) runRandomFetches(ctx context.Context, stream *stream) {
+	random := l.newRandom(stream.profile + "-fetches")
+	for index := 0; Sleep(ctx, drawDuration(random, 4*time.Second)); index++ {
+		numbers := stream.listWindow()
+		if len(numbers) == 0 {
+			continue
+		}
+		number := drawElement(random, numbers)
+		if index%3 == 0 {
+			number = numbers[len(numbers)-1] + 1 + random.Uint64N(2)
+		}
+		l.requests.Go(func() { l.fetchSegment(context.Background(), stream, number, fmt.Sprint("random-", index)) })
+	}
+}
+
+func (l *Load) fetchWindows(ctx context.Context) {
+	var workers sync.WaitGroup
+	for _, stream := range l.streams {
+		workers.Go(func() {
+			failureCount := 0
+			for _, number := range stream.listWindow() {
+				if !l.fetchSegment(ctx, stream, number, "final") {
+					failureCount++
+				}
+				if failureCount == 3 { // Each failure can take fetchTimeout, and the run has failed anyway.
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// fetchSegment asks random nodes until one gives a definite answer. It reports whether one did.
+func (l *Load) fetchSegment(ctx context.Context, stream *stream, number uint64, purpose string) bool {
+	path := fmt.Sprintf("/v1/streams/%s/segments/%d", stream.name, number)
+	exchange := history.Exchange{
+		Kind: history.KindFetch, Client: fmt.Sprintf("fetch-%s-%d-%s", stream.name, number, purpose),
+		Stream: stream.name, Number: number,
+	}
+	nodeOrder := rand.Perm(len(l.nodeURLs))
+	url := ""
+	for attemptIndex, deadline := 0, time.Now().Add(fetchTimeout); time.Now().Before(deadline) && ctx.Err() == nil; attemptIndex++ {
+		if url == "" {
+			url = l.nodeURLs[nodeOrder[attemptIndex%len(nodeOrder)]] + path
+		}
+		result := l.sendRequest(ctx, l.transport, request{exchange: exchange, method: http.MethodGet, url: url, stallTimeout: 3 * time.Second})
+		if result.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusGone) {
+			return true
+		}
+		url = result.nextURL
+		Sleep(ctx, max(result.retryAfter, 50*time.Millisecond))
+	}
+	return false
+}

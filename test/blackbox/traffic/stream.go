@@ -1,0 +1,54 @@
+package traffic
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// windowDuration is the promised retention, less a margin for the scheduling of a fetch.
+const windowDuration = 299 * time.Second
+
+// stream is the configuration of one broadcaster, and the numbers that clients have seen.
+type stream struct {
+	profile, name, key string
+	segmentDuration    time.Duration
+	// broadcastLength is the number of segments in each broadcast; 0 is unlimited.
+	broadcastLength uint64
+	// idleTime separates two broadcasts.
+	idleTime time.Duration
+	// omitsDelete makes a broadcast stop without its DELETE request.
+	omitsDelete bool
+
+	mu       sync.Mutex // Guards segments.
+	segments []savedSegment
+}
+
+type savedSegment struct {
+	number  uint64
+	savedAt time.Time
+}
+
+// addSegment notes an acknowledgement or delivery, and reports whether it is the first of this number.
+func (s *stream) addSegment(number uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.segments, func(segment savedSegment) bool { return segment.number == number }) {
+		return false
+	}
+	s.segments = append(s.segments, savedSegment{number, time.Now()})
+	return true
+}
+
+// listWindow returns the numbers that a fetch must return now, oldest first.
+func (s *stream) listWindow() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var numbers []uint64
+	for _, segment := range s.segments {
+		if time.Since(segment.savedAt) < windowDuration {
+			numbers = append(numbers, segment.number)
+		}
+	}
+	return numbers
+}

@@ -1,0 +1,87 @@
+package validate
+
+import (
+	"fmt"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+const fixtureSegmentCount = 20
+
+// fixture is a correct history in which segment n is acknowledged at 2n s. A viewer, an HLS player
+// and a fetch receive it 0.1 s later. Slices are indexed by segment number.
+type fixture struct {
+	history.History
+	uploads, deliveries, fetches, playlists []*history.Exchange
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
+func newFixture() *fixture {
+	f := &fixture{}
+	for _, exchanges := range []*[]*history.Exchange{&f.uploads, &f.deliveries, &f.fetches, &f.playlists} {
+		*exchanges = make([]*history.Exchange, fixtureSegmentCount+1)
+	}
+	for number := uint64(1); number <= fixtureSegmentCount; number++ {
+		savedAt := 2 * float64(number)
+		f.uploads[number] = f.addUpload(fmt.Sprint("publish-", number), 201, number, savedAt)
+		f.deliveries[number] = f.addExchange(history.KindLive, "viewer", 200, number, savedAt+0.1)
+		f.fetches[number] = f.addExchange(history.KindFetch, fmt.Sprint("fetch-", number), 200, number, savedAt+0.1)
+		f.playlists[number] = f.addExchange(history.KindPlaylist, "player", 200, 0, savedAt+0.1)
+		f.playlists[number].Playlist = &history.Playlist{MediaSequence: 1}
+		for listed := uint64(1); listed <= number; listed++ {
+			f.playlists[number].Playlist.Entries = append(f.playlists[number].Playlist.Entries, history.PlaylistEntry{Number: listed})
+		}
+	}
+	return f
+}
+
+// addExchange adds an exchange that takes 50 ms and finishes at the given second.
+func (f *fixture) addExchange(kind history.Kind, client string, status int, number uint64, finishedAt float64) *history.Exchange {
+	e := &history.Exchange{Kind: kind, Client: client, Stream: "show", Node: "server-1", Status: status, Number: number}
+	if number > 0 {
+		e.Digest = fmt.Sprint("digest-", number)
+	}
+	moveExchange(e, finishedAt)
+	f.Exchanges = append(f.Exchanges, e)
+	return e
+}
+
+func (f *fixture) addUpload(client string, status int, number uint64, finishedAt float64) *history.Exchange {
+	e := f.addExchange(history.KindUpload, client, status, number, finishedAt)
+	e.Broadcast, e.Index = "run", number
+	return e
+}
+
+// addResponse adds a live response without a segment for a second viewer, which joined with segment 1.
+func (f *fixture) addResponse(status int, problem string, finishedAt float64) *history.Exchange {
+	if f.Exchanges[len(f.Exchanges)-1].Client != "second" {
+		f.addExchange(history.KindLive, "second", 200, 1, 2.1)
+	}
+	e := f.addExchange(history.KindLive, "second", status, 0, finishedAt)
+	e.Problem = problem
+	return e
+}
+
+func (f *fixture) addFault(scope history.Scope, node string, from, to float64) {
+	f.Faults = append(f.Faults, history.Fault{
+		Scope: scope, Nodes: []string{node},
+		StartTime: f.StartTime.Add(convertSeconds(from)), EndTime: f.StartTime.Add(convertSeconds(to)),
+	})
+}
+
+// skipDelivery removes the viewer's delivery of the number, and marks the gap correctly.
+func (f *fixture) skipDelivery(number uint64) {
+	f.deliveries[number].Client = "another"
+	f.deliveries[number+1].Gap, f.deliveries[number+1].Discontinuity = fmt.Sprintf("%d-%d", number, number), true
+}
+
+// loseUpload renumbers the broadcaster's indexes so that the one before the last segment is missing.
+func (f *fixture) loseUpload() { f.uploads[fixtureSegmentCount].Index++ }
+
+func moveExchange(e *history.Exchange, finishedAt float64) {
+	e.StartedAt, e.HeadersAt, e.FinishedAt = convertSeconds(finishedAt-0.05), convertSeconds(finishedAt), convertSeconds(finishedAt)
+}

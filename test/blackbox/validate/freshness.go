@@ -1,0 +1,64 @@
+package validate
+
+import (
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// validateFreshness checks promise 4 on the exchanges of one viewer. A viewer's lag rises between two
+// responses, so checking it just before each response covers every instant.
+func (v *validator) validateFreshness(exchanges []*history.Exchange) {
+	var (
+		position uint64 // The highest number that was delivered or covered by a marker.
+		server   string // The node that serves the viewer; "" after a redirect or refusal.
+		// lagLimitedFrom is the end of the first segment on a slow link, which no server can shorten.
+		lagLimitedFrom time.Duration
+		redirect       *history.Exchange // A redirect by the viewer's server that has no outcome yet.
+	)
+	checkLag := func(e *history.Exchange, instant time.Duration) {
+		if server == "" || len(v.listFaults(e.StartedAt, instant, history.ScopeCluster)) > 0 {
+			return
+		}
+		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
+		v.require(lag <= freshnessBound, "freshness/late", e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
+	}
+	for _, e := range exchanges {
+		if e.Status == http.StatusOK {
+			lag := v.measureLag(e.Stream, e.Number, e.HeadersAt)
+			v.require(lag <= freshnessBound, "freshness/stale-response", e, "sent number %d, and a newer one is %v old", e.Number, lag)
+			if e.Gap != "" {
+				checkLag(e, e.HeadersAt)
+				position = e.Number - 1
+			}
+		}
+		checkLag(e, e.FinishedAt)
+
+		hasOutcome := e.Status != 0 && e.Status != http.StatusTemporaryRedirect
+		if redirect != nil && (hasOutcome || e.Canceled) {
+			delay := e.HeadersAt - redirect.FinishedAt
+			if !hasOutcome {
+				delay = e.FinishedAt - redirect.FinishedAt
+			}
+			if !v.hasOutage(redirect.StartedAt, e.FinishedAt) {
+				v.require(delay <= freshnessBound, "freshness/redirect-unanswered", e, "%s redirected the viewer %v ago", redirect.Node, delay)
+			}
+			redirect = nil
+		}
+		switch {
+		case e.HasStatus(http.StatusOK):
+			if server == "" && e.HasSlowLink && position == 0 {
+				lagLimitedFrom = e.FinishedAt
+			}
+			position, server = e.Number, e.Node
+		case e.HasStatus(http.StatusNoContent) && position > 0:
+			server = e.Node
+			checkLag(e, e.FinishedAt)
+		case e.HasStatus(http.StatusTemporaryRedirect) && e.Node == server:
+			server, redirect = "", e
+		case e.HasStatus(http.StatusServiceUnavailable):
+			server = ""
+		}
+	}
+}

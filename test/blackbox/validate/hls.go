@@ -1,0 +1,66 @@
+package validate
+
+import (
+	"net/http"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// validatePlayer checks the promises on the exchanges of one HLS session.
+func (v *validator) validatePlayer(exchanges []*history.Exchange) {
+	var previous *history.Exchange // The latest playlist.
+	for _, e := range exchanges {
+		if e.Kind == history.KindEntry {
+			if e.HasStatus(http.StatusNotFound, http.StatusGone) {
+				v.validateEnd(e, nil)
+			}
+			continue
+		}
+		if !e.Canceled && !v.hasServerFault(e.StartedAt, e.FinishedAt) && (previous != nil && v.isBroadcastRunning(e) || e.Kind == history.KindHLSSegment) {
+			v.require(e.Error == "" && e.Status < http.StatusBadRequest, "hls/dropped", e, "no server is failing")
+		}
+		if e.Kind == history.KindHLSSegment {
+			v.require(!e.HasStatus(http.StatusNotFound, http.StatusGone), "hls/listed-segment-missing", e, "the playlist lists number %d", e.Number)
+		} else if e.HasStatus(http.StatusOK) {
+			v.validatePlaylist(e, previous)
+			previous = e
+		}
+	}
+}
+
+func (v *validator) validatePlaylist(e, previous *history.Exchange) {
+	entries := e.Playlist.Entries
+	v.require(len(entries) > 0, "hls/wrong-sequence", e, "the playlist is empty")
+	if len(entries) == 0 {
+		return
+	}
+	for index, entry := range entries {
+		expected := e.Playlist.MediaSequence + uint64(index)
+		v.require(entry.Number == expected, "hls/wrong-sequence", e, "number %d has media sequence number %d", entry.Number, expected)
+		if index == 0 {
+			continue
+		}
+		if continues, known := v.continuesContent(e.Stream, entries[index-1].Number, entry.Number); known && !continues {
+			v.require(entry.DiscontinuitySequence > entries[index-1].DiscontinuitySequence, "hls/missing-discontinuity", e, "before number %d", entry.Number)
+		}
+	}
+	last := entries[len(entries)-1]
+	lag := v.measureLag(e.Stream, last.Number, e.HeadersAt)
+	v.require(lag <= freshnessBound, "hls/stale-playlist", e, "it ends with number %d, and a newer one is %v old", last.Number, lag)
+	if e.Playlist.Ended {
+		v.require(!v.isBroadcastRunning(e), "hls/false-end", e, "a broadcast saved segments before and after EXT-X-ENDLIST")
+	}
+	if previous == nil || len(previous.Playlist.Entries) == 0 {
+		return
+	}
+	// RFC 8216 section 6.2.1: a live playlist only gains entries at its end and loses them at its start.
+	previousLast := previous.Playlist.Entries[len(previous.Playlist.Entries)-1]
+	v.require(last.Number >= previousLast.Number && e.Playlist.MediaSequence >= previous.Playlist.MediaSequence, "hls/playlist-regressed", e,
+		"it lists %d-%d after %d-%d from %s", e.Playlist.MediaSequence, last.Number, previous.Playlist.MediaSequence, previousLast.Number, previous.Node)
+	for _, entry := range entries {
+		if entry.Number == previousLast.Number {
+			v.require(entry == previousLast, "hls/playlist-regressed", e, "the discontinuity sequence of number %d changed from %d to %d",
+				entry.Number, previousLast.DiscontinuitySequence, entry.DiscontinuitySequence)
+		}
+	}
+}

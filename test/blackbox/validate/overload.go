@@ -1,0 +1,62 @@
+package validate
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// outrankTime is how long a displaced viewer may be refused while new viewers are admitted.
+const outrankTime = 6 * time.Second
+
+// validateAdmission checks promise 5 on the exchanges of one viewer.
+func (v *validator) validateAdmission(exchanges []*history.Exchange) {
+	var (
+		served       *history.Exchange // The latest 200 or 204; nil before admission and after losing the server.
+		isAdmitted   bool
+		firstRefusal *history.Exchange // The first of consecutive refusals for capacity after admission.
+	)
+	for _, e := range exchanges {
+		if e.HasSlowLink || e.Canceled {
+			return
+		}
+		isDropped := e.Error != "" || e.Status == http.StatusServiceUnavailable
+		if served != nil && !v.isNodeFailing(served.Node, served.StartedAt, e.FinishedAt) && !v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) {
+			// Another server's fault may leave this one unable to prove freshness, but is no reason to make room.
+			if e.Problem == "no-capacity" && e.Node == served.Node || !v.hasServerFault(served.StartedAt, e.FinishedAt) {
+				v.require(!isDropped, "overload/dropped", e, "the viewer was served by %s", served.Node)
+			} else if !v.hasOutage(served.StartedAt, e.FinishedAt) {
+				v.require(!isDropped, "target/bystander-dropped", e, "the viewer was served by %s, which is not failing", served.Node)
+			}
+		}
+		switch {
+		case e.HasStatus(http.StatusOK) || (isAdmitted && e.HasStatus(http.StatusNoContent)):
+			served, isAdmitted, firstRefusal = e, true, nil
+		case isAdmitted && e.Problem == "no-capacity":
+			if firstRefusal == nil {
+				firstRefusal = e
+			} else if e.StartedAt-firstRefusal.FinishedAt >= outrankTime {
+				v.validateRank(firstRefusal, e)
+				firstRefusal = e
+			}
+			served = nil
+		case isDropped:
+			served, firstRefusal = nil, nil
+		}
+	}
+}
+
+// validateRank checks that no new viewer of the region was admitted between two refusals of a displaced one.
+func (v *validator) validateRank(firstRefusal, lastRefusal *history.Exchange) {
+	index := slices.IndexFunc(v.admissions, func(admission *history.Exchange) bool {
+		return admission.Region == lastRefusal.Region && admission.StartedAt > firstRefusal.FinishedAt && admission.HeadersAt < lastRefusal.StartedAt
+	})
+	admission := &history.Exchange{}
+	if index >= 0 {
+		admission = v.admissions[index]
+	}
+	v.require(index < 0, "overload/displaced-outranked", lastRefusal, "refused since %v, and %s admitted %s at %v",
+		firstRefusal.FinishedAt, admission.Node, admission.Client, admission.HeadersAt)
+}

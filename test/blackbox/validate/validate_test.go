@@ -1,0 +1,132 @@
+package validate
+
+import (
+	"slices"
+	"testing"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+type plantedViolation struct {
+	check          string
+	plantViolation func(*fixture)
+}
+
+func listPlantedViolations() []plantedViolation {
+	return []plantedViolation{
+		{"saved/fetch-failed", func(f *fixture) { f.fetches[3].Status = 404 }},
+		{"saved/fetch-failed", func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 301.9) }},
+		{"saved/fetch-failed", func(f *fixture) { f.fetches[3].Status = 410; f.addFault(history.ScopeCluster, "server-1", 0, 40) }},
+		{"saved/fetch-unanswered", func(f *fixture) { f.fetches[3].Status = 503; f.addFault(history.ScopeServer, "server-1", 0, 40) }},
+		{"saved/expired-before-saved", func(f *fixture) { f.addExchange(history.KindFetch, "early", 410, 9, 3) }},
+		{"one-content/conflict", func(f *fixture) { f.deliveries[3].Digest = "digest-4" }},
+		{"one-content/conflict", func(f *fixture) { f.fetches[3].Digest = "digest-4" }},
+		{"one-content/never-uploaded", func(f *fixture) { f.addExchange(history.KindLive, "second", 200, 99, 41) }},
+		{"one-content/retry-renumbered", func(f *fixture) { f.addUpload("retry", 201, 20, 41).Number = 21 }},
+		{"one-content/retry-unrecognized", func(f *fixture) { f.addUpload("retry", 409, 3, 41) }},
+		{"one-content/conflict-accepted", func(f *fixture) { f.addUpload("retry", 200, 3, 41).Digest = "other" }},
+		{"order/numbering-reversed", func(f *fixture) { f.uploads[3].Index, f.uploads[4].Index = 4, 3 }},
+		{"order/not-increasing", func(f *fixture) { f.addExchange(history.KindLive, "viewer", 200, 3, 6.5) }},
+		{"order/wrong-gap", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].Gap = "" }},
+		{"order/wrong-gap", func(f *fixture) { f.deliveries[4].Gap = "3-3" }},
+		{"order/missing-discontinuity", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].Discontinuity = false }},
+		{"order/missing-discontinuity", (*fixture).loseUpload},
+		{"order/missing-discontinuity", func(f *fixture) { f.uploads[20].Broadcast = "next" }},
+		{"order/skipped", func(f *fixture) { f.skipDelivery(3) }},
+		{"order/skipped", func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeTransparent, "etcd", 0, 40) }},
+		{"order/skipped", func(f *fixture) { f.skipDelivery(9); f.addFault(history.ScopeServer, "server-1", 0, 1) }},
+		{"order/false-offline", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 404, 0, 9) }},
+		{"order/false-end", func(f *fixture) { f.deliveries[20].Status = 410 }},
+		{"freshness/late", func(f *fixture) { f.addResponse(204, "", 10.1) }},
+		{"freshness/late", func(f *fixture) { f.addResponse(503, "stale-replica", 10.1) }},
+		{"freshness/late", func(f *fixture) { f.addResponse(0, "", 10.1).Error = "silence" }},
+		{"freshness/late", func(f *fixture) { f.deliveries[20].FinishedAt = convertSeconds(46.1) }},
+		{"freshness/late", func(f *fixture) { f.addResponse(307, "", 5).Node = "directory"; f.addResponse(503, "", 10.1) }},
+		{"freshness/stale-response", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 200, 1, 10.1) }},
+		{"freshness/redirect-unanswered", func(f *fixture) { f.addResponse(307, "", 3); f.addResponse(503, "", 9.1) }},
+		{"overload/dropped", func(f *fixture) { f.addResponse(503, "no-capacity", 3) }},
+		{"overload/dropped", func(f *fixture) { f.addResponse(0, "", 3).Error = "connection reset" }},
+		{"overload/dropped", func(f *fixture) { f.addResponse(307, "", 3); f.addResponse(503, "no-capacity", 3.1).Node = "server-2" }},
+		{"overload/dropped", func(f *fixture) {
+			f.addResponse(503, "no-capacity", 3)
+			f.addFault(history.ScopeServer, "server-2", 0, 9)
+		}},
+		{"overload/displaced-outranked", func(f *fixture) {
+			f.addResponse(503, "no-capacity", 3)
+			f.addResponse(503, "no-capacity", 9.1)
+			f.addExchange(history.KindLive, "joiner", 200, 3, 6.1)
+		}},
+		{"hls/dropped", func(f *fixture) { f.playlists[3].Status = 503 }},
+		{"hls/listed-segment-missing", func(f *fixture) { f.addExchange(history.KindHLSSegment, "player", 404, 3, 7) }},
+		{"hls/wrong-sequence", func(f *fixture) { f.playlists[20].Playlist.MediaSequence = 2 }},
+		{"hls/missing-discontinuity", (*fixture).loseUpload},
+		{"hls/stale-playlist", func(f *fixture) { moveExchange(f.playlists[1], 10.05) }},
+		{"hls/false-end", func(f *fixture) { f.playlists[3].Playlist.Ended = true }},
+		{"hls/playlist-regressed", func(f *fixture) { f.playlists[4].Playlist = f.playlists[2].Playlist }},
+		{"hls/playlist-regressed", func(f *fixture) { f.playlists[4].Playlist.Entries[2].DiscontinuitySequence = 1 }},
+		{"api/false-discontinuity", func(f *fixture) { f.deliveries[3].Discontinuity = true }},
+		{"api/foreign-url", func(f *fixture) { f.deliveries[3].Node = "" }},
+		{"api/headers", func(f *fixture) { f.deliveries[3].HeaderDefects = []string{"wrong Repr-Digest"} }},
+		{"api/hold-time", func(f *fixture) { f.addResponse(204, "", 5).StartedAt = convertSeconds(2.2) }},
+		{"api/rate-refused", func(f *fixture) { f.addUpload("retry", 429, 21, 41) }},
+		{"api/saved-after-end", func(f *fixture) { f.addExchange(history.KindEnd, "end", 204, 0, 9).Broadcast = "run" }},
+		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
+		{"target/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
+		{"target/bystander-dropped", func(f *fixture) {
+			f.addResponse(503, "stale-replica", 3)
+			f.addFault(history.ScopeServer, "server-2", 0, 9)
+		}},
+		{"target/fetch-refused", func(f *fixture) { f.addExchange(history.KindFetch, "fetch-3", 503, 3, 6.06) }},
+		{"target/upload-latency", func(f *fixture) { f.uploads[20].FinishedAt = convertSeconds(43.1) }},
+	}
+}
+
+func TestEachPlantedViolationIsFound(t *testing.T) {
+	for _, test := range listPlantedViolations() {
+		t.Run(test.check, func(t *testing.T) {
+			f := newFixture()
+			test.plantViolation(f)
+			findings := ValidateHistory(&f.History).Findings
+			if !slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Check == test.check }) {
+				t.Fatalf("findings = %+v, expected one of %s", findings, test.check)
+			}
+		})
+	}
+}
+
+func TestEachCheckHasAPlantedViolation(t *testing.T) {
+	tests := listPlantedViolations()
+	for _, test := range tests {
+		f := newFixture()
+		test.plantViolation(f)
+		for check := range ValidateHistory(&f.History).EvaluationCounts {
+			if !slices.ContainsFunc(tests, func(test plantedViolation) bool { return test.check == check }) {
+				t.Fatalf("check %s has no planted violation", check)
+			}
+		}
+	}
+}
+
+func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
+	for name, modifyHistory := range map[string]func(*fixture){
+		"unchanged":              func(*fixture) {},
+		"skip in a fault":        func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
+		"skip on a slow link":    func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
+		"410 after the window":   func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
+		"404 before the save":    func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
+		"410 after the last one": func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
+		"recognized retry":       func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
+		"refusal in time": func(f *fixture) {
+			f.addResponse(503, "stale-replica", 9.9)
+			f.addFault(history.ScopePartition, "server-1", 3, 20)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			modifyHistory(f)
+			if findings := ValidateHistory(&f.History).Findings; len(findings) > 0 {
+				t.Fatalf("findings = %+v, expected none", findings)
+			}
+		})
+	}
+}
