@@ -1,9 +1,7 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"strconv"
@@ -12,20 +10,20 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
 )
 
-const (
-	bodyTimeout = 30 * time.Second
-	// keyCheckTimeout limits the check before the body is read. The owner always checks the key.
-	keyCheckTimeout = 500 * time.Millisecond
-)
+// keyCheckTimeout limits the check before the body is read. The owner always checks the key.
+const keyCheckTimeout = 500 * time.Millisecond
 
 // RegisterRoutes adds the publish and window routes to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	bodies := requestbody.NewReader(s.options.Metadata, keyCheckTimeout, s.options.MaxSegmentBytes)
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
-		api.RouteUpload:       s.serveUpload,
+		api.RouteUpload: func(writer http.ResponseWriter, request *http.Request) error {
+			return s.serveUpload(writer, request, bodies)
+		},
 		api.RouteEndBroadcast: s.serveEndBroadcast,
 		api.RouteSegment:      s.serveSegment,
 	} {
@@ -37,7 +35,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	}
 }
 
-func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request) error {
+func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request, bodies *requestbody.Reader) error {
 	upload, err := parseUpload(request)
 	if err != nil {
 		return err
@@ -46,25 +44,14 @@ func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), keyCheckTimeout)
-	defer cancel()
-	if errors.Is(s.options.Metadata.VerifyKey(ctx, validated.Stream, upload.Key), metadata.ErrInvalidKey) {
-		return newUnauthorized(validated.Stream)
-	}
-	if upload.Body, err = ReadBody(writer, request, s.options.MaxSegmentBytes); err != nil {
+	return bodies.UseBody(writer, request, validated.Stream, upload.Key, func(body []byte) error {
+		upload.Body = body
+		result, err := s.UploadSegment(request.Context(), upload)
+		if err == nil {
+			api.WriteUploadResult(writer, api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs}, result.Created)
+		}
 		return err
-	}
-	result, err := s.UploadSegment(request.Context(), upload)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	if result.Created {
-		writer.WriteHeader(http.StatusCreated)
-	}
-	// A write error means that the client has left.
-	_ = json.NewEncoder(writer).Encode(api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs})
-	return nil
+	})
 }
 
 func parseUpload(request *http.Request) (Upload, error) {
@@ -112,25 +99,6 @@ func ParseBitrate(header http.Header) (int64, error) {
 	return bitrateBps, nil
 }
 
-// ReadBody reads a whole request body of at most maxBytes within 30 s. Its error is an *api.Problem.
-func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
-	if request.ContentLength > int64(maxBytes) {
-		return nil, newTooLarge(maxBytes)
-	}
-	// The calls fail only for a closed connection, which the read reports, or a test recorder.
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	_, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newTooLarge(maxBytes)
-	} else if err != nil {
-		return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", body.Len(), err)
-	}
-	_ = controller.SetReadDeadline(time.Time{})
-	return body.Bytes(), nil
-}
-
 func (s *Service) serveEndBroadcast(writer http.ResponseWriter, request *http.Request) error {
 	err := s.EndBroadcast(request.Context(), request.PathValue("stream"), api.GetBearerToken(request.Header), request.PathValue("broadcast"))
 	if err == nil {
@@ -157,13 +125,7 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	}, func(saved *segment.Segment) error {
 		return s.writeSegment(request.Context(), writer, saved, deadline)
 	})
-	switch {
-	case errors.Is(err, segment.ErrNotSaved):
-		return api.NewProblem(http.StatusNotFound, api.ProblemSegmentNotSaved, "segment %d of stream %q is not saved yet", number, stream)
-	case errors.Is(err, segment.ErrExpired):
-		return api.NewProblem(http.StatusGone, api.ProblemSegmentExpired, "segment %d of stream %q has expired or was never used", number, stream)
-	}
-	return err
+	return api.ConvertReadError(err, number)
 }
 
 // writeSegment returns an error only if it has not begun the response.
