@@ -137,6 +137,7 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 		server.expectWindow(t, 4)
 		time.Sleep(10 * time.Second)
 		returned.stop()
+		server.expectSaved(t, "a", 1, http.StatusOK, 2)
 		server.expectWindow(t, 4)
 	})
 }

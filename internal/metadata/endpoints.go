@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 
 const (
 	// hedgeDelay is above a cross-region etcd write, and far below etcd's own 7 s timeout.
-	hedgeDelay      = 600 * time.Millisecond
+	hedgeDelay = 600 * time.Millisecond
+	// followInterval is how often a waiting request checks whether to try another member.
+	followInterval  = hedgeDelay / 3
 	hedgesPerSecond = 5
 	hedgeBurst      = 100
 	requestTimeout  = 10 * time.Second
@@ -76,7 +79,8 @@ func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[
 }
 
 // callEtcdFrom sends request to member firstIndex, and to one more member after each error and
-// each hedgeDelay. It returns the first success, so request must be safe to repeat.
+// each hedgeDelay. While one member is silent, those that failed are tried again, because they may
+// have elected a leader since. It returns the first success, so request must be safe to repeat.
 func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
 	knownRevision, err := set.history.getRevision()
 	if err != nil {
@@ -90,34 +94,55 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		err      error
 	}
 	outcomes := make(chan outcome, len(set.clients))
-	startedCount, failedCount := 0, 0
-	startAttempt := func() {
-		index := (firstIndex + startedCount) % len(set.clients)
-		startedCount++
+	inFlight := make([]bool, len(set.clients))
+	var failedIndexes []int
+	startAttempt := func(index int) {
+		inFlight[index] = true
 		go func() {
 			response, err := request(ctx, set.clients[index])
 			outcomes <- outcome{index, response, err}
 		}()
 	}
-	hedge := time.NewTicker(hedgeDelay)
-	defer hedge.Stop()
-	startAttempt()
-	for {
+	nextIndex, hedgedAt := firstIndex, time.Now()
+	// startNextAttempt tries the members in turn, and skips those that have not answered yet.
+	startNextAttempt := func() {
+		for range set.clients {
+			index := nextIndex % len(set.clients)
+			if nextIndex++; !inFlight[index] {
+				hedgedAt = time.Now()
+				startAttempt(index)
+				return
+			}
+		}
+	}
+	ticker := time.NewTicker(followInterval)
+	defer ticker.Stop()
+	startNextAttempt()
+	for knownPreferred := set.preferred.Load(); ; {
 		select {
 		case result := <-outcomes:
 			if result.err == nil {
 				set.preferred.Store(int32(result.index))
 				return result.response, set.history.checkResponse(result.response, knownRevision)
 			}
-			if failedCount++; failedCount == len(set.clients) || ctx.Err() != nil {
+			inFlight[result.index] = false
+			if !slices.Contains(failedIndexes, result.index) {
+				failedIndexes = append(failedIndexes, result.index)
+			}
+			if len(failedIndexes) == len(set.clients) || ctx.Err() != nil {
 				return result.response, fmt.Errorf("etcd is unavailable: %w", result.err)
 			}
-			if startedCount < len(set.clients) {
-				startAttempt()
+			if nextIndex < firstIndex+len(set.clients) {
+				startNextAttempt()
 			}
-		case <-hedge.C:
-			if startedCount < len(set.clients) && set.hedgeLimiter.Allow() {
-				startAttempt()
+		case <-ticker.C:
+			isOverdue, preferred := time.Since(hedgedAt) >= hedgeDelay, set.preferred.Load()
+			switch {
+			case preferred != knownPreferred && isOverdue && !inFlight[preferred]:
+				knownPreferred, hedgedAt = preferred, time.Now() // Another request has found a member that works.
+				startAttempt(int(preferred))
+			case isOverdue && slices.Contains(inFlight, false) && set.hedgeLimiter.Allow():
+				startNextAttempt()
 			}
 		}
 	}

@@ -31,10 +31,11 @@ func (n *Node) checkIsolation() {
 	if n.now.Sub(state.contactAt) <= isolationTimeout/2 {
 		return
 	}
-	state.contactAt = getLater(state.contactAt, getLater(n.membership.GetLastContact(), n.getMajorityContact()))
+	// The check precedes the update, because a contact after a pause does not cover the pause.
 	if n.now.Sub(state.contactAt) > isolationTimeout {
 		state.isolatedAt = n.now
 	}
+	state.contactAt = getLater(state.contactAt, getLater(n.membership.GetLastContact(), n.getMajorityContact()))
 }
 
 // getMajorityContact returns the last time at which a majority of voters was reachable.

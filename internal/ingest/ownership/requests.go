@@ -160,6 +160,10 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 	now := s.node.now
 	switch {
 	case hasEnded(s.record, request.BroadcastID):
+		// A repair that cannot finish must not keep the publisher from starting a new broadcast.
+		if now.Sub(s.repair.pausedUntil) > maxFetchTime && len(s.listMissing()) > 0 {
+			return newUnavailable("the window of stream %q is being repaired", s.name)
+		}
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
 		duration := DefaultDuration

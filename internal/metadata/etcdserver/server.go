@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// etcd advises an election timeout of ten round trips; the longest one is about 250 ms.
+	// The election timeout is four of the longest round trips, although etcd advises ten. Takeovers
+	// wait for an election, and must end before freshness proofs do (journal/etcd-access.md).
 	heartbeatMilliseconds = 100
-	electionMilliseconds  = 2500
+	electionMilliseconds  = 1000
 	historyRetention      = "10m"
 	backendQuotaBytes     = 8 << 30
 )
