@@ -3,12 +3,16 @@ package node
 import (
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"bitlark.example/bitlark/internal/api"
 )
+
+const routeUnmatched = "/"
 
 // newMux returns the routes that every node has. checkHealth decides the answer of /healthz.
 func newMux(metrics prometheus.Gatherer, checkHealth func() error) *http.ServeMux {
@@ -21,12 +25,12 @@ func newMux(metrics prometheus.Gatherer, checkHealth func() error) *http.ServeMu
 		}
 		_, _ = io.WriteString(writer, "ok\n")
 	})
-	mux.HandleFunc("/", serveUnmatchedRequest)
+	mux.HandleFunc(routeUnmatched, func(writer http.ResponseWriter, request *http.Request) { serveUnmatchedRequest(mux, writer, request) })
 	return mux
 }
 
 // serveUnmatchedRequest answers CORS preflights, and every request that has no route.
-func serveUnmatchedRequest(writer http.ResponseWriter, request *http.Request) {
+func serveUnmatchedRequest(mux *http.ServeMux, writer http.ResponseWriter, request *http.Request) {
 	api.SetPlaybackHeaders(writer.Header())
 	if request.Method == http.MethodOptions {
 		writer.Header().Set("Access-Control-Allow-Methods", "GET, HEAD, DELETE")
@@ -35,6 +39,19 @@ func serveUnmatchedRequest(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusNoContent)
 		return
 	}
+	if allowed := strings.Join(listAllowedMethods(mux, request), ", "); allowed != "" {
+		writer.Header().Set("Allow", allowed)
+		api.WriteError(writer, api.NewProblem(http.StatusMethodNotAllowed, api.ProblemInvalidRequest, "method is %.20q, expected %s", request.Method, allowed))
+		return
+	}
 	// The path is not echoed, because it may contain a stream key.
 	api.WriteError(writer, api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "no route matches this %s request", request.Method))
+}
+
+// listAllowedMethods returns the methods for which mux has a route at the path of request.
+func listAllowedMethods(mux *http.ServeMux, request *http.Request) []string {
+	return slices.DeleteFunc([]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}, func(method string) bool {
+		_, pattern := mux.Handler(&http.Request{Method: method, Host: request.Host, URL: request.URL})
+		return pattern == routeUnmatched
+	})
 }
