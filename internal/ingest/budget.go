@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/egress"
@@ -12,6 +13,9 @@ const (
 	// guaranteedRepairShare is the share of the link that repair gets even when viewers fill it.
 	// The loss of one server needs about 1% for a minute, and the loss of a region 2 to 4%.
 	guaranteedRepairShare = 0.04
+	// guaranteedWindowShare is the same for window fetches, of which windowBurst may start at once.
+	guaranteedWindowShare = 0.01
+	windowBurst           = 2 * time.Second
 	// spareCapacityTimeout is the wait for unused link capacity before the guarantee is used.
 	spareCapacityTimeout = 300 * time.Millisecond
 	// guaranteeTimeout bounds the queue of the guaranteed share.
@@ -20,43 +24,67 @@ const (
 	reservationTime = 5 * time.Second
 )
 
-// repairBudget paces the segments that this server sends for repair.
-type repairBudget struct {
-	egress        Egress
-	guaranteedBps float64
+// linkShare is a rate that bypasses the egress scheduler's priorities.
+type linkShare struct {
+	rateBps float64
 
-	mu     sync.Mutex // Guards the fields below.
-	usedAt time.Time
-	freeAt time.Time // When the guaranteed share has paid for all that it has granted.
+	mu     sync.Mutex // Guards freeAt.
+	freeAt time.Time  // When the rate has paid for all reserved bytes.
+}
+
+// reserveBytes returns when the rate reaches bytes. It reserves nothing and returns false if that
+// takes more than maxDelay.
+func (l *linkShare) reserveBytes(bytes int, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if delay = max(time.Until(l.freeAt), 0); delay > maxDelay {
+		return 0, false
+	}
+	l.freeAt = time.Now().Add(delay + time.Duration(float64(8*bytes)/l.rateBps*float64(time.Second)))
+	return delay, true
+}
+
+// linkBudget keeps viewers from starving repair and window fetches, both of which are promised.
+type linkBudget struct {
+	egress         Egress
+	repair, window linkShare
+	repairedAt     atomic.Pointer[time.Time]
+}
+
+func newLinkBudget(scheduler Egress, capacityBps int64) *linkBudget {
+	return &linkBudget{
+		egress: scheduler,
+		repair: linkShare{rateBps: guaranteedRepairShare * float64(capacityBps)},
+		window: linkShare{rateBps: guaranteedWindowShare * float64(capacityBps)},
+	}
 }
 
 // getReservedBps returns the rate that admission must keep free while a repair runs.
-func (b *repairBudget) getReservedBps() int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if time.Since(b.usedAt) > reservationTime {
+func (b *linkBudget) getReservedBps() int64 {
+	if repairedAt := b.repairedAt.Load(); repairedAt == nil || time.Since(*repairedAt) > reservationTime {
 		return 0
 	}
-	return int64(b.guaranteedBps)
+	return int64(b.repair.rateBps)
 }
 
-// acquireBytes reports whether a transfer of bytes may start. It blocks for a bounded time.
-func (b *repairBudget) acquireBytes(ctx context.Context, bytes int) bool {
-	b.mu.Lock()
-	b.usedAt = time.Now()
-	b.mu.Unlock()
+// acquireRepair reports whether a repair transfer of bytes may start. It blocks for a bounded time.
+func (b *linkBudget) acquireRepair(ctx context.Context, bytes int) bool {
+	b.repairedAt.Store(new(time.Now()))
 	if b.egress.Acquire(ctx, egress.ClassRepair, bytes, time.Now().Add(spareCapacityTimeout)) == nil {
 		return true
 	}
-	b.mu.Lock()
-	delay := max(time.Until(b.freeAt), 0)
-	if delay <= guaranteeTimeout {
-		b.freeAt = time.Now().Add(delay + time.Duration(float64(8*bytes)/b.guaranteedBps*float64(time.Second)))
-	}
-	b.mu.Unlock()
-	if delay > guaranteeTimeout || !waitFor(ctx, delay) {
+	if delay, isReserved := b.repair.reserveBytes(bytes, guaranteeTimeout); !isReserved || !waitFor(ctx, delay) {
 		return false
 	}
 	b.egress.Charge(bytes)
 	return true
+}
+
+// classifyFetch returns the class and the latest start of a window fetch of bytes. A fetch within
+// the guaranteed share starts at once, and any other waits for unused capacity until deadline.
+func (b *linkBudget) classifyFetch(bytes int, deadline time.Time) (egress.Class, time.Time) {
+	if _, isReserved := b.window.reserveBytes(bytes, windowBurst); isReserved {
+		return egress.ClassLive, time.Now()
+	}
+	return egress.ClassWindow, deadline
 }

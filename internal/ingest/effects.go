@@ -64,7 +64,7 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 	s.tasks.Go(func() {
 		defer s.storedSends.Release(1)
 		if fetched := message.GetFetched(); fetched != nil {
-			if !s.repairBudget.acquireBytes(s.lifetime, int(fetched.Segment.Size)) {
+			if !s.budget.acquireRepair(s.lifetime, int(fetched.Segment.Size)) {
 				fetched.Segment = nil // The requester tries another source, or this one later.
 				s.sendMessage(to, message, nil)
 				return

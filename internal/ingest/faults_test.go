@@ -54,6 +54,24 @@ func TestUploadFollowsTakeover(t *testing.T) {
 	})
 }
 
+func TestBackupReturnsToAnotherRegion(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 2)
+		c.servers[1].stop()
+		c.servers[3].stop()
+		c.servers[0].publishSegments(t, 3, 70)
+		if _, backup := c.getHolders(); backup != c.servers[2] {
+			t.Fatalf("backup = %v, expected the other server of the owner's region", backup.options.Self.ID)
+		}
+		returned := c.startServer(1, memfs.New())
+		c.servers[0].publishSegments(t, 71, 135)
+		if _, backup := c.getHolders(); backup != returned {
+			t.Fatalf("backup = %v, expected the server of the region that has returned", backup.options.Self.ID)
+		}
+	})
+}
+
 func TestTwoServersWaitForEachOther(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
@@ -202,7 +220,7 @@ func TestDrainHandsOverTheWindow(t *testing.T) {
 	})
 }
 
-func TestRepairProceedsOnASaturatedLink(t *testing.T) {
+func TestRepairAndFetchesProceedOnASaturatedLink(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		c.servers[0].publishSegments(t, 0, 40)
@@ -220,5 +238,6 @@ func TestRepairProceedsOnASaturatedLink(t *testing.T) {
 		if actual := len(successor.options.Log.List()); actual != 41 {
 			t.Fatalf("the new backup has %d segments, expected 41", actual)
 		}
+		backup.expectWindow(t, 40)
 	})
 }

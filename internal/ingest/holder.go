@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -123,7 +122,8 @@ func (h holderServer) Read(ctx context.Context, request *ingestpb.ReadRequest) (
 	switch size := int(response.Segment.GetSize()); {
 	case size == 0:
 	case request.LowPriority:
-		if err := s.options.Egress.Acquire(ctx, egress.ClassWindow, size, time.Now().Add(readTimeout)); err != nil {
+		class, deadline := s.budget.classifyFetch(size, time.Now().Add(readTimeout))
+		if err := s.options.Egress.Acquire(ctx, class, size, deadline); err != nil {
 			return nil, err
 		}
 	default:

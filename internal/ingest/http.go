@@ -134,7 +134,8 @@ func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, 
 	api.SetSegmentHeaders(header, saved.Info)
 	header.Set("Cache-Control", "public, max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
-	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
+	class, deadline := s.budget.classifyFetch(len(saved.Body), deadline)
+	err := s.options.Egress.WriteBody(ctx, writer, class, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
 		return nil // Any other error means that the response has begun and the client has left.
 	}

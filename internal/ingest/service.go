@@ -73,7 +73,7 @@ type Service struct {
 	rpcServer               *grpc.Server
 	rpcListener             net.Listener
 
-	repairBudget  *repairBudget
+	budget        *linkBudget
 	storedSends   *semaphore.Weighted
 	windowFetches *sharedSegments
 	recordLookups *semaphore.Weighted
@@ -91,7 +91,7 @@ func New(options Options) (*Service, error) {
 	s := &Service{
 		options:       options,
 		routes:        newRouteCache(),
-		repairBudget:  &repairBudget{egress: options.Egress, guaranteedBps: guaranteedRepairShare * float64(options.Self.CapacityBps)},
+		budget:        newLinkBudget(options.Egress, options.Self.CapacityBps),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		windowFetches: newSharedSegments(options.MaxSegmentBytes),
 		recordLookups: semaphore.NewWeighted(maxRecordLookups),
@@ -149,7 +149,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups, plus the
 // guaranteed rate of a running repair.
-func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps + s.repairBudget.getReservedBps() }
+func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps + s.budget.getReservedBps() }
 
 func (s *Service) getSummary() (summary ownership.Summary) {
 	s.useNode(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })

@@ -53,6 +53,8 @@ const (
 	ReasonFailover Reason = "failover"
 	// ReasonHandover is a holder that is draining or cannot write.
 	ReasonHandover Reason = "handover"
+	// ReasonRebalance is a backup in the owner's region, while another region has room for it.
+	ReasonRebalance Reason = "rebalance"
 	// ReasonRestart is the restart of both holders, with both tails read.
 	ReasonRestart Reason = "restart"
 	// ReasonJump is the loss of both holders' memory, with the tail unknown.

@@ -3,6 +3,7 @@ package ownership
 import (
 	"net"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,6 +63,28 @@ func rankBackups(roster *cluster.Roster, ownerID cluster.NodeID, stream string) 
 	return append(ranking, selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
 		return !member.Live && isAllowed(member)
 	})...)
+}
+
+// isRebalanceDue reports whether the owner should now move its backup out of its own region,
+// where a failover has put it. One region's outage would otherwise take both holders.
+func (s *stream) isRebalanceDue() bool {
+	n := s.node
+	if s.role != roleOwner || n.now.Before(s.rebalanceAt) {
+		return false
+	}
+	if roster := n.membership.GetRoster(); n.now.Sub(s.rebalanceAt) < rebalanceTimeout && shareRegion(roster, s.record.Backup.ID, n.self.ID) {
+		if ranking := rankBackups(roster, n.self.ID, s.name); len(ranking) > 0 && !shareRegion(roster, ranking[0], n.self.ID) {
+			return true
+		}
+	}
+	s.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
+	return false
+}
+
+func shareRegion(roster *cluster.Roster, a, b cluster.NodeID) bool {
+	first, _ := roster.GetMember(a)
+	second, _ := roster.GetMember(b)
+	return first.Region == second.Region
 }
 
 func rotateByStream(ids []cluster.NodeID, stream string) []cluster.NodeID {

@@ -182,8 +182,8 @@ func TestFaultSchedules(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d segments, epochs by reason: %v", exposedCount, reasonCounts)
-	if !t.Failed() && *scheduleCount >= 1000 && len(reasonCounts) != 7 {
-		t.Errorf("epochs by reason = %v, expected all 7 reasons", reasonCounts)
+	if !t.Failed() && *scheduleCount >= 1000 && len(reasonCounts) != 8 {
+		t.Errorf("epochs by reason = %v, expected all 8 reasons", reasonCounts)
 	}
 }
 

@@ -73,8 +73,9 @@ type epochState struct {
 	// resolution is the newest saved entry that is known in an unresolved range, or the zero key.
 	resolution entryKey
 
-	transition *transition
-	recovery   *recovery
+	rebalanceAt time.Time // Zero until it is drawn.
+	transition  *transition
+	recovery    *recovery
 }
 
 func newStream(node *Node, name string) *stream {

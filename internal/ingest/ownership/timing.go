@@ -58,6 +58,11 @@ const (
 	prepareRetryInterval = 2 * time.Second
 	preparedLifetime     = 5 * time.Second
 
+	// A backup in the owner's region is moved after one to two rebalanceDelay. The attempt ends after
+	// rebalanceTimeout.
+	rebalanceDelay   = time.Minute
+	rebalanceTimeout = 3 * time.Second
+
 	testifyInterval = time.Second
 	// voterPollDelay is the time without the metadata store after which a server pings voters.
 	voterPollDelay = 4 * time.Second

@@ -50,6 +50,8 @@ func (s *stream) findReason() Reason {
 		return ReasonBroadcast
 	case s.resolution != entryKey{} && s.pending == nil:
 		return ReasonResolve
+	case s.isRebalanceDue():
+		return ReasonRebalance
 	}
 	return reasonNone
 }
@@ -163,7 +165,11 @@ func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) 
 			backups = append(backups, id)
 		}
 	}
-	if backup = s.selectCandidate(append(backups, suspected...), tail); backup == nil {
+	backups = append(backups, suspected...)
+	if s.findReason() == ReasonRebalance && s.isRebalanceDue() {
+		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return shareRegion(t.roster, id, owner.holder.ID) })
+	}
+	if backup = s.selectCandidate(backups, tail); backup == nil {
 		return nil, nil
 	}
 	return owner, backup
