@@ -170,3 +170,19 @@ func TestIsolatedDirectoryNodeEvictsNobody(t *testing.T) {
 		t.Errorf("admitted viewers noticed the isolation: failures %v, refusals %v", excused, refusals)
 	}
 }
+
+func TestCrashedOwnerDoesNotLockOutANewBroadcast(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	crashed := startBroadcast(t, c, "chess", broadcastOptions{})
+	crashed.waitForMore(t, 2)
+	crashed.Stop() // The broadcast is never ended.
+	c.KillNode(c.GetStream("chess").Owner)
+	killedAt, saved := time.Now(), crashed.listEvents()
+
+	c.DirectoryURLs = c.DirectoryURLs[1:]
+	if number, last := publishTexts(t, c, "chess", crashed.Key, "again"), saved[len(saved)-1].Number; number <= last {
+		t.Errorf("the new broadcast starts at number %d, expected more than %d", number, last)
+	}
+	t.Logf("accepted %v after the crash", time.Since(killedAt))
+	checkIngestWindow(t, c.DirectoryURLs[0], "chess", saved)
+}
