@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -40,5 +41,6 @@ func buildCommands(directory string) error {
 	if output, err := exec.Command("go", append(arguments, "bitlark.example/bitlark/cmd/...")...).CombinedOutput(); err != nil {
 		return fmt.Errorf("build commands: %w\n%s", err, output)
 	}
-	return os.Setenv(binaryDirectoryVariable, directory)
+	// The race detector otherwise delays the exit of every command by 1 s.
+	return errors.Join(os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0"), os.Setenv(binaryDirectoryVariable, directory))
 }

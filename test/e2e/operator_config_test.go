@@ -101,6 +101,7 @@ func TestRegionMapProxiesAndLimits(t *testing.T) {
 }
 
 func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	for index, testCase := range []struct{ template, flag, expected string }{
 		{"server-0-0", "--secret-file=/dev/null", "secret-file"},
@@ -130,6 +131,7 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 
 // The files of deploy/ and the reference pages must name only what the product has, and all of it.
 func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	secretPath := c.GetFlag("server-0-0", "secret-file")
 	configuration := readRepositoryFile(t, "docs/configuration.md")

@@ -138,7 +138,12 @@ func TestServersAndRegionsJoinAndLeaveWithoutRestarts(t *testing.T) {
 		c.RunCommand("remove", id)
 	}
 	waitForServerState(t, c, "small", "")
-	checkDirectoryViewers(t, broadcast, viewers...)
+	checkDirectoryViewers(t, broadcast, viewers[0])
+	for _, viewer := range viewers {
+		if skippedCount, retries := viewer.checkDeliveries(t, broadcast), viewer.Retries.listEvents(); skippedCount > 0 || len(retries) > 0 {
+			t.Errorf("viewer skipped %d segments and retried after %v, expected neither", skippedCount, retries)
+		}
+	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if table := c.RunCommand("status"); strings.Contains(table, "west") || !strings.Contains(table, "chess   38") {
 			return fmt.Errorf("expected 38 viewers and no region west:\n%s", table)
@@ -148,6 +153,7 @@ func TestServersAndRegionsJoinAndLeaveWithoutRestarts(t *testing.T) {
 }
 
 func TestSecondProcessWithOneIDFails(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	original := c.GetNode("server-0-0")
 	c.DefineNode("copy", original.ID, "--id="+original.ID)

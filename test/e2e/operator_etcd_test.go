@@ -97,6 +97,7 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 }
 
 func TestRolledBackEtcdIsRefused(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key, dataDirectory, snapshot := c.CreateKey("chess"), c.GetNode("metadata-0").DataDir, filepath.Join(t.TempDir(), "snapshot")
 	c.KillNode("metadata-0")
@@ -139,6 +140,7 @@ func TestRolledBackEtcdIsRefused(t *testing.T) {
 }
 
 func TestEtcdMemberIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key := c.CreateKey("chess")
 	c.DefineNode("metadata-1", "metadata-0")

@@ -19,6 +19,7 @@ import (
 )
 
 func TestClusterSecretRotatesUnderLoad(t *testing.T) {
+	t.Parallel()
 	const oldSecret, newSecret = "the-old-cluster-secret\n", "the-new-cluster-secret\n"
 	dataDirectory := t.TempDir()
 	secretPath := writeTestFile(t, filepath.Join(dataDirectory, "cluster-secret"), oldSecret)
