@@ -932,9 +932,11 @@ func (x *Retain) GetNumber() uint64 {
 
 // Prepare asks a server to be a holder of the next epoch, and to store tail if it is set.
 type Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tail          *Segment               `protobuf:"bytes,1,opt,name=tail,proto3" json:"tail,omitempty"`
-	TailAgeNanos  int64                  `protobuf:"varint,2,opt,name=tail_age_nanos,json=tailAgeNanos,proto3" json:"tail_age_nanos,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Tail         *Segment               `protobuf:"bytes,1,opt,name=tail,proto3" json:"tail,omitempty"`
+	TailAgeNanos int64                  `protobuf:"varint,2,opt,name=tail_age_nanos,json=tailAgeNanos,proto3" json:"tail_age_nanos,omitempty"`
+	// The epoch that the sender is closing.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Prepare) GetTail() *Segment {
 func (x *Prepare) GetTailAgeNanos() int64 {
 	if x != nil {
 		return x.TailAgeNanos
+	}
+	return 0
+}
+
+func (x *Prepare) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1486,10 +1495,11 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\" \n" +
 	"\x06Retain\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\"\\\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"r\n" +
 	"\aPrepare\x12+\n" +
 	"\x04tail\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\x04tail\x12$\n" +
-	"\x0etail_age_nanos\x18\x02 \x01(\x03R\ftailAgeNanos\"\x98\x01\n" +
+	"\x0etail_age_nanos\x18\x02 \x01(\x03R\ftailAgeNanos\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x98\x01\n" +
 	"\bPrepared\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x19\n" +

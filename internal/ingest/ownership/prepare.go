@@ -68,7 +68,7 @@ func (s *stream) selectCandidate(ranking []cluster.NodeID, tail *unsavedSegment)
 }
 
 func (s *stream) sendPrepare(to cluster.NodeID, tail *unsavedSegment) {
-	prepare := &ingestpb.Prepare{}
+	prepare := &ingestpb.Prepare{Epoch: s.record.Epoch}
 	var body []byte
 	if tail != nil {
 		prepare.Tail, body = ingestpb.EncodeSegment(tail.SegmentRecord), tail.body
@@ -80,6 +80,9 @@ func (s *stream) sendPrepare(to cluster.NodeID, tail *unsavedSegment) {
 func (s *stream) handlePrepare(from cluster.NodeID, prepare *ingestpb.Prepare, body []byte) {
 	now := s.node.now
 	s.keepUntil = now.Add(idleStateLifetime)
+	if from != s.node.self.ID && prepare.Epoch >= s.record.Epoch && s.node.canHold() {
+		s.closingEpoch, s.awaitEpochUntil = max(s.closingEpoch, prepare.Epoch), now.Add(idleStateLifetime)
+	}
 	var tailKey entryKey
 	if prepare.Tail != nil && s.node.canHold() {
 		tail := newEntry(now, ingestpb.DecodeSegment(prepare.Tail), false)
@@ -107,7 +110,7 @@ func (s *stream) answerPrepares() {
 			TailNumber: owed.tail.number,
 		}
 		if !prepared.Refused && owed.coordinator != s.node.self.ID {
-			s.preparedAt, s.awaitEpochUntil = s.node.now, s.node.now.Add(idleStateLifetime)
+			s.preparedAt = s.node.now
 		}
 		s.sendMessage(owed.coordinator, &ingestpb.Message{Kind: &ingestpb.Message_Prepared{Prepared: prepared}}, nil)
 		return true

@@ -43,7 +43,9 @@ type stream struct {
 	earlyAppend  *unsavedSegment
 	preparedAt   time.Time
 	owedPrepares []owedPrepare
-	// Until awaitEpochUntil the record is polled, because a coordinator may die right after its swap.
+	// Until awaitEpochUntil the record is polled for the successor of closingEpoch, because a
+	// coordinator may die right after its swap.
+	closingEpoch    uint64
 	awaitEpochUntil time.Time
 	inspectUntil    time.Time
 	nextInspectAt   time.Time
@@ -183,7 +185,10 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.reconcileEntry(e)
 	}
 	s.repair.outdated = true
-	s.access.recheckAt, s.awaitEpochUntil = time.Time{}, time.Time{}
+	s.access.recheckAt = time.Time{}
+	if record.Epoch > s.closingEpoch {
+		s.awaitEpochUntil = time.Time{}
+	}
 
 	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
 		s.lastUploadAt, s.paidUntil = now, now
