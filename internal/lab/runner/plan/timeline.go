@@ -12,7 +12,8 @@ import (
 const (
 	broadcastStartsPerSecond        = 1500
 	broadcastStartsPerSecondPerHost = 300
-	joinsPerSecondPerHost           = 2000
+	joinsPerSecondOnOneHost         = 2000
+	joinsPerSecondPerHost           = 500
 	joinsPerSecond                  = 80_000
 
 	// firstSaveAllowance separates the last key request from the first join.
@@ -43,7 +44,7 @@ func buildTimeline(scenario *workload.Scenario, hostCount int, warmUp time.Durat
 		return max(minRampDuration, time.Duration(count)*time.Second/time.Duration(rate))
 	}
 	broadcastRamp := computeRamp(scenario.Scaling.StreamCount, min(hostCount*broadcastStartsPerSecondPerHost, broadcastStartsPerSecond))
-	viewerRamp := computeRamp(scenario.Scaling.ViewerCount, min(hostCount*joinsPerSecondPerHost, joinsPerSecond))
+	viewerRamp := computeRamp(scenario.Scaling.ViewerCount, min(joinsPerSecondOnOneHost+(hostCount-1)*joinsPerSecondPerHost, joinsPerSecond))
 	defaultWarmUp := broadcastRamp + firstSaveAllowance + viewerRamp + settleDuration
 	if warmUp == 0 {
 		warmUp = defaultWarmUp
