@@ -53,6 +53,8 @@ func defineLoadFlags(flags *flag.FlagSet) *traffic.Options {
 	flags.IntVar(&options.BitrateBps, "bitrate-bps", 400_000, "bitrate of each stream")
 	flags.IntVar(&options.ViewerCount, "viewers", 150, "number of background viewers")
 	flags.IntVar(&options.RaidViewerCount, "raid-viewers", 400, "number of viewers in each raid")
+	flags.Float64Var(&options.UploadRateRatio, "upload-rate-ratio", 1, "peak rate of the raided stream, as a share of its declared bitrate")
+	flags.DurationVar(&options.UploadStall, "upload-stall", 0, "delay of every 20th upload of the raided stream, which then sends its backlog at once")
 	return options
 }
 

@@ -32,16 +32,27 @@ type serverScenario func(*Injector, context.Context, []deployment.Node) error
 
 func listScenarios() map[string]scenario {
 	return map[string]scenario{
-		"kill-owner":    selectServers(ownerIndex, 1, (*Injector).killServer),
-		"kill-backup":   selectServers(backupIndex, 1, (*Injector).killServer),
-		"kill-replica":  selectServers(replicaIndex, 1, (*Injector).killServer),
-		"pause-owner":   selectServers(ownerIndex, 1, (*Injector).pauseServer),
-		"pause-backup":  selectServers(backupIndex, 1, (*Injector).pauseServer),
-		"pause-replica": selectServers(replicaIndex, 1, (*Injector).pauseServer),
-		"drain":         selectServers(ownerIndex, 1, (*Injector).drainServer),
-		"terminate":     selectServers(replicaIndex, 1, (*Injector).terminateServer),
-		"roll-back":     selectServers(ownerIndex, 1, (*Injector).rollBackServer),
-		"wipe-holders":  selectServers(ownerIndex, 2, (*Injector).wipeServersInTurn),
+		"kill-owner":     selectServers(ownerIndex, 1, (*Injector).killServer),
+		"kill-backup":    selectServers(backupIndex, 1, (*Injector).killServer),
+		"kill-replica":   selectServers(replicaIndex, 1, (*Injector).killServer),
+		"pause-owner":    selectServers(ownerIndex, 1, (*Injector).pauseServer),
+		"pause-backup":   selectServers(backupIndex, 1, (*Injector).pauseServer),
+		"pause-replica":  selectServers(replicaIndex, 1, (*Injector).pauseServer),
+		"drain":          selectServers(ownerIndex, 1, (*Injector).drainServer),
+		"terminate":      selectServers(replicaIndex, 1, (*Injector).terminateServer),
+		"roll-back":      selectServers(ownerIndex, 1, (*Injector).rollBackServer),
+		"wipe-holders":   selectServers(ownerIndex, 2, (*Injector).wipeServersInTurn),
+		"pause-and-kill": selectServers(ownerIndex, 2, (*Injector).pauseAndKillHolders),
+		"kill-etcd-and-owner": selectServers(ownerIndex, 1, func(i *Injector, ctx context.Context, owners []deployment.Node) error {
+			nodes := append(i.cluster.ListNodes(deployment.RoleMetadata), owners...)
+			return i.killNodes(ctx, "kill-etcd-and-owner", history.ScopeHolders, nodes, 20*time.Second)
+		}),
+		"restart-cluster-and-wipe": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
+			err := i.killNodes(ctx, "restart-cluster-and-wipe", history.ScopeCluster, i.cluster.Nodes, 0,
+				func() error { return os.RemoveAll(holders[i.random.IntN(2)].DataDirectory) })
+			traffic.Sleep(ctx, redundancyTimeout)
+			return err
+		}),
 		"kill-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.killNodes(ctx, "kill-holders", history.ScopeHolders, holders, i.drawDuration(0, 25))
 		}),
@@ -104,6 +115,23 @@ func (i *Injector) killServer(ctx context.Context, servers []deployment.Node) er
 
 func (i *Injector) pauseServer(ctx context.Context, servers []deployment.Node) error {
 	return i.pauseNodes(ctx, "pause", history.ScopeServer, servers)
+}
+
+// pauseAndKillHolders kills one holder while it takes over from the other, which is paused.
+func (i *Injector) pauseAndKillHolders(ctx context.Context, holders []deployment.Node) error {
+	pausedIndex := i.random.IntN(2)
+	paused, killed := holders[pausedIndex:pausedIndex+1], holders[1-pausedIndex:2-pausedIndex]
+	return i.recordFault("pause-and-kill", history.ScopeHolders, holders,
+		func() error { return i.cluster.SignalNodes(paused, syscall.SIGSTOP) },
+		func() error {
+			traffic.Sleep(ctx, i.drawDuration(0.8, 3))
+			return i.cluster.StopNodes(killed, syscall.SIGKILL)
+		},
+		func() error { return i.cluster.StartNodes(killed) },
+		func() error {
+			traffic.Sleep(ctx, i.drawDuration(0, 20))
+			return i.cluster.SignalNodes(paused, syscall.SIGCONT)
+		})
 }
 
 // drainServer drains a server, which no client may notice, and then replaces its disk.

@@ -59,6 +59,9 @@ func (b *broadcaster) publishBroadcast(ctx context.Context, broadcast string) bo
 		if !Sleep(ctx, time.Until(completedAt)) {
 			return false
 		}
+		if b.stream == b.streams[0] && index%20 == 19 {
+			Sleep(ctx, b.options.UploadStall)
+		}
 		if b.random.IntN(40) == 0 { // The broadcaster loses this segment.
 			continue
 		}
@@ -172,9 +175,12 @@ func (b *broadcaster) endBroadcast(ctx context.Context, broadcast string) {
 	}
 }
 
-// generateBody returns unique random bytes: 80 to 100% of the declared bitrate.
+// generateBody returns unique random bytes: 80 to 100% of the peak size.
 func (b *broadcaster) generateBody() []byte {
 	peakSize := float64(b.options.BitrateBps) / 8 * b.stream.segmentDuration.Seconds()
+	if b.stream == b.streams[0] {
+		peakSize *= b.options.UploadRateRatio
+	}
 	body := make([]byte, int(peakSize*(0.8+0.2*b.random.Float64())))
 	cryptorand.Read(body)
 	return body

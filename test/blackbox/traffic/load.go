@@ -23,6 +23,10 @@ type Options struct {
 	BitrateBps      int
 	ViewerCount     int
 	RaidViewerCount int
+	// UploadRateRatio is the highest rate of the raided stream, as a share of its declared bitrate.
+	UploadRateRatio float64
+	// UploadStall delays every 20th upload of the raided stream, after which it sends its backlog at once.
+	UploadStall time.Duration
 }
 
 // Load is one run of all clients against a cluster.
