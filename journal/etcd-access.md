@@ -41,3 +41,19 @@ with the lease, nodes could not reconnect to a server after a partition until it
 A record outlives its window, because it holds the number ceiling. It moves to another prefix so
 that directory nodes list only live and in-window streams. One nested transaction compares both
 keys, so a stream cannot be created afresh while its retired record exists.
+
+## When the leader is cut off
+
+Ingest's takeovers wait for etcd, and a freshness proof lasts 4.5 s. In the lab (scale 0.005, three regions with one member each,
+every region in turn deaf for 14 s, on a machine at a load of about 100), a cut of a follower's region let takeovers finish in 1 to
+2 s. A cut of the leader's region took far longer. These are single runs:
+
+| Build | First and last takeover after the cut |
+|---|---|
+| Election timeout 2,500 ms | 7 to 9 s |
+| 1,000 ms | 6 to 10 s |
+| 1,000 ms, and waiting requests try failed members again and follow the newly preferred one | 3 to 4 s, and 5 to 8 s in a second cut |
+
+The shorter timeout gained nothing by itself. Requests had tried every member once, got "no leader" from two, and then waited for
+the deaf one until their 3 s timeout. A leader that sends but cannot hear costs two timeouts, one to step down and one for the
+election, so viewers in other regions can still be refused as stale for a few seconds.

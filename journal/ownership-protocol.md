@@ -72,3 +72,26 @@ Repair first used only the link capacity that viewers left over. With one of thr
 full capacity, 300 streams, scale 0.005), displaced viewers filled the largest region's links to 95%. Repair from that region fell from
 4,437 missing segments to 3,977 in 6 s, and then stood at about 3,850 until the cut ended. Redundancy is a promise, so repair now
 gets at least 4% of the link, and admission reserves that while a repair runs.
+
+Window fetches then starved in the same way: with both holders at 85 to 95% of their links, fetches got 503 for 15 s. They now have
+1% of the link, which starts at once.
+
+## Takeover storms
+
+With 24 servers at scale 0.02, a region cut-off needed about 780 failovers and got 1,211. Displaced viewers and repair delayed pings
+between healthy servers for more than a second, and each false failover added a window of repair. Three things added load when
+there was least room for it:
+
+| Cause | Change |
+|---|---|
+| The timeout learned only from delays that had already happened | 2 s more for 20 s after any failover |
+| An unanswered append or tail was sent again after 1.5 or 2 s, although TCP had lost nothing | 4 and 5 s, or at once after a disconnect |
+| Servers that could send but not hear kept preparing every candidate, and each candidate polled etcd: about 450 reads for 300 streams in every few seconds | No more requests while etcd is silent, and none honored for a closed epoch |
+
+The three changes were not measured separately.
+
+## A pause that hid itself
+
+A later run of the simulation (seed 16,237) found a false proof. Both holders were paused for 17 s, and a third server jumped. On
+resuming, one holder renewed its lease before it checked for isolation, so it saw a fresh contact and proved a stale tail. The
+check now comes before the update.
