@@ -276,7 +276,10 @@ func BenchmarkOwnerFailover(b *testing.B) {
 				startedAt := time.Now()
 				uploadSegment(c.GetNode(holders.Backup).URL)
 				longest, total = max(longest, time.Since(startedAt)), total+time.Since(startedAt)
-				c.KillNode(holders.Owner)
+				if signal != syscall.SIGKILL {
+					c.SignalNode(holders.Owner, syscall.SIGKILL)
+				}
+				c.WaitForExit(holders.Owner, progressTimeout)
 				c.RestartNodes(holders.Owner)
 			}
 			b.ReportMetric(longest.Seconds(), "max-s")
