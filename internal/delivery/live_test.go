@@ -159,6 +159,18 @@ func TestCutOffServerGivesUpViewers(t *testing.T) {
 	})
 }
 
+func TestDisplacedViewerWaitsAtOneStaleServerOnly(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.setRouteTarget("c")
+		f.servers["b"].isCutOff.Store(true)
+		time.Sleep(maxProofAge - 2*time.Second)
+		f.expectStatus(replaceServer(link, "b"), http.StatusServiceUnavailable)
+		// The retry does not wait, so there is time for another server.
+		f.expectStatus(replaceServer(link, "b"), http.StatusTemporaryRedirect)
+	})
+}
+
 func TestChannelSwitchKeepsSlotOnFullServer(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.saveSegment("equal", testBitrateBps)

@@ -17,6 +17,8 @@ const (
 	// maxHops is how many redirects servers issue for one join.
 	maxHops      = 3
 	routeTimeout = 400 * time.Millisecond
+	// maxResumeWait is the longest wait after which a displaced viewer is still redirected.
+	maxResumeWait = 500 * time.Millisecond
 	// maxRetryJitter spreads the retries of new viewers when the Router gives no hint.
 	maxRetryJitter = 3 * time.Second
 )
@@ -56,7 +58,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	service := s.service
 	var target cluster.Member
 	var retryAfter time.Duration
-	if s.request.Hops < maxHops {
+	if s.request.Hops < maxHops && !s.hasSpentResumeTime() {
 		ctx, cancel := context.WithDeadline(ctx, s.receivedAt.Add(maxResponseTime))
 		defer cancel()
 		target, retryAfter = service.routeViewer(ctx, s.viewer)
@@ -75,6 +77,14 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	}
 	service.metrics.redirects.WithLabelValues(string(reason)).Inc()
 	return redirect
+}
+
+// hasSpentResumeTime reports whether a viewer that came from another server has waited here for
+// maxResumeWait. It is owed a segment or a refusal within 6 s of losing that server, which leaves
+// no time for the same wait at a further one.
+func (s *Session) hasSpentResumeTime() bool {
+	isResuming := s.viewer.kind == placement.ViewerDisplaced && s.viewer.claims.Server != s.service.options.Self.ID
+	return isResuming && time.Since(s.receivedAt) >= maxResumeWait
 }
 
 // routeViewer returns a target with an empty ID if the Router refuses or fails.

@@ -11,6 +11,9 @@ const (
 	// A refusal's hint is uniform from minRetryAfter to minRetryAfter plus retryJitter.
 	minRetryAfter = time.Second
 	retryJitter   = 3 * time.Second
+	// displacedPriorityTime covers two retries of a refused displaced viewer. Capacity that becomes
+	// free in that time is not given to new viewers.
+	displacedPriorityTime = 2*minRetryAfter + minRetryAfter/2
 	// staleWeightDivisor makes a stale holder a rare choice while another is current. If all are
 	// stale the cause is upstream, and they stay as good as any other server.
 	staleWeightDivisor = 64
@@ -38,9 +41,12 @@ func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request Rou
 		l.location = l.stream.location.Load()
 	}
 	var decision Decision
-	if l.location != nil {
+	if l.location != nil && (request.Kind != ViewerNew || int64(l.now) >= p.displacedOnlyUntil.Load()) {
 		l.mode = estimateMode{kind: request.Kind, bitrateBps: l.location.BitrateBps}
 		decision = l.chooseTarget()
+		if decision.Target == "" && request.Kind == ViewerDisplaced {
+			p.displacedOnlyUntil.Store(int64(l.now + displacedPriorityTime))
+		}
 	}
 	if decision.Target == "" {
 		decision.RetryAfter = minRetryAfter

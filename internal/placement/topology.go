@@ -23,6 +23,9 @@ type regionPolicy struct {
 	meanFreeShare        atomic.Int64
 	availableServerCount atomic.Int32
 	prefetchCredits      atomic.Int32
+	// displacedOnlyUntil is the instant until which new viewers are refused, because a displaced
+	// viewer was refused and has yet to retry.
+	displacedOnlyUntil atomic.Int64
 	// degraded is true while most replicas of the region cannot prove their freshness.
 	degraded      atomic.Bool
 	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.
