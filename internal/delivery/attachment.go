@@ -12,21 +12,22 @@ import (
 type attachment struct {
 	slot     *slot
 	audience *audience
-	// link, bitrateBps and moveTarget are copies of the slot's state when the session began.
-	link       linkEstimate
-	bitrateBps int64
-	moveTarget cluster.NodeID
+	// The other fields are copies of the slot's state when the session began.
+	link         linkEstimate
+	bitrateBps   int64
+	moveTarget   cluster.NodeID
+	withinRateAt time.Time
 }
 
 // attachSession is called with slotTable.mu held.
 func (s *slot) attachSession(now time.Time) attachment {
 	s.sessionCount++
 	s.audience.referenceCount++
-	s.link.finishTransfer(now)
+	s.link.observeRequest(now, s.bitrateBps)
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
 	}
-	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget}
+	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget, withinRateAt: s.withinRateAt}
 }
 
 func (t *slotTable) detachSession(now time.Time, attached attachment) {
@@ -84,17 +85,12 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sent *segment.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	reservedTime := time.Duration(float64(len(sent.Body)) * 8 / float64(max(attached.bitrateBps, 1)) * float64(time.Second))
+	attached.slot.withinRateAt = startedAt.Add(min(reservedTime, sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {
 		attached.slot.link.startTransfer(startedAt, len(sent.Body))
 	}
-}
-
-// resetLink forgets the speed of the viewer's link.
-func (t *slotTable) resetLink(attached attachment) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	attached.slot.link = linkEstimate{}
 }
 
 // updateBitrate follows a new broadcast's declared bitrate, and reports whether it fits.

@@ -1,30 +1,59 @@
 package delivery
 
-import "time"
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/segment"
+)
 
 const (
 	// defaultTransferTime is assumed until a viewer has received a segment.
 	defaultTransferTime = 300 * time.Millisecond
 	// slowTransferTime is the shortest transfer that counts as evidence of a slow link.
 	slowTransferTime = 2500 * time.Millisecond
-	// maxUnconfirmedTransferTime caps a single slow sample, which may be a pause of the client.
-	maxUnconfirmedTransferTime = 4500 * time.Millisecond
-	// minLinkShare is the lowest share of the declared bitrate that one sample can establish.
-	minLinkShare = 0.2
-	// maxSizeRatio bounds the scaling by segment size: a sample includes round trips and the
-	// client's own delay, which do not grow with the size.
+	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
+	maxPauseTransferTime = 4500 * time.Millisecond
+	// minLinkShare is the lowest share of the declared bitrate that a first sample can establish.
+	// A sample that leads to a refusal needs minRefusedLinkShare.
+	minLinkShare        = 0.2
+	minRefusedLinkShare = 0.4
+	// maxSizeRatio bounds the scaling of a fast sample by segment size: it is mostly round trips
+	// and the client's own delay, which do not grow with the size.
 	maxSizeRatio = 2
+	// estimateLifetime lets a viewer that is refused as too slow try its link again.
+	estimateLifetime = 20 * time.Second
 )
 
 // linkEstimate predicts how long a viewer needs for a segment. A write returns when the socket
 // buffer has the bytes, so a sample is the time from the start of a transfer to the next request.
 type linkEstimate struct {
-	transferTime time.Duration // The newest sample, or 0.
-	sampleSize   int           // The segment size of that sample, or 0 if it is unknown.
-	slowCount    int           // Consecutive samples of at least slowTransferTime.
+	// The newest sample, or zero values.
+	transferTime time.Duration
+	sampleSize   int
+	sampledAt    time.Time
+	// isSlow is true if the sample is slow and is not taken for a pause of the client.
+	isSlow bool
 
 	pendingSince time.Time // The start of the transfer that no request has followed yet.
 	pendingSize  int
+}
+
+// restoreLinkEstimate returns the estimate whose getTrustedSample returned transferTime and size.
+func restoreLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
+	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= slowTransferTime}
+}
+
+// assumeHalfRateLink returns an estimate that prefers fresh segments like sample, but never refuses.
+func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
+	return linkEstimate{transferTime: 2*sample.Duration + defaultTransferTime, sampleSize: len(sample.Body)}
+}
+
+// getTrustedSample returns what another server should know, which excludes a pause.
+func (e *linkEstimate) getTrustedSample() (transferTime time.Duration, size int) {
+	if e.transferTime >= slowTransferTime && !e.isSlow {
+		return 0, 0
+	}
+	return e.transferTime, e.sampleSize
 }
 
 func (e *linkEstimate) startTransfer(startedAt time.Time, size int) {
@@ -33,41 +62,32 @@ func (e *linkEstimate) startTransfer(startedAt time.Time, size int) {
 
 func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
 
-func (e *linkEstimate) finishTransfer(now time.Time) {
+// observeRequest takes a sample if a transfer is pending. A slow sample is taken for a pause if it
+// follows a fast one, or if it is the first and implies a rate far below bitrateBps.
+func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.pendingSince.IsZero() {
+		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
+			*e = linkEstimate{}
+		}
 		return
 	}
-	e.transferTime, e.sampleSize = now.Sub(e.pendingSince), e.pendingSize
-	e.discardTransfer()
-	e.slowCount++
-	if e.transferTime < slowTransferTime {
-		e.slowCount = 0
+	transferTime := now.Sub(e.pendingSince)
+	isPlausible := e.transferTime >= slowTransferTime/2
+	if e.transferTime == 0 {
+		linkShare := float64(e.pendingSize) * 8 / transferTime.Seconds() / float64(bitrateBps)
+		isPlausible = linkShare >= minRefusedLinkShare || (linkShare >= minLinkShare && transferTime < deliveryBudget)
 	}
-}
-
-// isConfirmedSlow reports whether two consecutive samples show a slow link.
-func (e *linkEstimate) isConfirmedSlow() bool { return e.slowCount >= 2 }
-
-// isProbablySlow also accepts a single sample, if it implies a link rate near bitrateBps for a
-// segment of size bytes. A far lower rate suggests that the client paused.
-func (e *linkEstimate) isProbablySlow(size int, bitrateBps int64) bool {
-	impliedBps := float64(size) * 8 / e.transferTime.Seconds()
-	isPlausible := e.transferTime >= slowTransferTime && e.transferTime < deliveryBudget && impliedBps >= minLinkShare*float64(bitrateBps)
-	return isPlausible || e.isConfirmedSlow()
+	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isPlausible && transferTime >= slowTransferTime}
 }
 
 // predictTransferTime returns the expected time for a segment of size bytes.
 func (e *linkEstimate) predictTransferTime(size int) time.Duration {
-	prediction := e.transferTime
-	if prediction == 0 {
+	if e.transferTime == 0 {
 		return defaultTransferTime
 	}
-	if e.sampleSize > 0 {
-		ratio := float64(size) / float64(e.sampleSize)
-		prediction = time.Duration(float64(prediction) * min(max(ratio, 1.0/maxSizeRatio), maxSizeRatio))
+	ratio := float64(size) / float64(max(e.sampleSize, 1))
+	if e.isSlow {
+		return time.Duration(min(float64(e.transferTime)*ratio, float64(time.Hour)))
 	}
-	if !e.isConfirmedSlow() {
-		return min(prediction, maxUnconfirmedTransferTime)
-	}
-	return prediction
+	return min(time.Duration(float64(e.transferTime)*min(max(ratio, 1.0/maxSizeRatio), maxSizeRatio)), maxPauseTransferTime)
 }

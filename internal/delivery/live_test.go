@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 func runScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
@@ -61,7 +63,13 @@ func TestInvalidRequestsTakeNoSlot(t *testing.T) {
 
 func TestResumeSkipsOnlyExpiredSegments(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		links := f.joinViewers("a", 2)
+		links := f.joinViewers("a", 3)
+		time.Sleep(100 * time.Millisecond)
+		var measurements sync.WaitGroup // The tokens of the first two viewers learn that their links are fast.
+		for index := range 2 {
+			measurements.Go(func() { links[index] = f.sendRequest(http.MethodGet, links[index]).next })
+		}
+		measurements.Wait()
 		f.servers["b"].isCutOff.Store(true)
 		f.startBroadcast()
 		time.Sleep(5 * time.Second)
@@ -71,6 +79,7 @@ func TestResumeSkipsOnlyExpiredSegments(t *testing.T) {
 		for number := range uint64(3) {
 			link = f.expectSegment(link, number+2, "").next
 		}
+		f.expectSegment(replaceServer(links[2], "b"), 4, "2-3")
 		time.Sleep(2 * time.Second)
 		f.expectSegment(replaceServer(links[1], "b"), 3, "2-2")
 	})
@@ -144,7 +153,7 @@ func TestCutOffServerGivesUpViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link, cutAt := f.joinViewers("a", 1)[0], time.Now()
 		f.servers["a"].isCutOff.Store(true)
-		link = f.expectStatus(link, http.StatusNoContent).next
+		link = f.expectStatus(f.expectStatus(link, http.StatusNoContent).next, http.StatusNoContent).next
 		refusal := f.expectStatus(link, http.StatusServiceUnavailable)
 		if actual := time.Since(cutAt); actual != maxProofAge || refusal.Header().Get("Retry-After") != "1" {
 			t.Errorf("refusal after %v with headers %v, expected %v and a hint of 1 s", actual, refusal.Header(), maxProofAge)
@@ -200,4 +209,83 @@ func TestReservationFollowsBitrateOfNewBroadcast(t *testing.T) {
 			t.Errorf("reserved rate = %d, expected %d", actual, 60*testBitrateBps)
 		}
 	})
+}
+
+func TestLinkThatCannotMeetTheDeadlineIsRefused(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.startBroadcast()
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(4 * time.Second)
+		link = f.expectStatus(link, http.StatusOK).next
+		time.Sleep(7 * time.Second)
+		for range estimateLifetime/time.Second + 1 {
+			f.expectStatus(link, http.StatusServiceUnavailable)
+			time.Sleep(time.Second)
+		}
+		f.expectStatus(link, http.StatusOK)
+	})
+	slow := restoreLinkEstimate(time.Now(), 5400*time.Millisecond, 81_000)
+	fresh := &segment.Segment{SavedAt: time.Now(), Body: make([]byte, 97_000)}
+	if actual := selectSegment(fresh.SavedAt, []*segment.Segment{fresh}, &slow, 0); !actual.isRefused {
+		t.Errorf("selection for 97 kB after 81 kB took 5.4 s = %+v, expected a refusal", actual)
+	}
+}
+
+func TestPauseOfFastViewerIsNotRefused(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.startBroadcast()
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(100 * time.Millisecond)
+		link = f.expectSegment(link, 2, "").next
+		time.Sleep(8500 * time.Millisecond)
+		f.expectSegment(link, 6, "3-5")
+	})
+}
+
+func TestAfterWithoutTokenGetsNewestSegment(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment(testStream, testBitrateBps)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(formatJoinURL("a")+"?after=1", 3, "2-2")
+		f.expectStatus(formatJoinURL("a")+"?after=3", http.StatusNoContent)
+	})
+}
+
+// TestBacklogDoesNotDelayOtherStreams saves 7 segments at once. A full server must still settle
+// every segment of both streams in time, and a nearly empty one must skip nothing.
+func TestBacklogDoesNotDelayOtherStreams(t *testing.T) {
+	for _, viewerCount := range []int{4, 88} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			f.saveSegment("backlog", testBitrateBps)
+			f.startBroadcast()
+			var viewers sync.WaitGroup
+			for index := range viewerCount {
+				stream := []string{testStream, "backlog"}[index%2]
+				viewers.Go(func() {
+					for link, lastNumber := "http://a/v1/streams/"+stream+"/live", uint64(0); lastNumber < 12; {
+						current := f.sendRequest(http.MethodGet, link)
+						if link = current.next; current.Code == http.StatusNoContent {
+							continue
+						}
+						owed, _ := f.ReadSegment(t.Context(), stream, lastNumber+1)
+						mustNotSkip := stream == testStream || viewerCount == 4
+						if age := time.Since(owed.SavedAt); current.Code != http.StatusOK || (mustNotSkip && (current.number != owed.Number || age > 3500*time.Millisecond)) || age > 6*time.Second {
+							t.Errorf("%d viewers: %s after %d: status %d, segment %d, age %v", viewerCount, stream, lastNumber, current.Code, current.number, age)
+							return
+						}
+						lastNumber = current.number
+						time.Sleep(10 * time.Millisecond)
+					}
+				})
+			}
+			time.Sleep(11900 * time.Millisecond)
+			for index := range 11 {
+				f.saveSegment("backlog", testBitrateBps)
+				if index >= 6 {
+					time.Sleep(segmentDuration)
+				}
+			}
+			viewers.Wait()
+		})
+	}
 }

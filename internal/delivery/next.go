@@ -17,33 +17,48 @@ const (
 	// restartGrace is how long a join waits on an ended broadcast. The directory sent the viewer
 	// here because it knows of a new one, whose first segment is then in flight.
 	restartGrace = time.Second
+	// busyQueueTime is how long a live delivery may wait on a link without spare time.
+	busyQueueTime = 2 * time.Second
+	// maxBlindResumeAge is the oldest segment that is sent to a viewer that lost its server before
+	// its link was measured. A 2 s segment of this age is in time even at half the bitrate.
+	maxBlindResumeAge = 1500 * time.Millisecond
 	// maxBackfillCount bounds the fetches for one request.
 	maxBackfillCount = 16
 )
 
-// waitForNext returns the segment to send to a viewer whose last one is after, or 0 for a join.
+// waitForNext returns the segment to send to a viewer whose last one is after, or 0 if it has none.
 // It returns a nil segment if there is none within holdTime.
 func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segment, egress.Transfer, error) {
-	isJoin := after == 0
+	isJoin := after == 0 || s.request.Token == ""
+	var queueTime time.Duration
 	holdUntil := s.receivedAt.Add(holdTime)
 	for {
 		snapshot, proofExpiresAt, err := s.waitForProof(ctx, isJoin)
 		if err != nil {
 			return nil, egress.Transfer{}, err
 		}
-		chosen, err := s.chooseNext(ctx, snapshot, after, isJoin)
+		chosen, err := s.chooseNext(ctx, snapshot, after, isJoin, queueTime)
 		if err != nil {
 			return nil, egress.Transfer{}, err
 		}
 		now := time.Now()
 		if chosen.segment != nil {
-			var isClaimed bool
-			if isClaimed, after = s.service.slots.claimSegment(now, s.attachment, chosen.segment.Number); !isClaimed {
-				continue // The token was replayed: skip to a segment that the slot has not had.
-			}
 			transfer := egress.Transfer{Class: egress.ClassLive, Deadline: chosen.latestStart, FlushAt: holdUntil}
 			if isJoin {
 				transfer.Class = egress.ClassFirst
+			} else if queueTime == 0 && chosen.segment != getNewest(snapshot) && now.Before(s.withinRateAt) {
+				// The viewer catches up faster than its reservation, which it may do only on spare
+				// link time. Otherwise one stream's backlog would starve the other streams.
+				deadline := getEarlier(getEarlier(s.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
+				if s.service.options.Scheduler.Acquire(ctx, egress.ClassCatchUp, len(chosen.segment.Body), deadline) != nil {
+					queueTime = busyQueueTime
+					continue
+				}
+				transfer.IsGranted = true
+			}
+			var isClaimed bool
+			if isClaimed, after = s.service.slots.claimSegment(now, s.attachment, chosen.segment.Number); !isClaimed {
+				continue // The token was replayed: skip to a segment that the slot has not had.
 			}
 			return chosen.segment, transfer, nil
 		}
@@ -61,10 +76,10 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 }
 
 // chooseNext returns the zero selection if snapshot has nothing above after.
-func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, after uint64, isJoin bool) (selection, error) {
+func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, after uint64, isJoin bool, queueTime time.Duration) (selection, error) {
 	newest := getNewest(snapshot)
 	switch {
-	case isJoin && snapshot.Ended:
+	case isJoin && snapshot.Ended && (after == 0 || newest == nil):
 		if waitUntil := s.receivedAt.Add(restartGrace); time.Now().Before(waitUntil) {
 			return selection{waitUntil: waitUntil}, nil
 		}
@@ -79,9 +94,12 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
 	}
 	candidates := s.listCandidates(ctx, snapshot, after)
-	chosen := selectSegment(time.Now(), candidates, &s.link, s.bitrateBps)
+	link := s.link
+	if link.transferTime == 0 && !s.hasSlot && time.Since(candidates[0].SavedAt) > maxBlindResumeAge {
+		link = assumeHalfRateLink(newest)
+	}
+	chosen := selectSegment(time.Now(), candidates, &link, queueTime)
 	if chosen.isRefused {
-		s.service.slots.resetLink(s.attachment)
 		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
 		return selection{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink,
 			"the viewer needs %v for one segment, so segment %d would arrive more than 6 s after it was saved",

@@ -10,6 +10,8 @@ import (
 const (
 	// deliveryBudget is the promised 6 s from a save to the last byte, less a margin for jitter.
 	deliveryBudget = 5750 * time.Millisecond
+	// savedAtError is how long after its computed deadline a segment's true one may still be open.
+	savedAtError = 900 * time.Millisecond
 	// uploadJitter is how late the next segment may be before the broadcast counts as stalled.
 	// It includes the save and the copies, because SavedAt precedes both.
 	uploadJitter = 1500 * time.Millisecond
@@ -27,30 +29,34 @@ type selection struct {
 }
 
 // selectSegment chooses among candidates: the segments that the viewer lacks, in ascending order,
-// ending with the newest. It returns the oldest one that the viewer can receive in time.
-func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstimate, bitrateBps int64) selection {
+// ending with the newest. It returns the oldest one that the viewer can receive in time. Any
+// but the newest must have queueTime to spare.
+func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstimate, queueTime time.Duration) selection {
 	newest := candidates[len(candidates)-1]
 	for _, candidate := range candidates {
-		if latestStart := computeLatestStart(candidate, newest, link); !now.After(latestStart) {
+		latestStart := computeLatestStart(candidate, newest, link)
+		if spareTime := latestStart.Sub(now); spareTime >= queueTime || (spareTime >= 0 && candidate == newest) {
 			return selection{segment: candidate, latestStart: latestStart}
 		}
 	}
-	isSlow := link.isProbablySlow(len(newest.Body), bitrateBps)
+	if link.predictTransferTime(len(newest.Body)) > deliveryBudget {
+		return selection{isRefused: true} // Not even a segment that is saved now would be in time.
+	}
 	// A marker travels with a later segment, so a segment that has begun can no longer be
 	// skipped. Wait for the next one, as long as the oldest open deadline allows.
 	for _, candidate := range candidates {
 		markerDeadline := candidate.SavedAt.Add(deliveryBudget)
-		if now.After(markerDeadline) {
+		if now.After(markerDeadline.Add(savedAtError)) {
 			continue
 		}
 		waitUntil := markerDeadline.Add(-defaultTransferTime)
-		if !isSlow {
+		if !link.isSlow {
 			waitUntil = getEarlier(waitUntil, newest.SavedAt.Add(newest.Duration+uploadJitter))
 		}
 		if now.Before(waitUntil) {
 			return selection{waitUntil: waitUntil}
 		}
-		if isSlow {
+		if link.isSlow {
 			return selection{isRefused: true}
 		}
 		break

@@ -17,9 +17,9 @@ import (
 
 const (
 	// maxResponseTime is when response headers leave at the latest. Clients give up after 2.9 s.
-	maxResponseTime = 2450 * time.Millisecond
+	maxResponseTime = 2250 * time.Millisecond
 	// holdTime is how long a request waits for a segment.
-	holdTime = 2300 * time.Millisecond
+	holdTime = 2100 * time.Millisecond
 	// startupTimeout is how long a request waits for a replica. It leaves time for a redirect.
 	startupTimeout = maxResponseTime - routeTimeout
 	// maxProofAge is the age of the freshness proof at which a server gives up its viewers.
@@ -154,12 +154,14 @@ func (s *Session) SignToken() string {
 }
 
 func (s *Session) signTokenFor(server cluster.NodeID) string {
+	transferTime, transferBytes := s.link.getTrustedSample()
 	return s.service.options.Signer.Sign(token.Claims{
-		ViewerID:     s.viewer.claims.ViewerID,
-		Stream:       s.request.Stream,
-		Server:       server,
-		ExpiresAt:    time.Now().Add(token.Lifetime),
-		TransferTime: s.link.transferTime,
+		ViewerID:      s.viewer.claims.ViewerID,
+		Stream:        s.request.Stream,
+		Server:        server,
+		ExpiresAt:     time.Now().Add(token.Lifetime),
+		TransferTime:  transferTime,
+		TransferBytes: transferBytes,
 	})
 }
 

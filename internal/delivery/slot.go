@@ -46,7 +46,9 @@ type slot struct {
 	highestNumber uint64
 	// extraCreditAt is the time at which the credit for extra deliveries was 0.
 	extraCreditAt time.Time
-	link          linkEstimate
+	// withinRateAt is when the reserved bitrate has paid for the last transfer.
+	withinRateAt time.Time
+	link         linkEstimate
 
 	moveRequestedAt time.Time
 	// moveTarget has reserved a slot in reply to the request at moveRequestedAt.

@@ -73,7 +73,11 @@ func (t *slotTable) resumeSlot(now time.Time, viewer applicant) (attached attach
 	if existing == nil || existing.audience.stream != viewer.stream {
 		return attachment{}, existing != nil
 	}
-	existing.region = viewer.region // A reservation has none.
+	// A slot that was reserved for a move learns these from the viewer's first request.
+	existing.region = viewer.region
+	if existing.link.transferTime == 0 && existing.highestNumber == 0 {
+		existing.link = restoreLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
+	}
 	return existing.attachSession(now), true
 }
 
@@ -97,7 +101,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica
 	var err error
 	switch {
 	case admitted == nil:
-		admitted, err = t.createSlot(viewer, snapshot.Location.BitrateBps)
+		admitted, err = t.createSlot(now, viewer, snapshot.Location.BitrateBps)
 	case viewer.isReservation && admitted.audience != joined:
 		err = errServerFull // A late request must not switch a viewer's stream.
 	case admitted.audience == joined:
@@ -117,12 +121,14 @@ func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica
 	return admitted.attachSession(now), nil
 }
 
-func (t *slotTable) createSlot(viewer applicant, bitrateBps int64) (*slot, error) {
+func (t *slotTable) createSlot(now time.Time, viewer applicant, bitrateBps int64) (*slot, error) {
 	created := &slot{
 		viewerID:   viewer.claims.ViewerID,
 		bitrateBps: bitrateBps,
 		region:     viewer.region,
-		link:       linkEstimate{transferTime: viewer.claims.TransferTime},
+	}
+	if viewer.kind == placement.ViewerDisplaced {
+		created.link = restoreLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
 	}
 	if viewer.claims.Server != t.self {
 		created.previousServer = viewer.claims.Server

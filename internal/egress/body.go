@@ -26,7 +26,10 @@ type Transfer struct {
 	// Deadline is the latest start, as in Acquire.
 	Deadline time.Time
 	// FlushAt, unless zero, is when the headers are sent if the body still waits.
+	// The client then never waits more than maxSilence for a byte.
 	FlushAt time.Time
+	// IsGranted is true if Acquire has already granted the whole body.
+	IsGranted bool
 }
 
 func computeChunkSize(capacityBps int64) int {
@@ -75,7 +78,8 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		}
 		chunk = s.cutChunk(body)
 		waitStartedAt := time.Now()
-		if err := s.waitForGrant(ctx, transfer, len(chunk), nil); err != nil {
+		transfer.FlushAt = waitStartedAt
+		if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 			// The response has begun, so the error must not match ErrLinkBusy.
 			return startedAt, fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())
 		}

@@ -11,6 +11,8 @@ const (
 	ClassFirst Class = iota
 	// ClassLive is a later segment of an admitted viewer.
 	ClassLive
+	// ClassCatchUp is a segment for a viewer that is behind, beyond its reserved bitrate.
+	ClassCatchUp
 	// ClassWindow is a fetch from the window.
 	ClassWindow
 	// ClassRepair is a copy that restores the redundancy of the window.
@@ -19,7 +21,7 @@ const (
 )
 
 func (c Class) String() string {
-	return [classCount]string{"first", "live", "window", "repair"}[c]
+	return [classCount]string{"first", "live", "catch_up", "window", "repair"}[c]
 }
 
 // Item is a batch of Count equal transfers. The Queue owns it from Push until Count reaches 0

@@ -33,8 +33,8 @@ const (
 type Grant[T any] struct {
 	Item  *Item[T]
 	Count int
-	// Overdue is true if Item.Deadline has passed. The transfers of a ClassWindow or
-	// ClassRepair item have then expired and must not start.
+	// Overdue is true if Item.Deadline has passed. The transfers of a class below
+	// ClassLive have then expired and must not start.
 	Overdue bool
 }
 
@@ -138,6 +138,8 @@ func (q *Queue[T]) choosePacedClass() Class {
 		return ClassLive
 	case len(q.heaps[ClassFirst]) > 0:
 		return ClassFirst
+	case len(q.heaps[ClassCatchUp]) > 0:
+		return ClassCatchUp
 	case len(q.heaps[ClassWindow]) > 0 && (len(q.heaps[ClassRepair]) == 0 || q.windowGrantCount < windowGrantsPerRepair):
 		q.windowGrantCount++
 		return ClassWindow
@@ -159,7 +161,7 @@ func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[
 }
 
 // IsExpired reports whether the transfers were dropped instead of started.
-func (g Grant[T]) IsExpired() bool { return g.Overdue && g.Item.Class >= ClassWindow }
+func (g Grant[T]) IsExpired() bool { return g.Overdue && g.Item.Class >= ClassCatchUp }
 
 // limitCredit discards the tokens above each bucket's size. While items wait the link bucket is
 // larger, so that a late timer costs no throughput.

@@ -14,11 +14,13 @@ const (
 	// minDispatchInterval batches grants, so that a busy link costs at most 500 timer wake-ups a second.
 	minDispatchInterval = 2 * time.Millisecond
 	// maxBackgroundItems bounds the ClassWindow queue and the ClassRepair queue. Admission
-	// bounds the other two.
+	// bounds the others.
 	maxBackgroundItems = 4096
+	// maxSilence is how long a response that has begun waits for a grant. Clients give up after 2.9 s.
+	maxSilence = 2300 * time.Millisecond
 )
 
-// ErrLinkBusy indicates that a ClassWindow or ClassRepair transfer could not start by its deadline.
+// ErrLinkBusy indicates that a transfer of a class below ClassLive could not start by its deadline.
 var ErrLinkBusy = errors.New("egress link has no capacity for the transfer before its deadline")
 
 // Options configures a Scheduler.
@@ -79,9 +81,12 @@ func (s *Scheduler) Acquire(ctx context.Context, class Class, bytes int, deadlin
 }
 
 // waitForGrant implements Acquire. If flush is not nil, it calls flush when the transfer still
-// waits at transfer.FlushAt.
+// waits at transfer.FlushAt, and ends the wait maxSilence later.
 func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes int, flush func()) error {
 	classMetrics := &s.metrics.classes[transfer.Class]
+	if transfer.IsGranted {
+		return nil
+	}
 	if s.fairShare {
 		classMetrics.bytes.Add(float64(bytes))
 		return nil
@@ -90,9 +95,10 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	defer s.waiters.Put(item)
 	item.Class, item.Bytes, item.Count, item.Deadline = transfer.Class, bytes, 1, transfer.Deadline.Sub(s.origin)
 	enqueuedAt, isWaiting := s.enqueueWaiter(item)
+	var flushTimer *time.Timer
 	var flushTimeout <-chan time.Time
 	if isWaiting && flush != nil {
-		flushTimer := time.NewTimer(time.Until(transfer.FlushAt))
+		flushTimer = time.NewTimer(time.Until(transfer.FlushAt))
 		defer flushTimer.Stop()
 		flushTimeout = flushTimer.C
 	}
@@ -105,7 +111,13 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 			}
 			return err
 		case <-flushTimeout:
+			if flush == nil {
+				s.expediteWaiter(item)
+				continue
+			}
 			flush()
+			flush = nil
+			flushTimer.Reset(maxSilence)
 		case <-ctx.Done():
 			s.cancelWaiter(item)
 			return ctx.Err()
@@ -129,6 +141,19 @@ func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bo
 	s.queue.Push(now, item)
 	s.dispatchGrants(now)
 	return now, item.Count > 0
+}
+
+// expediteWaiter moves the deadline of item to the present.
+func (s *Scheduler) expediteWaiter(item *waiter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if item.Count > 0 {
+		s.queue.Remove(item)
+		now := time.Since(s.origin)
+		item.Count, item.Deadline = 1, now
+		s.queue.Push(now, item)
+		s.dispatchGrants(now)
+	}
 }
 
 func (s *Scheduler) cancelWaiter(item *waiter) {

@@ -64,3 +64,16 @@ func TestBusyLinkRefusesWindowFetches(t *testing.T) {
 		}
 	})
 }
+
+func TestFlushedResponseIsNeverSilentForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startedAt := New(Options{CapacityBps: slowLinkBps}), time.Now()
+		scheduler.Charge(2_000_000)
+		time.AfterFunc(time.Second, func() { scheduler.Charge(2_000_000) })
+		transfer := Transfer{Class: ClassLive, Deadline: startedAt.Add(time.Minute), FlushAt: startedAt}
+		_, err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, []byte("body"))
+		if actual := time.Since(startedAt); err != nil || actual != maxSilence {
+			t.Errorf("body after %v with error %v, expected it after %v", actual, err, maxSilence)
+		}
+	})
+}

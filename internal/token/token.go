@@ -21,11 +21,11 @@ import (
 const Lifetime = 30 * time.Second
 
 // A token is the unpadded base64url form of: version (1 byte), viewer ID (8), expiry in Unix
-// seconds (8), transfer time in milliseconds (2), stream length (1), stream, server, and an
-// HMAC-SHA256 of all of these truncated to signatureSize.
+// seconds (8), transfer time in milliseconds (2), transfer bytes (4), stream length (1), stream,
+// server, and an HMAC-SHA256 of all of these truncated to signatureSize.
 const (
-	formatVersion  = 1
-	fixedSize      = 20
+	formatVersion  = 2
+	fixedSize      = 24
 	signatureSize  = 16
 	maxTokenLength = 512
 	// signingContext separates token signatures from other uses of the same secret.
@@ -51,6 +51,8 @@ type Claims struct {
 	// TransferTime is how long the viewer needs for one segment, or 0 if that is unknown. It is
 	// truncated to milliseconds and saturates at 65 s.
 	TransferTime time.Duration
+	// TransferBytes is the size of the segment that took TransferTime.
+	TransferBytes int
 }
 
 // Signer signs and verifies tokens. It is safe for concurrent use.
@@ -93,6 +95,7 @@ func (s *Signer) Sign(claims Claims) string {
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(claims.ExpiresAt.Unix()))
 	payload = binary.BigEndian.AppendUint16(payload, uint16(min(claims.TransferTime.Milliseconds(), math.MaxUint16)))
+	payload = binary.BigEndian.AppendUint32(payload, uint32(claims.TransferBytes))
 	payload = append(payload, byte(len(claims.Stream)))
 	payload = append(payload, claims.Stream...)
 	payload = append(payload, claims.Server...)
@@ -118,11 +121,12 @@ func (s *Signer) Verify(token string, now time.Time) (Claims, error) {
 	}
 	names := string(payload[fixedSize:])
 	claims := Claims{
-		ViewerID:     binary.BigEndian.Uint64(payload[1:]),
-		ExpiresAt:    time.Unix(int64(binary.BigEndian.Uint64(payload[9:])), 0),
-		TransferTime: time.Duration(binary.BigEndian.Uint16(payload[17:])) * time.Millisecond,
-		Stream:       names[:streamLength],
-		Server:       cluster.NodeID(names[streamLength:]),
+		ViewerID:      binary.BigEndian.Uint64(payload[1:]),
+		ExpiresAt:     time.Unix(int64(binary.BigEndian.Uint64(payload[9:])), 0),
+		TransferTime:  time.Duration(binary.BigEndian.Uint16(payload[17:])) * time.Millisecond,
+		TransferBytes: int(binary.BigEndian.Uint32(payload[19:])),
+		Stream:        names[:streamLength],
+		Server:        cluster.NodeID(names[streamLength:]),
 	}
 	if now.After(claims.ExpiresAt) {
 		return claims, ErrExpired

@@ -20,7 +20,7 @@ func newTestSigner(t testing.TB, secrets ...string) *Signer {
 }
 
 func newTestClaims() Claims {
-	return Claims{ViewerID: 42, Stream: "chess", Server: "server-7", ExpiresAt: time.Unix(1000, 0), TransferTime: 4 * time.Second}
+	return Claims{ViewerID: 42, Stream: "chess", Server: "server-7", ExpiresAt: time.Unix(1000, 0), TransferTime: 4 * time.Second, TransferBytes: 1_500_000}
 }
 
 func TestVerifyReturnsClaims(t *testing.T) {
