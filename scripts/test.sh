@@ -1,9 +1,19 @@
-#!/bin/sh
-# Runs every test with the race detector. Arguments are passed to go test.
-# The end-to-end tests run last and alone, because they depend on real failure detection times.
-set -eu
+#!/usr/bin/env bash
+# Runs every test with the race detector.
+set -euo pipefail
 cd "$(dirname "$0")/.."
-go test -race "$@" $(go list ./... | grep -v /test/e2e)
+
+mapfile -t packages < <(go list ./... | grep -v /test/e2e)
+go test -race "${packages[@]}"
+
 # The fault schedules are single-threaded, so they run many more times without the race detector.
-go test "$@" ./internal/ingest/ownership -schedules 3000 -mutations
-go test -race -timeout 40m "$@" ./test/e2e/...
+go test ./internal/ingest/ownership -schedules 3000 -mutations
+
+# The end-to-end tests depend on real failure detection times. They run last, in shards that have
+# at least 6 cores each.
+shard_count=$(($(nproc) / 6))
+shard_count=$((shard_count < 1 ? 1 : shard_count))
+go test -race -list '^Test' ./test/e2e | grep '^Test' |
+  awk -v count="$shard_count" '{ names[NR % count] = names[NR % count] "|" $0 }
+    END { for (shard in names) print "^(" substr(names[shard], 2) ")$" }' |
+  xargs -P "$shard_count" -n 1 go test -race -count 1 -timeout 40m ./test/e2e -run
