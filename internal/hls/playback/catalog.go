@@ -35,6 +35,8 @@ type selection struct {
 	firstNumber uint64
 	// maxCount is 0 for the whole window.
 	maxCount int
+	// viewerID, unless 0, keeps the first segment of that viewer's playlists from moving back.
+	viewerID uint64
 }
 
 // catalog remembers the descriptions of more segments than a replica retains.
@@ -55,6 +57,9 @@ type streamIndex struct {
 	// expiredBelow is the oldest number of the latest window listing.
 	expiredBelow uint64
 
+	// floors has, by viewer, the first number of a playlist that a hole in infos cut short.
+	floors map[uint64]uint64
+
 	// newest and changed are from the latest snapshot. seenBy holds the viewers of markSeen whose
 	// playlist has listed newest.
 	newest  *segment.Segment
@@ -69,7 +74,7 @@ func newCatalog(window Window, logger *slog.Logger) *catalog {
 // listSegments returns consecutive segments that end with the newest of snapshot, which must have
 // one. It returns fewer than listed asks for if the window cannot be read.
 func (c *catalog) listSegments(ctx context.Context, stream string, snapshot *replica.Snapshot, listed selection) []segment.Info {
-	infos, needsListing := c.readIndex(stream, snapshot, listed)
+	infos, needsListing := c.readIndex(stream, snapshot, listed, true)
 	if !needsListing {
 		return infos
 	}
@@ -77,7 +82,7 @@ func (c *catalog) listSegments(ctx context.Context, stream string, snapshot *rep
 		c.refreshIndex(context.WithoutCancel(ctx), stream)
 		return nil, nil
 	})
-	infos, _ = c.readIndex(stream, snapshot, listed)
+	infos, _ = c.readIndex(stream, snapshot, listed, false)
 	return infos
 }
 
@@ -85,14 +90,15 @@ func (c *catalog) listSegments(ctx context.Context, stream string, snapshot *rep
 func (c *catalog) useIndex(stream string) *streamIndex {
 	index := c.indexes[stream]
 	if index == nil {
-		index = &streamIndex{infos: make(map[uint64]segment.Info)}
+		index = &streamIndex{infos: make(map[uint64]segment.Info), floors: make(map[uint64]uint64)}
 		c.indexes[stream] = index
 	}
 	index.usedAt = time.Now()
 	return index
 }
 
-func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed selection) (infos []segment.Info, needsListing bool) {
+// readIndex asks for a window listing only if mayList is true. Otherwise infos is final.
+func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed selection, mayList bool) (infos []segment.Info, needsListing bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index := c.useIndex(stream)
@@ -102,6 +108,7 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 	newest := snapshot.Segments[len(snapshot.Segments)-1].Info
 	if index.newest == nil || newest.Number > index.newest.Number {
 		index.newest, index.seenBy = snapshot.Segments[len(snapshot.Segments)-1], make(map[uint64]bool)
+		maps.DeleteFunc(index.floors, func(_, floor uint64) bool { return floor+liveSegmentCount < newest.Number })
 	}
 	if newest.Number == index.newest.Number {
 		index.changed = snapshot.Changed
@@ -109,9 +116,14 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 	if len(index.infos) > maxListedCount+liveSegmentCount {
 		maps.DeleteFunc(index.infos, func(number uint64, _ segment.Info) bool { return number+maxListedCount <= newest.Number })
 	}
+	listed.firstNumber = max(listed.firstNumber, index.floors[listed.viewerID])
 	infos, hasHole := index.collectSegments(newest, listed)
 	listAge := time.Since(index.listedAt)
-	return infos, (hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge)
+	needsListing = mayList && ((hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge))
+	if hasHole && !needsListing && listed.viewerID != 0 {
+		index.floors[listed.viewerID] = infos[0].Number
+	}
+	return infos, needsListing
 }
 
 // collectSegments walks back from newest. It stops at a jump of the numbers, because media

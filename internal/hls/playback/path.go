@@ -30,6 +30,8 @@ type sessionPath struct {
 	// firstNumber is the lowest segment that the playlist lists, or 0 for the rewind playlist.
 	firstNumber uint64
 	region      string
+	// viewerID is that of token. Only parseSessionPath sets it.
+	viewerID uint64
 }
 
 func (p sessionPath) buildPath(file string) string {
@@ -54,6 +56,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 		return sessionPath{}, token.Claims{}, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
 	}
+	path.viewerID = claims.ViewerID
 	return path, claims, nil
 }
 

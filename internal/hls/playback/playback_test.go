@@ -119,6 +119,22 @@ func TestPlaylistStartsAfterAnUnlistableBoundary(t *testing.T) {
 	}
 }
 
+func TestMediaSequenceNeverDecreases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveSegments(20, nil)
+		f.listErr = errors.New("no holder")
+		target := f.buildPath(1, playlistFile)
+		f.expectListed(t, target, 20, 20)
+		f.listErr = nil
+		time.Sleep(2 * minListInterval)
+		f.saveSegments(2, nil)
+		f.expectListed(t, target, 20, 22)
+		other := sessionPath{stream: "show", token: f.signer.Sign(token.Claims{ViewerID: 3, Stream: "show"}), firstNumber: 1, region: "east"}
+		f.expectListed(t, other.buildPath(playlistFile), 8, 22)
+	})
+}
+
 func TestPlaylistEndsOnlyIfNoBroadcastFollows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

@@ -102,7 +102,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	session.SignToken() // Commits a slot that this request has created.
 	listed := selection{firstNumber: path.firstNumber}
 	if path.firstNumber != 0 {
-		listed.maxCount = liveSegmentCount
+		listed.maxCount, listed.viewerID = liveSegmentCount, path.viewerID
 	}
 	infos := s.catalog.listSegments(ctx, path.stream, snapshot, listed)
 	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
