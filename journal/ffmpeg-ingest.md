@@ -26,6 +26,12 @@ A server without history sees only the cluster's response. A restart at each "al
 server that wakes from a pause end a healthy broadcast with its one or two queued files. It takes index
 0, other bytes, or three such responses in a row.
 
+The black-box check found that "index 0" was too eager. A first upload is slow, because it opens connections, and the
+cluster sometimes repeated it. The repeat was "already saved", so it started a new broadcast, and viewers saw
+the first file twice. Three changes were needed: a repeat of the newest segment is a retry on every server; a new
+broadcast ID comes from the record's epoch, so two servers choose the same one; and a restart ends only the
+broadcast that its server knew, not the one that another server has just started for the same restart.
+
 A unit test found that a section recovered from the window was marked as newly arrived. After a restart,
 the first fragment then did not wait for the new `init.mp4`, and was saved with the old one.
 

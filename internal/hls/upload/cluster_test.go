@@ -22,10 +22,14 @@ type fakeCluster struct {
 	saved             []*segment.Segment
 	broadcastID       string
 	bodies            map[uint64][]byte // Of broadcastID, by index.
+	numbers           map[uint64]uint64 // Of bodies.
 	nextIndex         uint64
 	busyUntil         time.Time
 	endedIDs          []string
 	lostResponseCount int
+	epoch             uint64
+	// recordDelay is how long the result of GetStream is in transit.
+	recordDelay time.Duration
 }
 
 func (f *fakeCluster) UploadSegment(_ context.Context, upload ingest.Upload) (ingest.Result, error) {
@@ -50,9 +54,10 @@ func (f *fakeCluster) saveUpload(upload ingest.Upload) (ingest.Result, api.Probl
 	case isNew && f.broadcastID != "" && time.Now().Before(f.busyUntil):
 		return ingest.Result{}, api.ProblemStreamBusy
 	case isNew:
-		f.broadcastID, f.bodies = upload.BroadcastID, make(map[uint64][]byte)
+		f.broadcastID, f.bodies, f.numbers = upload.BroadcastID, make(map[uint64][]byte), make(map[uint64]uint64)
+		f.epoch++
 	case bytes.Equal(earlier, upload.Body):
-		return ingest.Result{}, ""
+		return ingest.Result{Number: f.numbers[upload.Index]}, ""
 	case earlier != nil:
 		return ingest.Result{}, api.ProblemContentConflict
 	case upload.Index < f.nextIndex:
@@ -63,6 +68,7 @@ func (f *fakeCluster) saveUpload(upload ingest.Upload) (ingest.Result, api.Probl
 		Discontinuity: len(f.saved) > 0 && (isNew || upload.Index != f.nextIndex),
 	}})
 	f.bodies[upload.Index], f.nextIndex, f.busyUntil = upload.Body, upload.Index+1, time.Now().Add(4*time.Second)
+	f.numbers[upload.Index] = uint64(len(f.saved))
 	return ingest.Result{Number: uint64(len(f.saved)), Created: true}, ""
 }
 
@@ -71,6 +77,7 @@ func (f *fakeCluster) EndBroadcast(_ context.Context, _, _, broadcastID string) 
 	defer f.mu.Unlock()
 	if broadcastID == f.broadcastID {
 		f.broadcastID, f.endedIDs = "", append(f.endedIDs, broadcastID)
+		f.epoch++
 	}
 	return nil
 }
@@ -98,9 +105,10 @@ func (f *fakeCluster) VerifyKey(_ context.Context, _, key string) error {
 }
 
 func (f *fakeCluster) GetStream(ctx context.Context, _ string) (metadata.StreamRecord, error) {
+	defer time.Sleep(f.recordDelay)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return metadata.StreamRecord{Live: f.broadcastID != "", BroadcastID: f.broadcastID}, ctx.Err()
+	return metadata.StreamRecord{Epoch: f.epoch, Live: f.broadcastID != "", BroadcastID: f.broadcastID}, ctx.Err()
 }
 
 // describeSaved lists the bodies, with "|" for each discontinuity and "end" if none can follow.

@@ -3,13 +3,10 @@ package upload
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +15,9 @@ import (
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	// broadcastPrefix marks the broadcasts that any server's HLS ingest may continue or end.
-	broadcastPrefix = "hls-"
-	retryDelay      = 250 * time.Millisecond
 	// lateUploadTimeout is how long a skipped index means a late upload rather than a restart.
 	lateUploadTimeout = 30 * time.Second
 	// maxRepeatCount is how many consecutive files the cluster may already have, or have passed
@@ -86,7 +79,7 @@ func (e *encoder) saveSegment(ctx context.Context, queued *ticket, upload ingest
 
 	isRestart := e.previous != nil && file.isRestartAfter(e.previous)
 	result, err := e.submitUpload(ctx, upload, isRestart)
-	if !isRestart && e.isRestartResponse(file, result, err) {
+	if e.isRestartResponse(ctx, file, result, err) {
 		result, err = e.submitUpload(ctx, upload, true)
 	}
 	if e.previous != nil && file.index > e.previous.index+1 {
@@ -126,7 +119,7 @@ func (f *fileRecord) isRestartAfter(previous *fileRecord) bool {
 
 // isRestartResponse reports whether the cluster's response to file shows a restart that this
 // server could not see, because other servers received the earlier files.
-func (e *encoder) isRestartResponse(file *fileRecord, result ingest.Result, err error) bool {
+func (e *encoder) isRestartResponse(ctx context.Context, file *fileRecord, result ingest.Result, err error) bool {
 	if hasProblemType(err, api.ProblemContentConflict) {
 		return true
 	}
@@ -138,79 +131,17 @@ func (e *encoder) isRestartResponse(file *fileRecord, result ingest.Result, err 
 	if e.previous != nil && e.previous.index == file.index {
 		return false
 	}
+	if err == nil && e.isNewestSegment(ctx, result.Number) {
+		return false // A directory node or ingest has repeated the upload.
+	}
 	e.repeatCount++
 	return file.index == 0 || e.repeatCount > maxRepeatCount
 }
 
-// submitUpload retries upload until it is saved, is rejected for good, or ctx ends. With isRestart
-// it first replaces the current broadcast.
-func (e *encoder) submitUpload(ctx context.Context, upload ingest.Upload, isRestart bool) (result ingest.Result, err error) {
-	if isRestart {
-		if err := e.closeBroadcast(ctx, upload.Key); err != nil {
-			return ingest.Result{}, err
-		}
-		e.service.restartCount.Inc()
-	}
-	hasUnknownOutcome := false
-	err = retryOperation(ctx, func() (err error) {
-		if err := e.selectBroadcast(ctx); err != nil {
-			return err
-		}
-		upload.BroadcastID = e.broadcastID
-		result, err = e.service.options.Ingest.UploadSegment(ctx, upload)
-		if hasProblemType(err, api.ProblemBroadcastEnded) || hasProblemType(err, api.ProblemStreamBusy) {
-			e.broadcastID = ""
-		}
-		result.Created = result.Created || hasUnknownOutcome
-		hasUnknownOutcome = hasUnknownOutcome || hasProblemType(err, api.ProblemUnavailable)
-		return err
-	})
-	return result, err
-}
-
-// selectBroadcast sets an empty e.broadcastID to the live HLS broadcast, or else to a new ID.
-func (e *encoder) selectBroadcast(ctx context.Context) error {
-	if e.broadcastID != "" {
-		return nil
-	}
-	record, err := e.service.options.Metadata.GetStream(ctx, e.stream)
-	if err != nil {
-		return fmt.Errorf("read the record of stream %s: %w", e.stream, err)
-	}
-	e.broadcastID = record.BroadcastID
-	if !record.Live || !strings.HasPrefix(record.BroadcastID, broadcastPrefix) {
-		e.broadcastID = broadcastPrefix + strings.ToLower(rand.Text())
-	}
-	return nil
-}
-
-// endBroadcast ends the broadcast after the file lastIndex, which may still be arriving.
-func (e *encoder) endBroadcast(ctx context.Context, key string, lastIndex uint64) error {
-	queued, err := e.sequencer.addTicket(lastIndex+1, true)
-	if err != nil {
-		return err
-	}
-	defer e.sequencer.removeTicket(queued)
-	if _, err := e.sequencer.waitForTurn(ctx, queued, false); err != nil {
-		return err
-	}
-	return e.closeBroadcast(ctx, key)
-}
-
-// closeBroadcast ends the live HLS broadcast of the stream, whichever server started it.
-func (e *encoder) closeBroadcast(ctx context.Context, key string) error {
-	return retryOperation(ctx, func() error {
-		e.broadcastID = ""
-		if err := e.selectBroadcast(ctx); err != nil {
-			return err
-		}
-		if err := e.service.options.Ingest.EndBroadcast(ctx, e.stream, key, e.broadcastID); err != nil {
-			return err
-		}
-		e.broadcastID, e.previous, e.skipped, e.repeatCount = "", nil, skippedRange{}, 0
-		e.sequencer.setNextIndex(0)
-		return nil
-	})
+// isNewestSegment returns true unless the window is known to have a segment above number.
+func (e *encoder) isNewestSegment(ctx context.Context, number uint64) bool {
+	infos, err := e.service.options.Ingest.ListWindow(ctx, e.stream)
+	return err != nil || len(infos) == 0 || infos[len(infos)-1].Number <= number
 }
 
 // recoverInitialization reads the initialization section, which ffmpeg sends only once, from the
@@ -236,30 +167,4 @@ func (e *encoder) recoverInitialization(ctx context.Context) (initialization []b
 		return nil
 	})
 	return initialization, err
-}
-
-// retryOperation repeats operation until it succeeds, fails for good, or ctx ends.
-func retryOperation(ctx context.Context, operation func() error) error {
-	for {
-		err := operation()
-		delay := retryDelay
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		switch {
-		case err == nil:
-			return nil
-		case !isProblem, problem.Status == http.StatusServiceUnavailable, problem.Type == api.ProblemBroadcastEnded:
-		case problem.Status == http.StatusTooManyRequests, problem.Type == api.ProblemStreamBusy:
-			delay = max(delay, problem.RetryAfter)
-		default:
-			return err
-		}
-		if !timing.SleepFor(ctx, delay) {
-			return err
-		}
-	}
-}
-
-func hasProblemType(err error, problemType api.ProblemType) bool {
-	problem, isProblem := errors.AsType[*api.Problem](err)
-	return isProblem && problem.Type == problemType
 }

@@ -87,6 +87,27 @@ func TestUploadSequences(t *testing.T) {
 			other.putSegments("a0 a1")
 			s.putSegments("a2")
 		}, "a0 a1 | a0 a1 a2"},
+		"first file repeated at another server": {func(s, other testServer, _ *fakeCluster) {
+			s.putSegments("a0")
+			other.putSegments("a0 a1")
+		}, "a0 a1"},
+		"first file at two servers at once": {func(s, other testServer, cluster *fakeCluster) {
+			cluster.recordDelay = 100 * time.Millisecond
+			runLater(time.Millisecond, func() { other.putSegments("a0") })
+			s.putSegments("a0")
+			time.Sleep(2 * time.Second)
+			s.putSegments("a1")
+		}, "a0 a1"},
+		"restart at two servers at once": {func(s, other testServer, cluster *fakeCluster) {
+			s.putSegments("a0")
+			other.putSegments("a1")
+			s.putSegments("a2")
+			cluster.recordDelay = 100 * time.Millisecond
+			runLater(250*time.Millisecond, func() { other.putSegments("b0") })
+			s.putSegments("b0")
+			time.Sleep(2 * time.Second)
+			s.putSegments("b1")
+		}, "a0 a1 a2 | b0 b1"},
 		"paused server repeats a file": {func(s, other testServer, _ *fakeCluster) {
 			s.putSegments("a0")
 			other.putSegments("a1 a2 a3")
