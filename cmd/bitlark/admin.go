@@ -89,7 +89,7 @@ func describeDrain(status client.ServerStatus) string {
 	case status.State != api.NodeDraining:
 		return fmt.Sprintf("%s is %s", status.ID, status.State)
 	case status.ViewerCount == 0 && status.HeldStreamCount == 0:
-		return status.ID + " is draining: other servers are copying its window"
+		return status.ID + " is draining: waiting for the copies of its window, and for moved HLS players"
 	}
 	return fmt.Sprintf("%s is draining: %d viewers and %d streams left", status.ID, status.ViewerCount, status.HeldStreamCount)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -68,7 +69,12 @@ func TestPrivateStreamPlaysOnlyWithASignature(t *testing.T) {
 	watch := startExternalProgram(t, testcluster.GetBinaryPath("bitlark"), "watch", "paid-1", "--url="+c.DirectoryURLs[0], "--signature="+signature)
 	waitForPlayback(t, "signed", players, time.Second)
 	for _, server := range waitForAudience(t, c, "paid-1", 3) {
-		c.RunCommand("drain", server)
+		testwait.WaitUntil(t, progressTimeout, func() error { // The drain itself lasts while ffmpeg keeps asking.
+			if status, err := c.Admin.DrainServer(t.Context(), server); err != nil || status.ViewerCount > 0 {
+				return errors.Join(fmt.Errorf("%s has %d viewers", server, status.ViewerCount), err)
+			}
+			return nil
+		})
 	}
 	waitForPlayback(t, "after the drain", players, 7*time.Second)
 	if output := watch.readOutput(); strings.Contains(output, "retrying") || strings.Contains(output, "error") || strings.Contains(output, "skipped") {
