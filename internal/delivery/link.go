@@ -43,9 +43,10 @@ func restoreLinkEstimate(now time.Time, transferTime time.Duration, size int) li
 	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= slowTransferTime}
 }
 
-// assumeHalfRateLink returns an estimate that prefers fresh segments like sample, but never refuses.
+// assumeHalfRateLink returns a slow estimate with which sample still fits while it is fresh.
 func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
-	return linkEstimate{transferTime: 2*sample.Duration + defaultTransferTime, sampleSize: len(sample.Body)}
+	transferTime := min(2*sample.Duration+defaultTransferTime, maxPauseTransferTime)
+	return linkEstimate{transferTime: transferTime, sampleSize: len(sample.Body), isSlow: transferTime >= slowTransferTime}
 }
 
 // getTrustedSample returns what another server should know, which excludes a pause.

@@ -102,8 +102,8 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 	if chosen.isRefused {
 		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
 		return selection{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink,
-			"the viewer needs %v for one segment, so segment %d would arrive more than 6 s after it was saved",
-			s.link.transferTime.Round(time.Millisecond), newest.Number)
+			"at an estimated %v for one segment, segment %d would arrive more than 6 s after it was saved",
+			link.transferTime.Round(time.Millisecond), newest.Number)
 	}
 	return chosen, nil
 }
