@@ -64,16 +64,16 @@ func (d *demand) resetIfIdle() bool {
 
 // computeSpeculativeTarget returns the replica count that this node's recent redirects justify.
 // It reacts within a few lookups, long before a report can.
-func (d *demand) computeSpeculativeTarget(settings *Settings) int {
+func (d *demand) computeSpeculativeTarget(settings *Settings, redirectsPerReplica float64) int {
 	recentCount := int64(d.redirectCount.Load() + d.previousRedirectCount.Load())
-	followedCount := int(recentCount * int64(min(d.weight.Load(), shareScale)) / shareScale)
-	return min(1+followedCount/settings.RedirectsPerReplica, int(d.replicaTarget.Load())+settings.MaxSpeculativeReplicas)
+	followedCount := float64(recentCount * int64(min(d.weight.Load(), shareScale)) / shareScale)
+	return min(1+int(followedCount/redirectsPerReplica), int(d.replicaTarget.Load())+settings.MaxSpeculativeReplicas)
 }
 
 // computeSpillSpread returns the number of servers of one other region over which the stream's
 // spilled viewers are spread.
-func (d *demand) computeSpillSpread(settings *Settings) int {
-	return max(int(d.replicaTarget.Load()), 1+int(d.spillCount.Load())/settings.RedirectsPerReplica)
+func (d *demand) computeSpillSpread(redirectsPerReplica float64) int {
+	return max(int(d.replicaTarget.Load()), 1+int(float64(d.spillCount.Load())/redirectsPerReplica))
 }
 
 // computeReplicaCount returns the replicas that viewerCount viewers of bitrateBps need on servers

@@ -42,11 +42,15 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, serverCount int, settings Settings) *fixture {
+	return newFixtureWithCapacity(t, serverCount, testCapacityBps, settings)
+}
+
+func newFixtureWithCapacity(t testing.TB, serverCount int, capacityBps int64, settings Settings) *fixture {
 	f := &fixture{t: t, now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2))}
 	var members []cluster.Member
 	addMember := func(role cluster.Role, region string, longitude float64, id string) cluster.Member {
 		members = append(members, cluster.Member{
-			ID: cluster.NodeID(id), Role: role, Region: region, Live: true, CapacityBps: testCapacityBps,
+			ID: cluster.NodeID(id), Role: role, Region: region, Live: true, CapacityBps: capacityBps,
 			Coordinates: cluster.Coordinates{Longitude: longitude},
 		})
 		return members[len(members)-1]
@@ -57,7 +61,7 @@ func newFixture(t testing.TB, serverCount int, settings Settings) *fixture {
 	}
 	for index := range serverCount {
 		member := addMember(cluster.RoleServer, "home", 1, fmt.Sprintf("server-%03d", index))
-		f.servers = append(f.servers, &fakeServer{id: member.ID, slotCount: 1500})
+		f.servers = append(f.servers, &fakeServer{id: member.ID, slotCount: int(capacityBps / testBitrateBps * 3 / 8)})
 	}
 	for index := range 3 {
 		f.policies = append(f.policies, NewPolicy(addMember(cluster.RoleDirectory, "home", 1, fmt.Sprint("directory-", index)), settings))

@@ -47,7 +47,7 @@ func (l *lookup) chooseNewHolder(holders []*replicaState, holder *replicaState) 
 		return l.chooseEntryServer(l.policy.self.Region, l.topology.servers)
 	}
 	server, preferred := l.rankServers(l.stream.hash, l.topology.servers, isHolder)
-	if holder != nil && !preferred && !l.isBelowTarget(len(holders)) {
+	if holder != nil && !preferred && !l.isBelowTarget(len(holders), holder) {
 		return nil
 	}
 	return server
@@ -66,14 +66,14 @@ func (l *lookup) chooseEntryServer(region string, servers []*serverState) *serve
 	return server
 }
 
-func (l *lookup) isBelowTarget(holderCount int) bool {
+func (l *lookup) isBelowTarget(holderCount int, holder *replicaState) bool {
 	demand := &l.stream.demand
 	return holderCount < int(demand.replicaTarget.Load()) ||
-		l.Kind == ViewerNew && holderCount < demand.computeSpeculativeTarget(&l.policy.settings)
+		l.Kind == ViewerNew && holderCount < demand.computeSpeculativeTarget(&l.policy.settings, l.computeRedirectsPerReplica(holder.server))
 }
 
 func (l *lookup) needsReplica(holderCount int, holder *replicaState) bool {
-	return l.isBelowTarget(holderCount) ||
+	return l.isBelowTarget(holderCount, holder) ||
 		l.Kind == ViewerNew && l.estimateFreeBps(holder.server) < l.policy.scaleMeanFreeBps(holder.server, overloadedShare)
 }
 

@@ -166,17 +166,17 @@ func (l *lookup) chooseHolder(holders []*replicaState) *replicaState {
 }
 
 // chooseIndex returns the index of one of count servers that has free capacity, or -1. The draw
-// is weighted by free capacity. For a displaced viewer it is a rendezvous hash of the viewer's ID
-// instead, so that every replay of one token reaches the same server and takes one slot.
+// is weighted by free capacity and backlog. For a displaced viewer it is a rendezvous hash of the
+// viewer's ID instead, so that every replay of one token reaches the same server and takes one slot.
 func (l *lookup) chooseIndex(count int, getServer func(index int) (server *serverState, stale bool)) int {
 	if l.Kind != ViewerDisplaced {
 		return drawWeighted(l.random, count, func(index int) int64 {
 			server, stale := getServer(index)
-			freeBps := l.estimateFreeBps(server)
+			weight := server.backlog.discountWeight(l.now, l.estimateFreeBps(server))
 			if stale {
-				return (freeBps + staleWeightDivisor - 1) / staleWeightDivisor
+				return (weight + staleWeightDivisor - 1) / staleWeightDivisor
 			}
-			return freeBps
+			return weight
 		})
 	}
 	bestIndex, bestScore := -1, uint64(0)
@@ -203,7 +203,9 @@ func (l *lookup) recordRedirect(server *serverState) cluster.NodeID {
 	if l.Kind != ViewerNew || l.policy.settings.SlotCredits || server.isContended(l.now) {
 		weight = int64(len(l.topology.directories)) * shareScale
 	}
-	server.pendingBps.Add(l.location.BitrateBps * weight / shareScale)
+	redirectedBps := l.location.BitrateBps * weight / shareScale
+	server.pendingBps.Add(redirectedBps)
+	server.backlog.addLinkTime(l.now, server.computeLinkTime(redirectedBps))
 	l.stream.demand.redirectCount.Add(1)
 	l.policy.activateStream(l.stream)
 	return server.id

@@ -13,7 +13,7 @@ type Settings struct {
 	// ForecastHorizon is how far ahead the growth of an audience is extrapolated.
 	ForecastHorizon time.Duration
 	// RedirectsPerReplica is the number of recent redirects of one directory node that justifies
-	// one more replica before any report confirms them.
+	// one more replica before any report confirms them. Small servers use a lower number.
 	RedirectsPerReplica int
 	// MaxSpeculativeReplicas limits the replicas that unconfirmed redirects can add.
 	MaxSpeculativeReplicas int

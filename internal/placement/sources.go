@@ -49,6 +49,8 @@ func (p *regionPolicy) assignSources(now instant, topology *topology, location *
 		replica.source, replica.depth = origins[0], 1
 		return origins
 	}
+	source := candidates[0].server
+	source.backlog.addLinkTime(now, source.computeLinkTime(location.BitrateBps))
 	return replica.attach(candidates)
 }
 
@@ -107,13 +109,14 @@ func (r *replicaState) precedes(other *replicaState) bool {
 }
 
 // rankSources returns the replicas from which replica can pull, best first: those within the
-// fan-out and depth limits, then the shallowest, then the least loaded. A replica that is still
-// starting qualifies if it is a root or precedes replica.
+// fan-out and depth limits, then those without a backlog, then the shallowest, then the least
+// loaded. A replica that is still starting qualifies if it is a root or precedes replica.
 func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replicaState) []*replicaState {
 	type rankedSource struct {
-		replica         *replicaState
-		limitCount      int // The number of limits that one more subscriber exceeds.
-		subscriberCount int
+		replica          *replicaState
+		limitCount       int // The number of limits that one more subscriber exceeds.
+		backlogStepCount int // The backlog in units of sourceBacklogStep.
+		subscriberCount  int
 	}
 	var ranked []rankedSource
 	for _, candidate := range replica.stream.replicas {
@@ -123,6 +126,7 @@ func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replic
 			continue
 		}
 		source := rankedSource{replica: candidate, subscriberCount: tree.childCounts[candidate]}
+		source.backlogStepCount = int(candidate.server.backlog.getLinkTime(now) / sourceBacklogStep)
 		if source.subscriberCount >= p.settings.MaxFanOut {
 			source.limitCount++
 		}
@@ -136,7 +140,8 @@ func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replic
 		if a.limitCount > 0 {
 			depthOrder = 0 // Spread the excess fan-out.
 		}
-		return cmp.Or(cmp.Compare(a.limitCount, b.limitCount), depthOrder, cmp.Compare(a.subscriberCount, b.subscriberCount),
+		return cmp.Or(cmp.Compare(a.limitCount, b.limitCount), cmp.Compare(a.backlogStepCount, b.backlogStepCount),
+			depthOrder, cmp.Compare(a.subscriberCount, b.subscriberCount),
 			cmp.Compare(b.replica.server.displacedFreeBps.Load(), a.replica.server.displacedFreeBps.Load()))
 	})
 	candidates := make([]*replicaState, len(ranked))

@@ -121,7 +121,10 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 // stream has or spills, the more of them are used.
 func (l *lookup) chooseOfferedServer(offer *regionOffer) *serverState {
 	servers := offer.servers
-	if spread := l.stream.demand.computeSpillSpread(&l.policy.settings); spread < len(servers) {
+	if len(servers) == 0 {
+		return nil
+	}
+	if spread := l.stream.demand.computeSpillSpread(l.computeRedirectsPerReplica(servers[0])); spread < len(servers) {
 		if spread > 1 {
 			minScore := 1 - float64(spread)/float64(len(servers))
 			likelyHolders := slices.DeleteFunc(slices.Clone(servers), func(server *serverState) bool {

@@ -52,8 +52,9 @@ type topology struct {
 // serverState is one server of this region.
 type serverState struct {
 	budget
-	id   cluster.NodeID
-	hash uint64
+	backlog backlog
+	id      cluster.NodeID
+	hash    uint64
 	// degraded is true while most of the server's replicas cannot prove their freshness.
 	degraded atomic.Bool
 
