@@ -17,8 +17,9 @@ const (
 
 // Budget is the egress reservations of one server. It is not safe for concurrent use.
 type Budget struct {
-	capacityBps int64
-	load        placement.ServerLoad // GetLoad computes the free rates.
+	capacityBps            int64
+	load                   placement.ServerLoad // GetLoad computes the free rates.
+	isReservedForDisplaced bool
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
@@ -32,10 +33,13 @@ func (b *Budget) SetCopyBps(copyBps int64) { b.load.CopyBps = copyBps }
 // SetDraining makes the Budget refuse every further reservation while draining is true.
 func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
 
+// SetReservedForDisplaced makes the Budget admit only displaced viewers while isReserved is true.
+func (b *Budget) SetReservedForDisplaced(isReserved bool) { b.isReservedForDisplaced = isReserved }
+
 // GetFreeBps returns what viewers of kind can still reserve. A placement.ViewerMoving has a
 // working slot elsewhere, so it does not use the reserve for displaced viewers.
 func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
-	if b.load.Draining {
+	if b.load.Draining || b.isReservedForDisplaced && kind != placement.ViewerDisplaced {
 		return 0
 	}
 	limitBps := b.capacityBps*displacedTotalPercent/100 - b.load.CopyBps

@@ -163,7 +163,10 @@ func TestCutOffServerGivesUpViewers(t *testing.T) {
 
 		f.setRouteTarget("b")
 		f.saveSegment(testStream, testBitrateBps)
-		f.expectSegment(f.expectStatus(link, http.StatusTemporaryRedirect).next, 2, "")
+		redirect := f.expectStatus(link, http.StatusTemporaryRedirect)
+		f.expectViewerCounts(1, 0, 0)
+		f.expectSegment(redirect.next, 2, "")
+		time.Sleep(time.Millisecond) // Server b sends the Relocated message.
 		f.expectViewerCounts(0, 1, 0)
 	})
 }

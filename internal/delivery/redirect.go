@@ -53,7 +53,8 @@ func (c cause) newProblem(server cluster.NodeID, stream string) *api.Problem {
 		"server %s cannot prove that it has the newest segment of stream %s", server, stream)
 }
 
-// redirectOrRefuse returns a *Redirect and drops the viewer's slot, or returns a refusal and keeps it.
+// redirectOrRefuse returns a *Redirect or a refusal. Only a redirect for causeFull drops the viewer's
+// slot: every replica may be stale, so the slot stays until another server has served the viewer.
 func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	service := s.service
 	var target cluster.Member
@@ -73,7 +74,9 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	redirect := &Redirect{Target: target, Token: s.request.Token, Hops: s.request.Hops + 1}
 	if s.hasSlot {
 		redirect.Token = s.signTokenFor(service.options.Self.ID)
-		service.slots.dropSlot(s.viewer.claims.ViewerID)
+		if reason == causeFull {
+			service.slots.dropSlot(s.viewer.claims.ViewerID)
+		}
 	}
 	service.metrics.redirects.WithLabelValues(string(reason)).Inc()
 	return redirect

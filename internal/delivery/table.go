@@ -32,6 +32,8 @@ type slotTable struct {
 	audiences     map[string]*audience
 	addressCounts map[netip.Addr]int
 	forwards      map[uint64]forward
+	// displacedRefusedAt is when a displaced viewer last did not fit.
+	displacedRefusedAt time.Time
 }
 
 // forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
@@ -140,6 +142,10 @@ func (t *slotTable) createSlot(now time.Time, viewer applicant, bitrateBps int64
 		}
 	}
 	if !t.budget.AdmitViewer(viewer.kind, bitrateBps) {
+		if viewer.kind == placement.ViewerDisplaced {
+			t.displacedRefusedAt = now
+			t.budget.SetReservedForDisplaced(true)
+		}
 		return nil, errServerFull
 	}
 	if created.address.IsValid() {
@@ -200,10 +206,12 @@ func (t *slotTable) releaseAudience(released *audience) {
 	}
 }
 
-// expireIdle removes idle slots and old forwards, and returns the number of removed slots.
+// expireIdle removes idle slots, old forwards and an old reservation for displaced viewers. It
+// returns the number of removed slots.
 func (t *slotTable) expireIdle(now time.Time) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.budget.SetReservedForDisplaced(now.Sub(t.displacedRefusedAt) < placement.DisplacedPriorityDuration)
 	slotCount := len(t.slots)
 	for _, candidate := range t.slots {
 		if candidate.sessionCount == 0 && now.Sub(candidate.idleSince) >= slotIdleTimeout {

@@ -126,6 +126,7 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 	if signed := query.Get(api.QueryToken); signed != "" {
 		if claims, err := s.options.Signer.Verify(signed, time.Now()); err == nil {
 			route.Kind, route.ViewerID, route.ExcludedServer = placement.ViewerDisplaced, claims.ViewerID, claims.Server
+			route.MayReturn = true
 		}
 	}
 	route.Forwarded = query.Has(queryForwarded)

@@ -16,6 +16,8 @@ const (
 	testBitrateBps = 6e6
 	// testCapacityBps admits 4,000 viewers.
 	testCapacityBps = 4000 * testBitrateBps
+	// displacedSlotCount is each server's reserve for displaced viewers.
+	displacedSlotCount = 100
 )
 
 // fakeServer admits viewers and executes commands without delay.
@@ -220,7 +222,7 @@ func (f *fixture) buildReport(server *fakeServer) *ServerReport {
 		}
 	}
 	report.Load.NewViewerFreeBps = int64(server.slotCount-report.Load.ViewerCount) * testBitrateBps
-	report.Load.DisplacedFreeBps = report.Load.NewViewerFreeBps + 100*testBitrateBps
+	report.Load.DisplacedFreeBps = report.Load.NewViewerFreeBps + displacedSlotCount*testBitrateBps
 	return report
 }
 

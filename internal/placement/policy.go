@@ -68,6 +68,9 @@ type RouteRequest struct {
 	ViewerID uint64
 	// ExcludedServer is the server that the viewer leaves, or "".
 	ExcludedServer cluster.NodeID
+	// MayReturn is true if the viewer itself asks, and not ExcludedServer on its behalf. The target
+	// may then be ExcludedServer, if capacity is scarce.
+	MayReturn bool
 	// Forwarded is true if another directory node has redirected the viewer here. The target is
 	// then never a directory node, so redirects between directory nodes cannot loop.
 	Forwarded bool

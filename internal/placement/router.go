@@ -11,9 +11,6 @@ const (
 	// A refusal's hint is uniform from minRetryAfter to minRetryAfter plus retryJitter.
 	minRetryAfter = time.Second
 	retryJitter   = 3 * time.Second
-	// displacedPriorityTime covers two retries of a refused displaced viewer. Capacity that becomes
-	// free in that time is not given to new viewers.
-	displacedPriorityTime = 2*minRetryAfter + minRetryAfter/2
 	// staleWeightDivisor makes a stale holder a rare choice while another is current. If all are
 	// stale the cause is upstream, and they stay as good as any other server.
 	staleWeightDivisor = 64
@@ -41,12 +38,9 @@ func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request Rou
 		l.location = l.stream.location.Load()
 	}
 	var decision Decision
-	if l.location != nil && (request.Kind != ViewerNew || int64(l.now) >= p.displacedOnlyUntil.Load()) {
+	if l.location != nil {
 		l.mode = estimateMode{kind: request.Kind, bitrateBps: l.location.BitrateBps}
 		decision = l.chooseTarget()
-		if decision.Target == "" && request.Kind == ViewerDisplaced {
-			p.displacedOnlyUntil.Store(int64(l.now + displacedPriorityTime))
-		}
 	}
 	if decision.Target == "" {
 		decision.RetryAfter = minRetryAfter
@@ -67,6 +61,9 @@ func (l *lookup) chooseTarget() Decision {
 	case ViewerDisplaced:
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
+		if target := l.chooseEarlyReturn(); target != "" {
+			return Decision{Target: target}
+		}
 	}
 	decision, hasSummary := l.routeToNearestRegion(false)
 	if decision.Target != "" {
@@ -77,7 +74,9 @@ func (l *lookup) chooseTarget() Decision {
 			return Decision{Target: target}
 		}
 	}
-	decision, _ = l.routeToNearestRegion(true)
+	if decision, _ = l.routeToNearestRegion(true); decision.Target == "" && l.Kind == ViewerDisplaced {
+		return l.routeDisplacedWithoutCapacity()
+	}
 	return decision
 }
 
@@ -148,7 +147,7 @@ func (l *lookup) routeInRegion() Decision {
 }
 
 func (l *lookup) estimateFreeBps(server *serverState) int64 {
-	if server.id == l.ExcludedServer {
+	if server.id == l.ExcludedServer || l.Kind == ViewerNew && l.now < instant(l.policy.refusesNewViewersUntil.Load()) {
 		return 0
 	}
 	return server.estimateFreeBps(l.now, l.mode)

@@ -208,17 +208,6 @@ func TestFullRegionSpillsToNearestRegionAndThenRefuses(t *testing.T) {
 	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1}, f.servers[0].id, f.servers[1].id)
 }
 
-func TestFreedCapacityGoesToRefusedDisplacedViewersFirst(t *testing.T) {
-	f := newFixture(t, 1, DefaultSettings())
-	f.policies = f.policies[:1]
-	server := f.servers[0].id
-	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: server}, "")
-	f.checkTarget(RouteRequest{}, "")
-	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 2}, server)
-	f.advanceTime(displacedPriorityTime + PlanInterval)
-	f.checkTarget(RouteRequest{}, server)
-}
-
 func TestViewerOfAnotherRegionIsForwardedOnce(t *testing.T) {
 	f := newFixture(t, 1, DefaultSettings())
 	f.checkTarget(RouteRequest{Region: "far"}, f.servers[0].id) // No summary has arrived yet.

@@ -20,12 +20,10 @@ type regionPolicy struct {
 	topology  atomic.Pointer[topology]
 	streams   sync.Map // Stream name to *streamState.
 	// meanFreeShare is the region's free capacity for new viewers in parts per shareScale.
-	meanFreeShare        atomic.Int64
-	availableServerCount atomic.Int32
-	prefetchCredits      atomic.Int32
-	// displacedOnlyUntil is the instant until which new viewers are refused, because a displaced
-	// viewer was refused and has yet to retry.
-	displacedOnlyUntil atomic.Int64
+	meanFreeShare          atomic.Int64
+	availableServerCount   atomic.Int32
+	prefetchCredits        atomic.Int32
+	refusesNewViewersUntil atomic.Int64 // An instant. See DisplacedPriorityDuration.
 	// degraded is true while most replicas of the region cannot prove their freshness.
 	degraded      atomic.Bool
 	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.

@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// DisplacedPriorityDuration is how long a node refuses new viewers after it has found no capacity
+// for a displaced one. Displaced viewers retry every second, so they get the capacity that appears
+// meanwhile. journal/displaced-priority.md explains the rules in this file.
+const DisplacedPriorityDuration = 3 * time.Second
+
+// chooseEarlyReturn returns the way back to ExcludedServer for a viewer that asks again in a nearly
+// full region, or "". Many viewers compete for the last free slots, whereas its own slot may still
+// exist. Half of the attempts go elsewhere, in case the viewer cannot reach that server.
+func (l *lookup) chooseEarlyReturn() cluster.NodeID {
+	if !l.repeated && !l.Forwarded || float64(l.policy.meanFreeShare.Load()) >= ampleCapacityShare*shareScale {
+		return ""
+	}
+	target := l.chooseReturnTarget()
+	if target == l.ExcludedServer && l.random.IntN(2) == 0 {
+		return ""
+	}
+	return target
+}
+
+// routeDisplacedWithoutCapacity decides for a displaced viewer for which no server other than
+// ExcludedServer has capacity.
+func (l *lookup) routeDisplacedWithoutCapacity() Decision {
+	server := l.topology.serversByID[l.ExcludedServer]
+	if server == nil || !server.isAvailable(l.now) || server.displacedFreeBps.Load() < l.location.BitrateBps {
+		l.policy.refusesNewViewersUntil.Store(int64(l.now + DisplacedPriorityDuration))
+	}
+	return Decision{Target: l.chooseReturnTarget()}
+}
+
+// chooseReturnTarget returns ExcludedServer if it is reporting to this node, or a directory node of
+// its region, which knows whether it is. It returns "" if the viewer cannot return.
+func (l *lookup) chooseReturnTarget() cluster.NodeID {
+	if !l.MayReturn {
+		return ""
+	}
+	if server := l.topology.serversByID[l.ExcludedServer]; server != nil {
+		if server.isAvailable(l.now) {
+			return server.id
+		}
+		return ""
+	}
+	member, _ := l.topology.roster.GetMember(l.ExcludedServer)
+	if regions := l.topology.regionsByDistance[member.Region]; member.Live && !l.Forwarded && len(regions) > 0 {
+		if offer := regions[0].getOffer(l.now); offer != nil {
+			return offer.directory
+		}
+	}
+	return ""
+}
