@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	routerAddress = "10.77.0.254"
-	clientAddress = "10.77.1.1"
+	routerAddress = "198.18.0.254"
+	clientAddress = "198.18.1.1"
 	maxHostCount  = 253
 	queueCount    = 4
 	// ethernetHeaderBytes is counted by tc besides the IP packet.
@@ -113,7 +113,7 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	host := &Host{Namespace: namespace, IP: fmt.Sprintf("10.77.0.%d", len(n.hosts)+1)}
+	host := &Host{Namespace: namespace, IP: fmt.Sprintf("198.18.0.%d", len(n.hosts)+1)}
 	n.hosts = append(n.hosts, host)
 	if err := n.router.RunCommands(fmt.Sprintf("ip link add name host%d up master hosts type veth peer name uplink netns %s",
 		len(n.hosts), host.GetPath())); err != nil {
@@ -122,7 +122,7 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 	commands := []string{
 		"ip address add " + host.IP + "/24 dev uplink noprefixroute",
 		fmt.Sprintf("ip link set uplink gso_max_segs %d up", n.options.BurstPackets),
-		"ip route add 10.77.0.0/24 dev uplink congctl " + n.options.CongestionControl,
+		"ip route add 198.18.0.0/24 dev uplink congctl " + n.options.CongestionControl,
 		"ip route add default via " + routerAddress + " congctl " + n.options.CongestionControl,
 	}
 	if rateBps > 0 {

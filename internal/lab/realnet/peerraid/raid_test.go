@@ -1,0 +1,52 @@
+package peerraid
+
+import (
+	"math"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/testcluster"
+)
+
+func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
+
+// The only time that the test checks is a lower bound, which a busy machine cannot break.
+func TestEachStackServesEveryRaidViewer(t *testing.T) {
+	options := Options{
+		Servers: 2, ServerMbps: 100, SegmentBytes: 20_000, Streams: 2, Viewers: 4,
+		RaidViewers: 6, RaidDuration: time.Second, CongestionControl: "cubic",
+	}
+	for name, test := range map[string]struct {
+		stack    Stack
+		programs []string
+	}{
+		"bitlark": {&Bitlark{Executable: testcluster.GetBinaryPath("bitlark")}, []string{"tc"}},
+		"haproxy": {HAProxy{BalanceFactor: 110, CacheLock: true}, []string{"tc", "haproxy", "nginx"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, program := range test.programs {
+				if _, err := exec.LookPath(program); err != nil || os.Geteuid() != 0 {
+					t.Skipf("the test needs root and %s", program)
+				}
+			}
+			result, err := RunRaid(t.Context(), options, test.stack, 1, t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			joins := result.RaidJoins.Summarize()
+			if joins.Count != int64(options.RaidViewers) || math.IsInf(float64(joins.Max), 1) {
+				t.Errorf("raid joins = %+v, expected %d that were served", joins, options.RaidViewers)
+			}
+			if minimum := 2 * linksim.ClientRoundTrip; float64(joins.P50) < float64(minimum.Milliseconds()) {
+				t.Errorf("median join = %v ms, expected at least a handshake and a request, %v", joins.P50, minimum)
+			}
+			if result.Lags.GetCount() == 0 {
+				t.Error("delivery count after the first segments = 0, expected more")
+			}
+		})
+	}
+}
