@@ -11,8 +11,8 @@ const cachedTailBytes = 2 << 20
 
 // Sync uses fdatasync, which omits the timestamps. Other systems use the Sync of os.File.
 //
-// It then evicts the file from the page cache. The window is rarely read, and writing into recycled
-// pages is faster than filling all free memory (journal/ingest-throughput.md).
+// It then evicts the file from the page cache. The window is rarely read, and would otherwise fill
+// the free memory (journal/ingest-throughput.md).
 func (f osFile) Sync() error {
 	descriptor := int(f.Fd())
 	if err := unix.Fdatasync(descriptor); err != nil {

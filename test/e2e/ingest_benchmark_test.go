@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,13 +24,17 @@ const (
 	ingestSegmentBytes    = 1_500_000
 	ingestSegmentInterval = 2 * time.Second
 	ingestSegmentCount    = 15
+	ingestLoadTimeout     = 3 * time.Minute
 )
+
+var errIngestUnavailable = errors.New("upload got status 503")
 
 // BenchmarkIngestLoad publishes streams of 6 Mbit/s to two servers for 30 s, so each server writes
 // every stream. Latency counts from the scheduled start of an upload, and includes sending it.
-// Run it with -benchtime 1x. The larger case writes 45 GB.
+// Run it with -benchtime 1x. Both servers share the disk of TMPDIR, which gets 750 MB/s from 500
+// streams, and 45 GB in all from 1,000.
 func BenchmarkIngestLoad(b *testing.B) {
-	for _, streamCount := range []int{100, 1000} {
+	for _, streamCount := range []int{100, 500, 1000} {
 		b.Run(fmt.Sprintf("streams=%d", streamCount), func(b *testing.B) {
 			for b.Loop() {
 				measureIngestLoad(b, streamCount)
@@ -56,6 +62,7 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 
 	var latencies eventLog[time.Duration]
 	var publishers sync.WaitGroup
+	var attemptCount atomic.Int64
 	startedAt, startCPUSeconds := time.Now(), sumMetric("process_cpu_seconds_total")
 	for streamIndex, key := range keys {
 		publishers.Go(func() {
@@ -64,7 +71,11 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 			scheduledAt := startedAt.Add(ingestSegmentInterval * time.Duration(streamIndex) / time.Duration(streamCount))
 			for index := range ingestSegmentCount {
 				time.Sleep(time.Until(scheduledAt))
-				if err := uploadIngestSegment(httpClient, servers[streamIndex%len(servers)], streamIndex, key, index, payload); err != nil {
+				err := errIngestUnavailable
+				for ; errors.Is(err, errIngestUnavailable) && time.Since(startedAt) < ingestLoadTimeout; attemptCount.Add(1) {
+					err = uploadIngestSegment(httpClient, servers[streamIndex%len(servers)], streamIndex, key, index, payload)
+				}
+				if err != nil {
 					b.Error(err)
 					return
 				}
@@ -84,6 +95,7 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 	b.ReportMetric(cpuSeconds/time.Since(startedAt).Seconds()/serverCount, "cores/server")
 	b.ReportMetric(sumMetric("process_resident_memory_bytes")/serverCount/1e6, "MB/server")
 	b.ReportMetric(sumMetric("bitlark_ingest_epochs_total")-float64(streamCount), "takeovers")
+	b.ReportMetric(float64(int(attemptCount.Load())-len(sorted)), "retries")
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -104,8 +116,15 @@ func uploadIngestSegment(httpClient *http.Client, server devcluster.Node, stream
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusCreated || !bytes.Contains(body, fmt.Appendf(nil, `"number":%d,`, index+1)) {
-		return fmt.Errorf("PUT %s = %d %s (%w), expected 201 with number %d", url, response.StatusCode, body, err, index+1)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		time.Sleep(time.Second) // The value of Retry-After.
+		return errIngestUnavailable
+	}
+	if !bytes.Contains(body, fmt.Appendf(nil, `"number":%d,`, index+1)) {
+		return fmt.Errorf("PUT %s = %d %s, expected number %d", url, response.StatusCode, body, index+1)
 	}
 	return nil
 }
