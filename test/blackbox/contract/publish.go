@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"bitlark.example/bitlark/test/blackbox/deployment"
 )
 
 const maxSegmentBytes = 16 << 20
@@ -135,6 +137,10 @@ func probeFFmpegIngest(p *probe) {
 		body := fmt.Sprint("opaque-", index)
 		saved := p.send(http.MethodPut, fmt.Sprintf("%s%s/index%d.ts", prefix, p.key, index), body)
 		p.require(saved.status/100 == 2, "ffmpeg upload: status %d, body %q", saved.status, saved.body)
+		for _, server := range p.cluster.ListNodes(deployment.RoleServer) {
+			repeated := p.send(http.MethodPut, fmt.Sprintf("%s%s%s/index%d.ts", server.URL, prefix, p.key, index), body)
+			p.require(repeated.status/100 == 2, "repeated ffmpeg upload: status %d, body %q", repeated.status, repeated.body)
+		}
 		p.expectBody("fetch of an ffmpeg upload", p.get(p.buildPath(fmt.Sprint("/segments/", index+1))), body)
 	}
 }

@@ -79,6 +79,14 @@ func (f *fixture) skipDelivery(number uint64) {
 	f.deliveries[number+1].Gap, f.deliveries[number+1].Discontinuity = fmt.Sprintf("%d-%d", number, number), true
 }
 
+// addNumberJump adds a viewer that joins at 90 s with the last segment, and then receives number 2001.
+func (f *fixture) addNumberJump() {
+	f.addExchange(history.KindLive, "joiner", 200, fixtureSegmentCount, 90)
+	f.addUpload("publish-2001", 201, 2001, 91)
+	delivery := f.addExchange(history.KindLive, "joiner", 200, 2001, 91.1)
+	delivery.Gap, delivery.Discontinuity = "21-2000", true
+}
+
 // loseUpload renumbers the broadcaster's indexes so that the one before the last segment is missing.
 func (f *fixture) loseUpload() { f.uploads[fixtureSegmentCount].Index++ }
 

@@ -40,7 +40,11 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 	} else if known {
 		v.require(!e.Discontinuity, "api/false-discontinuity", e, "number %d continues %d", e.Number, previous.Number)
 	}
-	if !e.HasSlowLink && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
+	// An outage between the two saves makes the numbering jump, which skips no segment.
+	later := v.listSegmentsAbove(e.Stream, previous.Number)
+	isNumberJump := len(later) > 0 && later[0].number == e.Number &&
+		v.hasOutage(v.findSegment(e.Stream, previous.Number).availableAt, later[0].availableAt)
+	if !e.HasSlowLink && !isNumberJump && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
 		v.require(expectedGap == "", "order/skipped", e, "skipped %s, and no server is failing", expectedGap)
 	}
 }

@@ -35,6 +35,12 @@ func listPlantedViolations() []plantedViolation {
 		{"order/skipped", func(f *fixture) { f.skipDelivery(3) }},
 		{"order/skipped", func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeTransparent, "etcd", 0, 40) }},
 		{"order/skipped", func(f *fixture) { f.skipDelivery(9); f.addFault(history.ScopeServer, "server-1", 0, 1) }},
+		{"order/skipped", func(f *fixture) { f.addNumberJump() }},
+		{"order/skipped", func(f *fixture) {
+			f.addNumberJump()
+			f.addUpload("unseen", 201, 21, 42)
+			f.addFault(history.ScopeCluster, "server-1", 50, 51)
+		}},
 		{"order/false-offline", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 404, 0, 9) }},
 		{"order/false-end", func(f *fixture) { f.deliveries[20].Status = 410 }},
 		{"freshness/late", func(f *fixture) { f.addResponse(204, "", 10.1) }},
@@ -112,6 +118,7 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"unchanged":              func(*fixture) {},
 		"skip in a fault":        func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
 		"skip on a slow link":    func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
+		"jump after an outage":   func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
 		"410 after the window":   func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
 		"404 before the save":    func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
 		"410 after the last one": func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
