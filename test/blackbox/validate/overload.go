@@ -8,14 +8,18 @@ import (
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
-// outrankTime is how long a displaced viewer may be refused while new viewers are admitted.
-const outrankTime = 6 * time.Second
+const (
+	// outrankTime is how long a displaced viewer may be refused while new viewers are admitted.
+	outrankTime = 6 * time.Second
+	// tokenLifetime is how long after its last 200 or 204 a viewer ranks as displaced.
+	tokenLifetime = 30 * time.Second
+)
 
 // validateAdmission checks promise 5 on the exchanges of one viewer.
 func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 	var (
 		served       *history.Exchange // The latest 200 or 204; nil before admission and after losing the server.
-		isAdmitted   bool
+		renewal      *history.Exchange // The latest 200 or 204, whose token the viewer holds.
 		firstRefusal *history.Exchange // The first of consecutive refusals for capacity after admission.
 	)
 	for _, e := range exchanges {
@@ -32,9 +36,9 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 			}
 		}
 		switch {
-		case e.HasStatus(http.StatusOK) || (isAdmitted && e.HasStatus(http.StatusNoContent)):
-			served, isAdmitted, firstRefusal = e, true, nil
-		case isAdmitted && e.Problem == "no-capacity":
+		case e.HasStatus(http.StatusOK) || (renewal != nil && e.HasStatus(http.StatusNoContent)):
+			served, renewal, firstRefusal = e, e, nil
+		case renewal != nil && e.Problem == "no-capacity" && e.StartedAt < renewal.StartedAt+tokenLifetime:
 			if firstRefusal == nil {
 				firstRefusal = e
 			} else if e.StartedAt-firstRefusal.FinishedAt >= outrankTime {

@@ -115,10 +115,17 @@ func TestEachCheckHasAPlantedViolation(t *testing.T) {
 
 func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 	for name, modifyHistory := range map[string]func(*fixture){
-		"unchanged":              func(*fixture) {},
-		"skip in a fault":        func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
-		"skip on a slow link":    func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
-		"jump after an outage":   func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
+		"unchanged":            func(*fixture) {},
+		"skip in a fault":      func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
+		"skip on a slow link":  func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
+		"jump after an outage": func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
+		"refusals after the token's lifetime": func(f *fixture) {
+			f.addResponse(503, "stale-replica", 3)
+			f.addResponse(503, "no-capacity", 27)
+			f.addResponse(503, "no-capacity", 33.1)
+			f.addExchange(history.KindLive, "joiner", 200, 15, 30.1)
+			f.addFault(history.ScopeServer, "server-1", 2, 3)
+		},
 		"410 after the window":   func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
 		"404 before the save":    func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
 		"410 after the last one": func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
