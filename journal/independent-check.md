@@ -1,0 +1,52 @@
+# An independent check of the promises
+
+## The problem
+
+The lab's checker was written with the product, uses the product's client, and had reported zero
+violations for the raid workloads. A check with the same authors shares their assumptions about what
+clients do. `test/blackbox` was therefore written by a model that read only the promises and the user
+documentation, never the source. [docs/verification.md](../docs/verification.md) says how to run it.
+
+## Choices
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Its own viewer and publisher, from the documented rules | The `client` package | A bug in the client could hide a bug in the server, and the documentation gets tested too. The cost: the real client is not covered |
+| One process and one monotonic clock for all clients | Several load hosts | No tolerance for clock error. It limits the load to about 550 viewers |
+| Real bytes, on servers of 20 Mbit/s | Synthetic segments | A full cluster costs one core, so nine seeds run side by side. Some findings are specific to small links (7) |
+| A fault excuses only what its scope permits | Any fault excuses all skips and drops, as in the lab | A drain or an outage of etcd or directories must go unnoticed, and a viewer of a healthy server is never refused for capacity |
+| Record first, validate afterwards | Assertions in the clients | A history can be validated again after a check is corrected, without a new run |
+| Print how often each check applied | Print failures only | A pass with zero evaluations is visible |
+
+## Findings
+
+All are measured, on real processes. Nine of the eleven need a full cluster, an unusual but legal
+client, or real network delay. None was a lost segment or two contents under one number.
+
+| # | Finding | Evidence | Promise |
+|---|---|---|---|
+| 1 | A slow viewer was sent segments that the server could know to be late. The estimate ignored the segment's size, was not applied to a fresh segment, and was forgotten on a resume | 38 late segments in 100 s with no fault, up to 7.9 s; links of 0.3 and 0.5 times the bitrate | 4 |
+| 2 | After a number jump, the retry of a saved upload got 409 `broadcast-ended`, although both former holders were back. A publisher then sends the same content again | 2 of 56 retries in one run; 5 more in 9 runs | 2 |
+| 3 | Displaced viewers were refused for 6 to 12 s while new ones were admitted. Their own kept slots filled the cluster, and a restarted server filled with new viewers in 0.2 s | Up to 271 viewers in a run; one 0.3 s restart suffices | 5 |
+| 4 | "An adequate link carries the bitrate" was false for long segments: two transfers of 3.1 s cannot both meet 6 s | A skip on a link of 1.2 times the bitrate, with 4 s segments | Documentation |
+| 5 | A wrong method got 404, not the documented 405 | Every node | API |
+| 6 | One broadcaster's permitted backlog starved the viewers of other streams, because its deliveries all had earlier deadlines | 79 viewers of other streams got no byte for 2.9 s, with no fault | 5 |
+| 7 | On a full small link, window fetches failed at every node: 1% of 20 Mbit/s moves a segment in 4 s, and each attempt ended after 2.5 s | 2 to 24 fetches in a run without an answer for 15 s | 1 |
+| 8 | ffmpeg's first file was saved twice. A directory node repeated the slow upload at a second server, which took file 0 for a restart of ffmpeg | 1 of 2 attempts with 60 to 100 ms between regions; never on loopback | 2 |
+| 9 | `EXT-X-MEDIA-SEQUENCE` went backwards while a new replica filled in its history | 12 playlists in 17 runs | HLS |
+| 10 | A cut-off region that had seen a broadcast end answered 404 and `EXT-X-ENDLIST` while the next broadcast was live elsewhere | 3 joins and 4 playlists, up to 10 s stale, on separate machines | 4 |
+| 11 | After a backlog on a full server, viewers stayed 5.7 s behind. A pause of that server then made them late | About 70 viewers, 6.6 to 7 s | 4 |
+
+The documentation also claimed that no promise depends on wall clocks. The rank of a displaced viewer
+does, through its token's expiry, and it ends 30 s after the viewer's last response.
+
+## False alarms and changed checks
+
+| Report | Cause | Change |
+|---|---|---|
+| A join with `after` equal to the newest number got 204, not 200 | The probe misread "a new join", which is about admission. A 200 would repeat a segment | The probe uses an older `after` |
+| `order/skipped` for the gap 31-2016, 49 s after a restart of the cluster | The stream was idle, so its viewers met the number jump late. No segment was skipped | Accepted only if the gap holds no number that any client saw and an outage lies between the two saves. Both other cases have planted tests |
+| `overload/displaced-outranked` after 36 s of refusals | The token had expired, as documented | The clause ends with the token, in the promise and in the check |
+| `api/hold-time` and silent servers, at the same second in several runs | The machine's load average was 100 | None. Time bounds are judged on reserved cores only |
+
+Finding 4 changed the definition of an adequate link, and the check with it.
