@@ -16,7 +16,7 @@ const (
 	// minLinkShare is the lowest share of the declared bitrate that a first sample can establish.
 	// A sample that leads to a refusal needs minRefusedLinkShare.
 	minLinkShare        = 0.2
-	minRefusedLinkShare = 0.4
+	minRefusedLinkShare = 0.25
 	// maxSizeRatio bounds the scaling of a fast sample by segment size: it is mostly round trips
 	// and the client's own delay, which do not grow with the size.
 	maxSizeRatio = 2

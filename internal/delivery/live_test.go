@@ -90,7 +90,7 @@ func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 		link := f.joinViewers("a", 1)[0]
 		f.saveSegment(testStream, testBitrateBps)
 		f.saveSegment(testStream, testBitrateBps)
-		time.Sleep(7 * time.Second)
+		time.Sleep(9 * time.Second) // A shorter pause would be a plausible link at this segment size.
 		f.expectSegment(link, 3, "2-2")
 	})
 }

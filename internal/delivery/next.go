@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/token"
 )
 
 const (
@@ -18,7 +19,8 @@ const (
 	// here because it knows of a new one, whose first segment is then in flight.
 	restartGrace = time.Second
 	// busyQueueTime is how long a live delivery may wait on a link without spare time.
-	busyQueueTime = 2 * time.Second
+	// It also keeps the lag of a viewer near 3 s, which leaves time to resume after a crash.
+	busyQueueTime = 2600 * time.Millisecond
 	// maxBlindResumeAge is the oldest segment that is sent to a viewer that lost its server before
 	// its link was measured. A 2 s segment of this age is in time even at half the bitrate.
 	maxBlindResumeAge = 1500 * time.Millisecond
@@ -94,10 +96,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
 	}
 	candidates := s.listCandidates(ctx, snapshot, after)
-	link := s.link
-	if link.transferTime == 0 && !s.hasSlot && time.Since(candidates[0].SavedAt) > maxBlindResumeAge {
-		link = assumeHalfRateLink(newest)
-	}
+	link := s.estimateLink(candidates)
 	chosen := selectSegment(time.Now(), candidates, &link, queueTime)
 	if chosen.isRefused {
 		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
@@ -106,6 +105,23 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 			link.transferTime.Round(time.Millisecond), newest.Number)
 	}
 	return chosen, nil
+}
+
+// estimateLink fills in for a missing sample when the viewer has lost its slot.
+func (s *Session) estimateLink(candidates []*segment.Segment) linkEstimate {
+	link, newest := s.link, candidates[len(candidates)-1]
+	if link.transferTime != 0 || s.hasSlot {
+		return link
+	}
+	issuedAt := s.viewer.claims.ExpiresAt.Add(-token.Lifetime)
+	if s.viewer.claims.Server == s.service.options.Self.ID && s.receivedAt.Sub(issuedAt) >= slotIdleTimeout {
+		// The slot may have expired during a very slow transfer.
+		link.startTransfer(issuedAt, len(newest.Body))
+		link.observeRequest(s.receivedAt, s.bitrateBps)
+	} else if time.Since(candidates[0].SavedAt) > maxBlindResumeAge {
+		link = assumeHalfRateLink(newest)
+	}
+	return link
 }
 
 // listCandidates returns the segments above after, which snapshot must have at least one of. It
