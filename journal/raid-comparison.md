@@ -47,7 +47,7 @@ We expected that neither half would be enough alone. That is wrong for the sched
 272 / 278 / 342 / 335 ms. Placement alone gains nothing in raid join time over that baseline. What it gains is the last 60
 to 70 ms on regional raids, half the copy traffic (0.10 against 0.21), and background p99 (420 against 1,180 ms).
 
-## Open: copies during a live burst
+## Copies during a live burst
 
 `raid-from` gives 233, 310 and 320 ms on three seeds, against a target of 250. The stage breakdown shows the slowest 1%
 waiting 124 to 135 ms for their replica, all in the first second, although every source is in the same region. A copy does
@@ -59,4 +59,4 @@ not wait for the scheduler, but it shares the link with live transfers that were
 | 0.90 | 247, 255 | 53, 60 | 707, 756 |
 
 A fixed 0.90 cannot carry a server that displaced viewers have filled to 97%, so it was not adopted. Pacing at 0.90 until
-live deliveries run short of slack should keep both properties. It has not been built.
+live deliveries run short of slack should keep both properties. [burst-pacing.md](burst-pacing.md) has the variant that was built.

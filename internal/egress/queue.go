@@ -8,10 +8,14 @@ import (
 	"time"
 )
 
-// journal/egress-scheduler.md explains these values.
+// journal/egress-scheduler.md and journal/burst-pacing.md explain these values.
 const (
 	// pacingShare is the share of the capacity at which transfers start.
 	pacingShare = 0.98
+	// burstPacingShare applies instead until transfers have waited for burstDuration without a
+	// break. The rest of the link lets a copy, which needs a whole link for a moment, pass a burst.
+	burstPacingShare = 0.86
+	burstDuration    = time.Second
 	// idleBurst is the link time that an idle queue grants at once.
 	idleBurst = 5 * time.Millisecond
 	// MaxPopDelay is how late a call to Pop may be without a loss of throughput.
@@ -48,7 +52,8 @@ type Queue[T any] struct {
 	// linkReadyAt and firstReadyAt are token buckets, each stored as the time at which it is empty.
 	linkReadyAt      time.Duration
 	firstReadyAt     time.Duration
-	windowGrantCount int // Since the last repair grant.
+	idleAt           time.Duration // The last time at which the Queue was empty.
+	windowGrantCount int           // Since the last repair grant.
 }
 
 // NewQueue returns an empty Queue for a link with a payload capacity of capacityBps.
@@ -168,13 +173,16 @@ func (g Grant[T]) IsExpired() bool { return g.Overdue && g.Item.Class >= ClassCa
 func (q *Queue[T]) limitCredit(now time.Duration) {
 	credit := MaxPopDelay
 	if q.itemCount == 0 {
-		credit = idleBurst
+		credit, q.idleAt = idleBurst, now
 	}
 	q.linkReadyAt = max(q.linkReadyAt, now-credit)
 	q.firstReadyAt = max(q.firstReadyAt, now-firstBurst)
 }
 
 func (q *Queue[T]) debitLink(now, linkTime time.Duration) {
+	if now-q.idleAt < burstDuration {
+		linkTime = time.Duration(float64(linkTime) * pacingShare / burstPacingShare)
+	}
 	q.linkReadyAt = min(q.linkReadyAt+linkTime, now+maxDebt)
 }
 

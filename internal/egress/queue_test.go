@@ -45,8 +45,10 @@ func TestBurstIsPacedBelowCapacityDespiteLateTimers(t *testing.T) {
 	for _, tick := range []time.Duration{0, 2 * time.Millisecond, 80 * time.Millisecond} {
 		queue := NewQueue[string](capacityBps)
 		pushBatch(queue, 0, ClassLive, fullViewerCount, farDeadline)
-		if end, _ := drainQueue(queue, 0, tick); end < linkTime || end > linkTime*103/100+tick {
-			t.Errorf("tick %v: the burst took %v, expected up to 3%% above %v", tick, end, linkTime)
+		// The first second carries 0.86 s of link time, and each later one 0.98 s.
+		const expected = time.Second + (linkTime-860*time.Millisecond)*100/98
+		if end, _ := drainQueue(queue, 0, tick); end < expected*99/100 || end > expected*101/100+tick {
+			t.Errorf("tick %v: the burst took %v, expected within 1%% of %v", tick, end, expected)
 		}
 	}
 }

@@ -10,11 +10,12 @@ import (
 	"time"
 )
 
-// slowLinkBps carries 1 MB a second after pacing.
+// slowLinkBps carries 1 MB a second at pacingShare. WriteBody waits for one chunk at a time, so the
+// queue empties after each and burstPacingShare applies.
 const slowLinkBps = 8_163_266
 
 func TestWriteBodyPacesChunks(t *testing.T) {
-	for fairShare, expected := range map[bool]time.Duration{false: 1900 * time.Millisecond, true: 0} {
+	for fairShare, expected := range map[bool]time.Duration{false: 2200 * time.Millisecond, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler := New(Options{CapacityBps: slowLinkBps, FairShare: fairShare})
 			body, recorder, startedAt := bytes.Repeat([]byte("0123456789"), 200_000), httptest.NewRecorder(), time.Now()
