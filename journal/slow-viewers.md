@@ -27,7 +27,7 @@ But refusing is unfriendly to a client that merely paused once, such as a person
    their capacity). A replica's `SavedAt` is a lower bound that precedes the backup's write and the
    copies, so the next segment is routinely 0.2 to 0.5 s "overdue", and a second segment could go out
    at age 2.5 s. An owner failover would do the same to every slow viewer that had just joined.
-2. **Present rule:** one sample is enough if it implies a link of at least a fifth of the declared
+2. **Second rule:** one sample is enough if it implies a link of at least a fifth of the declared
    bitrate. A lower implied rate is taken for a pause, and then the allowance is 1.5 s.
 
 **Wrong guess:** that this explained the 28. After the change a run with 40% slow viewers still had 9.
@@ -42,7 +42,24 @@ Sending the oldest segment that fits is not enough. After a backlog several segm
 age, and the last has no successor to carry a marker. An older segment is therefore sent only if the
 newest still fits after it.
 
+## What the black-box check and the fault runs found
+
+| Finding | Cause | Change |
+|---|---|---|
+| 38 late segments in 100 s on links at 0.3 and 0.5 times the bitrate, with no fault | A refusal erased the estimate, so every second request was served. A single sample was capped at 4.5 s, and the token had no size | The estimate scales with size, outlives a refusal for 20 s, and travels with its size. If no fresh segment could fit, refuse at once |
+| 28 were left, all of the traced ones at 0.3 times the bitrate | A first sample above 5.75 s counted only from 0.4 times the bitrate, to spare clients that pause | The threshold is 0.25 |
+| After a kill, markers were 0.1 to 0.8 s late | `SavedAt` is a lower bound, so the server took an open deadline for a missed one and waited on | A deadline counts as open for 0.9 s more |
+| After a kill, a slow viewer got a 3 s old segment | It lost its server during its second segment, so no token had a sample | An unmeasured viewer is assumed to have half the bitrate if its next segment is over 1.5 s old |
+| 1,159 slow-link refusals on a congested cluster with no slow viewer | One slow sample was believed | A slow sample after a fast one is a pause |
+
+With 20% slow viewers, mixed bitrates and a kill (7 servers at a tenth of their capacity, seed 9), late
+deliveries went from 3 to 1 to 0; seed 3 also had 0.
+
 ## What remains
+
+A paused client and a slow link look the same. The threshold of 0.25 costs a client that pauses for 6 to 8 s
+after its first 2 s segment a refusal, where it used to get a gap; that happens only if the segments are
+near the declared bitrate. The unit test of a paused client waited 7 s, and now waits 9 s.
 
 A link that becomes slow during a body, or a first segment on an unknown link, can miss the bound. No
 server can prevent that.
