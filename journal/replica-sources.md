@@ -52,3 +52,10 @@ interval between two deliveries was 501 to 502 ms when the source was killed, an
 Directory nodes avoid cycles, but fallbacks can still create one. A depth counter would find it only by counting up to the limit.
 Each status instead carries the chain of sources when it changes. A replica refuses its own ancestors, and leaves a source whose chain
 includes itself. In the tests, cycles of 2 to 7 servers that start at the same instant are fresh within 1 s.
+
+## An end needs a recent proof too
+
+Delivery first accepted the end of a broadcast at any proof age, on the guess that an end is final. The black-box
+check cut off a region 1.4 s after an end and started a new broadcast elsewhere: for the whole partition the region's
+servers sent outdated playlists, then `EXT-X-ENDLIST` and 404. The origins already prove an ended stream while its window
+lasts, so the exception is gone. For a retired stream the directory's answer, which etcd confirms, takes their place.

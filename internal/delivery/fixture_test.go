@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -41,6 +42,8 @@ type fixture struct {
 	mu          sync.Mutex // Guards the fields below.
 	streams     map[string]*testBroadcast
 	routeTarget cluster.NodeID
+	// isDirectoryDown makes LocateStream fail.
+	isDirectoryDown atomic.Bool
 }
 
 type testServer struct {
@@ -96,6 +99,9 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 }
 
 func (f *fixture) LocateStream(context.Context, string) (cluster.StreamLocation, []cluster.NodeID, error) {
+	if f.isDirectoryDown.Load() {
+		return cluster.StreamLocation{}, nil, errors.New("no directory node answers")
+	}
 	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 }
 

@@ -165,7 +165,7 @@ func (s *Session) signTokenFor(server cluster.NodeID) string {
 	})
 }
 
-// WaitUntilCurrent returns a snapshot that has a segment and a recent freshness proof, or whose
+// WaitUntilCurrent returns a snapshot with a recent freshness proof, which has a segment unless its
 // broadcast has ended. It returns within maxResponseTime of the request. After an error the viewer must
 // go elsewhere; a refusal keeps its slot.
 func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
@@ -191,12 +191,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstSegment bool) (*repli
 		if !currentAt.IsZero() {
 			giveUpAt = getEarlier(giveUpAt, currentAt.Add(maxProofAge))
 		}
-		switch {
-		case now.Before(giveUpAt):
-		case snapshot.Ended:
-			// Proofs may stop when a broadcast has ended.
-			return snapshot, now.Add(holdTime), nil
-		default:
+		if !now.Before(giveUpAt) {
 			return nil, now, s.redirectOrRefuse(ctx, causeStale)
 		}
 		if err := waitForChange(ctx, snapshot.Changed, getEarlier(giveUpAt, now.Add(pollInterval))); err != nil {

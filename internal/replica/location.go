@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 const (
@@ -34,6 +36,9 @@ func (r *Replica) startLocate(now time.Time) *locateCall {
 			r.locateCall = nil
 			if err == nil {
 				r.applyDirectoryAnswer(location, sources, time.Now())
+			} else if errors.Is(err, cluster.ErrStreamUnknown) && r.holdsLastSegment() {
+				// A retired stream has no origin that could prove that no broadcast has followed.
+				r.addProof(segment.Proof{NewestNumber: r.proof.NewestNumber, Ended: true, ValidAt: now}, time.Now())
 			}
 		})
 	})
