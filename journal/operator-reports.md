@@ -12,9 +12,9 @@ Each scenario comes from a public issue of another streaming server or load bala
 | 5 | A brief outage destroys the history | mediamtx 4225 | `TestHLSOperatorReports/an_outage_keeps_the_history` |
 | 6 | An edge serves a stale playlist | OvenMediaEngine 339 | `TestViewersOutliveTheSourceOfTheirReplica/paused`; `delivery`: `TestCutOffServerGivesUpViewers` |
 | 7 | Only the dead origin is retried | ossrs/srs 4511 | `TestHLSOperatorReports/the_first_seed_address_is_dead` |
-| 8 | Routers herd on stale load | livekit 3784 | `TestBurstOfJoinsOnStaleReports`, with `-slow-reports` |
+| 8 | Routers herd on stale load | livekit 3784 | `TestBurstOfJoinsOnStaleReports` |
 | 9 | Refusals beside idle servers | haproxy 2893 | `TestNoRefusalBesideSpareCapacity` |
-| 10 | An isolated monitor declares all dead | trafficcontrol 904 | `TestIsolatedDirectoryNodeEvictsNobody`, with `-slow-reports` |
+| 10 | An isolated monitor declares all dead | trafficcontrol 904 | `TestIsolatedDirectoryNodeEvictsNobody` |
 | 11 | CORS fails across redirects | mediamtx 415 | `TestHLSOperatorReports/every_hop_passes_CORS` |
 | 12 | The signature is lost after the playlist | video.js 7274 | `TestSessionTokenSurvivesDrainAndIsRequired`, `TestPrivateStreamPlaysOnlyWithASignature` |
 | 13 | Every segment is a discontinuity | ossrs/srs 4695 | `TestHLSOperatorReports/one_gap_gives_one_marker` |
@@ -26,6 +26,10 @@ Measured on a shared machine:
 - **8.** With all traffic to four directory nodes delayed by 5 s, 800 viewers arrived within 1 s at
   ten servers of 100 slots. No server exceeded 100, and the last viewer joined after 8 to 12 s (four runs). A server's
   own admission is what holds the limit; stale reports cost only time.
+  A later run on two cores with the race detector failed with 104 viewers on one server. The router then still herded: five
+  servers filled to 100 while three had about 50. The four extra viewers were probably resumes, which may use the reserve
+  above 100; that run's counters were not kept. Since the router counts joins in flight, the same test on two cores spreads 74 to
+  86 viewers over each server, and the last one joins after 3.2 s (one run).
 - **9.** Ten servers of ten slots served 94 of 110 viewers, and 99 and 98 in two further runs, not 100. At this size one copy to another
   server costs a whole slot. The test requires that no server has room for one more, and a retry hint for the rest.
 - **10.** During 30 s of isolation, no admitted viewer was dropped or refused.

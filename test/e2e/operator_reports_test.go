@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -20,14 +19,6 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 	"bitlark.example/bitlark/internal/timing"
 )
-
-var runSlowReports = flag.Bool("slow-reports", false, "run the two operator scenarios that take 30 s or more")
-
-func skipSlowReport(t *testing.T) {
-	if !*runSlowReports {
-		t.Skip("pass -slow-reports")
-	}
-}
 
 // startDelayProxy forwards connections from address to target. It delays the bytes toward target
 // by the current value of delay.
@@ -95,7 +86,6 @@ func countServedViewers(viewers []*testViewer) (count int) {
 
 // Four routers with 5 s old load figures must not stampede onto one server.
 func TestBurstOfJoinsOnStaleReports(t *testing.T) {
-	skipSlowReport(t)
 	const serverSlotCount, burstSize = 100, 800
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 10, DirectoriesPerRegion: 4, ServerCapacityMbps: 114})
 	var delay atomic.Int64
@@ -173,7 +163,6 @@ func TestNoRefusalBesideSpareCapacity(t *testing.T) {
 }
 
 func TestIsolatedDirectoryNodeEvictsNobody(t *testing.T) {
-	skipSlowReport(t)
 	const isolation = 30 * time.Second
 	event := fmt.Sprintf("at: 1s, type: partition, target: {role: directory, region: 0, count: 1}, for: %v", isolation)
 	outcome := runFaultsDuringRaid(t, isolation+7*time.Second, event)
