@@ -87,6 +87,12 @@ func (f *fixture) addNumberJump() {
 	delivery.Gap, delivery.Discontinuity = "21-2000", true
 }
 
+// addBacklog saves the first three segments within 0.2 s, at 2 s.
+func (f *fixture) addBacklog() {
+	moveExchange(f.uploads[2], 2.1)
+	moveExchange(f.uploads[3], 2.2)
+}
+
 // loseUpload renumbers the broadcaster's indexes so that the one before the last segment is missing.
 func (f *fixture) loseUpload() { f.uploads[fixtureSegmentCount].Index++ }
 

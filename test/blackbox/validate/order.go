@@ -3,6 +3,7 @@ package validate
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
@@ -45,8 +46,25 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 	isNumberJump := len(later) > 0 && later[0].number == e.Number &&
 		v.hasOutage(v.findSegment(e.Stream, previous.Number).availableAt, later[0].availableAt)
 	if !e.HasSlowLink && !isNumberJump && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
-		v.require(expectedGap == "", "order/skipped", e, "skipped %s, and no server is failing", expectedGap)
+		check := "order/skipped"
+		if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
+			check = "target/backlog-skipped"
+		}
+		v.require(expectedGap == "", check, e, "skipped %s, and no server is failing", expectedGap)
 	}
+}
+
+// hasBacklog reports whether the stream saved three segments within one second, ending in [from, to].
+// No stream of the load has segments shorter than one second.
+func (v *validator) hasBacklog(stream string, from, to time.Duration) bool {
+	segments := v.segments[stream]
+	for index := 2; index < len(segments); index++ {
+		savedAt := segments[index].availableAt
+		if from <= savedAt && savedAt <= to && savedAt-segments[index-2].availableAt < time.Second {
+			return true
+		}
+	}
+	return false
 }
 
 // validateEnd checks a 404 or 410 of the live endpoint. previous is the viewer's last delivery, or nil.

@@ -77,6 +77,8 @@ func listPlantedViolations() []plantedViolation {
 		{"api/rate-refused", func(f *fixture) { f.addUpload("retry", 429, 21, 41) }},
 		{"api/saved-after-end", func(f *fixture) { f.addExchange(history.KindEnd, "end", 204, 0, 9).Broadcast = "run" }},
 		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
+		{"target/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
+		{"order/skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(8) }},
 		{"target/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
 		{"target/bystander-dropped", func(f *fixture) {
 			f.addResponse(503, "stale-replica", 3)
