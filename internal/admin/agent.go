@@ -41,8 +41,8 @@ func NewServerHandler(self cluster.Member, server Server, metrics prometheus.Gat
 		return status, readServerMetrics(metrics, &status)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+pathNode, newJSONHandler(getStatus))
-	mux.Handle("POST "+pathDrain, newJSONHandler(func(request *http.Request) (api.ServerStatus, error) {
+	mux.Handle("GET "+pathNode, api.NewJSONHandler(getStatus))
+	mux.Handle("POST "+pathDrain, api.NewJSONHandler(func(request *http.Request) (api.ServerStatus, error) {
 		server.StartDrain()
 		return getStatus(request)
 	}))
@@ -87,19 +87,6 @@ func readServerMetrics(metrics prometheus.Gatherer, status *api.ServerStatus) er
 // isFailure reports whether an epoch that started for reason replaced a failed holder.
 func isFailure(reason string) bool {
 	return reason == string(ownership.ReasonFailover) || reason == string(ownership.ReasonRestart) || reason == string(ownership.ReasonJump)
-}
-
-func newJSONHandler[Result any](call func(*http.Request) (Result, error)) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		result, err := call(request)
-		if err != nil {
-			api.WriteError(writer, err)
-			return
-		}
-		writer.Header().Set("Content-Type", "application/json")
-		writer.Header().Set("Cache-Control", "no-store")
-		_ = json.NewEncoder(writer).Encode(result) // A write error means that the client has left.
-	}
 }
 
 // callNode sends a request to an internal route of node id.

@@ -8,7 +8,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/directory"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
@@ -26,7 +25,8 @@ type Metadata interface {
 
 // Directory is the part of directory.Service that a Service uses.
 type Directory interface {
-	GetSnapshot(streamLimit int) directory.Snapshot
+	GetLookupCounts() map[string]uint64
+	ListTopStreams(limit int) []api.StreamAudience
 	RequireAdmin(next http.Handler) http.Handler
 }
 
@@ -52,12 +52,12 @@ func New(options Options) *Service { return &Service{options: options} }
 // RegisterRoutes adds the public routes, which need the admin token, to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	for pattern, handler := range map[string]http.Handler{
-		api.RouteClusterStatus: newJSONHandler(func(request *http.Request) (api.ClusterStatus, error) {
+		api.RouteClusterStatus: api.NewJSONHandler(func(request *http.Request) (api.ClusterStatus, error) {
 			return s.clusterStatus.getValue(request.Context(), s.collectCluster), nil
 		}),
-		api.RouteServerStatus: newJSONHandler(s.getServerStatus),
-		api.RouteDrainServer:  newJSONHandler(s.drainServer),
-		api.RouteRemoveNode:   newJSONHandler(s.removeNode),
+		api.RouteServerStatus: api.NewJSONHandler(s.getServerStatus),
+		api.RouteDrainServer:  api.NewJSONHandler(s.drainServer),
+		api.RouteRemoveNode:   api.NewJSONHandler(s.removeNode),
 	} {
 		mux.Handle(pattern, s.options.Directory.RequireAdmin(handler))
 	}
@@ -66,10 +66,10 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 // NewInternalHandler returns the routes that other directory nodes call over Protocol.
 func (s *Service) NewInternalHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET "+pathNode, newJSONHandler(func(*http.Request) (api.DirectoryStatus, error) {
-		return describeDirectory(s.options.Self, s.options.Directory.GetSnapshot(0)), nil
+	mux.Handle("GET "+pathNode, api.NewJSONHandler(func(*http.Request) (api.DirectoryStatus, error) {
+		return describeDirectory(s.options.Self, s.options.Directory.GetLookupCounts()), nil
 	}))
-	mux.Handle("GET "+pathRegion, newJSONHandler(func(request *http.Request) (regionReport, error) {
+	mux.Handle("GET "+pathRegion, api.NewJSONHandler(func(request *http.Request) (regionReport, error) {
 		return s.regionReport.getValue(request.Context(), s.collectOwnRegion), nil
 	}))
 	return mux

@@ -1,17 +1,13 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/directory"
 )
 
 const (
@@ -88,19 +84,14 @@ func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
 	roster := s.options.Metadata.GetRoster()
 	reports := mapConcurrently(roster.ListRegions(), func(region string) regionReport { return s.collectRegion(ctx, roster, region) })
 	status := api.ClusterStatus{Time: time.Now()}
-	audiences := make(map[string]api.StreamAudience)
+	audiences := make(api.AudienceTotals)
 	for _, report := range reports {
 		status.Regions = append(status.Regions, report.Status)
 		for _, audience := range report.TopStreams {
-			audience.ViewerCount += audiences[audience.Stream].ViewerCount
-			audience.ReplicaCount += audiences[audience.Stream].ReplicaCount
-			audiences[audience.Stream] = audience
+			audiences.AddAudience(audience)
 		}
 	}
-	ranked := slices.SortedFunc(maps.Values(audiences), func(a, b api.StreamAudience) int {
-		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Stream, b.Stream))
-	})
-	status.TopStreams = append([]api.StreamAudience{}, ranked[:min(len(ranked), clusterStreamLimit)]...)
+	status.TopStreams = audiences.ListLargest(clusterStreamLimit)
 	return status
 }
 
@@ -127,9 +118,7 @@ func (s *Service) collectRegion(ctx context.Context, roster *cluster.Roster, reg
 
 func (s *Service) collectOwnRegion(ctx context.Context) regionReport {
 	report := regionReport{Status: s.pollMembers(ctx, s.options.Self.Region, nodeTimeout)}
-	for _, stream := range s.options.Directory.GetSnapshot(regionStreamLimit).TopStreams {
-		report.TopStreams = append(report.TopStreams, api.StreamAudience(stream))
-	}
+	report.TopStreams = s.options.Directory.ListTopStreams(regionStreamLimit)
 	return report
 }
 
@@ -160,7 +149,7 @@ func (s *Service) pollServer(ctx context.Context, member cluster.Member) api.Ser
 
 func (s *Service) pollDirectory(ctx context.Context, member cluster.Member) api.DirectoryStatus {
 	if member.ID == s.options.Self.ID {
-		return describeDirectory(member, s.options.Directory.GetSnapshot(0))
+		return describeDirectory(member, s.options.Directory.GetLookupCounts())
 	}
 	if member.Live {
 		if status, err := callNode[api.DirectoryStatus](ctx, s.options.Transport, http.MethodGet, member.ID, pathNode); err == nil {
@@ -178,12 +167,12 @@ func getSilentState(member cluster.Member) api.NodeState {
 	return api.NodeDown
 }
 
-func describeDirectory(self cluster.Member, snapshot directory.Snapshot) api.DirectoryStatus {
+func describeDirectory(self cluster.Member, lookupCounts map[string]uint64) api.DirectoryStatus {
 	status := api.DirectoryStatus{
 		ID: string(self.ID), State: api.NodeServing,
-		SpillTotal: snapshot.LookupCounts["spilled"], RefusalTotal: snapshot.LookupCounts["refused"],
+		SpillTotal: lookupCounts["spilled"], RefusalTotal: lookupCounts["refused"],
 	}
-	for _, count := range snapshot.LookupCounts {
+	for _, count := range lookupCounts {
 		status.LookupTotal += count
 	}
 	return status

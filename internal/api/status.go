@@ -1,6 +1,11 @@
 package api
 
-import "time"
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
 
 // Routes of the admin API that concern the cluster.
 const (
@@ -77,4 +82,21 @@ type StreamAudience struct {
 	Stream       string `json:"stream"`
 	ViewerCount  int    `json:"viewer_count"`
 	ReplicaCount int    `json:"replica_count"`
+}
+
+// AudienceTotals sums the audiences of each stream.
+type AudienceTotals map[string]StreamAudience
+
+// AddAudience adds added to the total of its stream.
+func (t AudienceTotals) AddAudience(added StreamAudience) {
+	total := t[added.Stream]
+	t[added.Stream] = StreamAudience{added.Stream, total.ViewerCount + added.ViewerCount, total.ReplicaCount + added.ReplicaCount}
+}
+
+// ListLargest returns up to limit totals, descending by viewers. The result is not nil.
+func (t AudienceTotals) ListLargest(limit int) []StreamAudience {
+	ranked := slices.SortedFunc(maps.Values(t), func(a, b StreamAudience) int {
+		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Stream, b.Stream))
+	})
+	return append([]StreamAudience{}, ranked[:min(len(ranked), limit)]...)
 }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const reloadInterval = 5 * time.Second
@@ -31,16 +33,9 @@ func (c *ReloadingCertificate) GetCertificate(*tls.ClientHelloInfo) (*tls.Certif
 
 // ReloadFiles rereads the files until ctx ends. Invalid files leave the previous certificate in use.
 func (c *ReloadingCertificate) ReloadFiles(ctx context.Context, logger *slog.Logger) {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if err := c.readFiles(); err != nil {
-				logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
-			}
+	for timing.SleepFor(ctx, reloadInterval) {
+		if err := c.readFiles(); err != nil {
+			logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
 		}
 	}
 }

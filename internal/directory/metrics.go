@@ -13,7 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 )
 
-// lookupCounter is a counter that a Snapshot can read as well.
+// lookupCounter is a counter that GetLookupCounts can read as well.
 type lookupCounter struct{ atomic.Uint64 }
 
 func (c *lookupCounter) Inc() { c.Add(1) }

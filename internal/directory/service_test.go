@@ -231,10 +231,10 @@ func TestAdminListsReplicasOfReachableRegions(t *testing.T) {
 		if status := getStatus(); status.Epoch != 3 || len(status.Replicas) != 2 || status.Replicas[1].Region != "west" || status.Replicas[1].ViewerCount != 5 {
 			t.Errorf("status = %+v, expected epoch 3 and five viewers in each region", status)
 		}
-		snapshot := f.directories["east-directory-0"].GetSnapshot(10)
-		if !slices.Equal(snapshot.TopStreams, []directory.StreamSnapshot{{Stream: "chess", ViewerCount: 5, ReplicaCount: 1}}) ||
-			snapshot.LookupCounts["redirected"] != 1 || !snapshot.Servers[1].Reporting || !slices.Equal(snapshot.SpillRegions, []string{"west"}) {
-			t.Errorf("snapshot = %+v, expected one lookup and one replica", snapshot)
+		node := f.directories["east-directory-0"]
+		if streams, counts := node.ListTopStreams(10), node.GetLookupCounts(); counts["redirected"] != 1 ||
+			!slices.Equal(streams, []api.StreamAudience{{Stream: "chess", ViewerCount: 5, ReplicaCount: 1}}) {
+			t.Errorf("top streams = %+v with lookups %v, expected one replica and one redirect", streams, counts)
 		}
 		f.directories["west-directory-0"].stop()
 		f.directories["west-directory-1"].stop()

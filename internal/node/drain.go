@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -35,9 +36,7 @@ func (s *server) StartDrain() { s.drain.markStarted() }
 
 // GetState implements admin.Server.
 func (s *server) GetState() api.NodeState {
-	select {
-	case <-s.drain.started:
-	default:
+	if !notify.IsClosed(s.drain.started) {
 		return api.NodeServing
 	}
 	if s.drain.viewersMoved.Load() && s.drain.windowCopied.Load() {

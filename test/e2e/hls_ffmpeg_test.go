@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -55,21 +54,6 @@ func startHLSEncoder(t *testing.T, baseURL, stream, key string, options ...strin
 		[]string{fmt.Sprintf("%s/ingest/%s/%s/index.m3u8", baseURL, stream, key)})...)
 }
 
-// fetchHLS follows redirects, and returns the response with its body.
-func fetchHLS(t *testing.T, url string) (*http.Response, string) {
-	t.Helper()
-	response, err := http.Get(url)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return response, string(body)
-}
-
 func listPlaylistURIs(playlist string) []string {
 	return slices.DeleteFunc(strings.Fields(playlist), func(line string) bool { return strings.HasPrefix(line, "#") })
 }
@@ -78,7 +62,7 @@ func listPlaylistURIs(playlist string) []string {
 func waitForLiveStream(t *testing.T, c *testcluster.Cluster, stream string) {
 	t.Helper()
 	testwait.WaitUntil(t, progressTimeout, func() error {
-		if response, body := fetchHLS(t, c.DirectoryURLs[0]+"/v1/streams/"+stream+"/segments/1"); response.StatusCode != http.StatusOK {
+		if response, body := fetchURL(t, c.DirectoryURLs[0]+"/v1/streams/"+stream+"/segments/1"); response.StatusCode != http.StatusOK {
 			return fmt.Errorf("segment 1: %s", body)
 		}
 		return nil

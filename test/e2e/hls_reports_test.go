@@ -32,20 +32,12 @@ func (b scriptedBroadcast) formatBody(index int) string { return fmt.Sprintf("%s
 func (b scriptedBroadcast) sendRequest(method, pathSuffix, body string) {
 	b.t.Helper()
 	testwait.WaitUntil(b.t, progressTimeout, func() error {
-		request, err := http.NewRequest(method, fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s%s", b.baseURL, b.stream, b.id, pathSuffix), strings.NewReader(body))
-		if err != nil {
-			return err
+		url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s%s", b.baseURL, b.stream, b.id, pathSuffix)
+		status, _, err := requestStatus(b.t.Context(), method, url, b.key, []byte(body))
+		if err == nil && status >= http.StatusMultipleChoices {
+			return fmt.Errorf("%s %s: status %d", method, url, status)
 		}
-		request.Header.Set("Authorization", "Bearer "+b.key)
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode >= http.StatusMultipleChoices {
-			return fmt.Errorf("%s %s: status %d", method, request.URL.Path, response.StatusCode)
-		}
-		return nil
+		return err
 	})
 }
 
@@ -66,7 +58,7 @@ type hlsSession struct{ playlistURL, prefix string }
 
 func openHLSSession(t *testing.T, entryURL string) hlsSession {
 	t.Helper()
-	response, entry := fetchHLS(t, entryURL)
+	response, entry := fetchURL(t, entryURL)
 	if response.StatusCode != http.StatusOK || len(listPlaylistURIs(entry)) != 1 {
 		t.Fatalf("entry = %d %s, expected a playlist with one variant", response.StatusCode, entry)
 	}
@@ -79,11 +71,11 @@ func (s hlsSession) waitForBody(t *testing.T, expected string) (playlist string)
 	t.Helper()
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		var response *http.Response
-		if response, playlist = fetchHLS(t, s.playlistURL); response.StatusCode != http.StatusOK {
+		if response, playlist = fetchURL(t, s.playlistURL); response.StatusCode != http.StatusOK {
 			return fmt.Errorf("playlist: %s", playlist)
 		}
 		uris := listPlaylistURIs(playlist)
-		if _, actual := fetchHLS(t, s.prefix+uris[len(uris)-1]); actual != expected {
+		if _, actual := fetchURL(t, s.prefix+uris[len(uris)-1]); actual != expected {
 			return fmt.Errorf("the last segment is %q, expected %q", actual, expected)
 		}
 		return nil
@@ -151,7 +143,7 @@ func testSegmentURLsAreNotReused(t *testing.T, c *testcluster.Cluster) {
 		session := openHLSSession(t, c.DirectoryURLs[1]+"/hls/reused/rewind.m3u8")
 		for _, uri := range listPlaylistURIs(session.waitForBody(t, broadcast.formatBody(4))) {
 			// The file name alone is the key, as in a cache that ignores tokens.
-			if _, body := fetchHLS(t, session.prefix+uri); bodies[uri] == "" {
+			if _, body := fetchURL(t, session.prefix+uri); bodies[uri] == "" {
 				bodies[uri] = body
 			} else if bodies[uri] != body {
 				t.Errorf("%s returned %q and then %q", uri, bodies[uri], body)
@@ -182,7 +174,7 @@ func testOutageKeepsHistory(t *testing.T, c *testcluster.Cluster) {
 		t.Fatalf("the rewind playlist has %d segments, expected 32", len(uris))
 	}
 	for index, uri := range uris[:30] {
-		if _, body := fetchHLS(t, rewind.prefix+uri); body != fmt.Sprintf("first/%d", index) {
+		if _, body := fetchURL(t, rewind.prefix+uri); body != fmt.Sprintf("first/%d", index) {
 			t.Errorf("%s = %q, expected first/%d", uri, body, index)
 		}
 	}
@@ -268,7 +260,7 @@ func TestSessionTokenSurvivesDrainAndIsRequired(t *testing.T) {
 	c.SignalNode(server, syscall.SIGTERM)
 	var segmentURL string
 	testwait.WaitUntil(t, progressTimeout, func() error {
-		response, playlist := fetchHLS(t, session.playlistURL)
+		response, playlist := fetchURL(t, session.playlistURL)
 		if response.StatusCode != http.StatusOK {
 			t.Fatalf("playlist during the drain = %d %s", response.StatusCode, playlist)
 		}
@@ -285,7 +277,7 @@ func TestSessionTokenSurvivesDrainAndIsRequired(t *testing.T) {
 		strings.Replace(segmentURL, token, token[1:], 1):    http.StatusForbidden,
 		strings.Replace(segmentURL, "/show/", "/other/", 1): http.StatusForbidden,
 	} {
-		if response, _ := fetchHLS(t, target); response.StatusCode != expected {
+		if response, _ := fetchURL(t, target); response.StatusCode != expected {
 			t.Errorf("GET %s = %d, expected %d", target, response.StatusCode, expected)
 		}
 	}

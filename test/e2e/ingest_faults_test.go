@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"net/http"
 	"sync"
 	"syscall"
@@ -29,42 +26,6 @@ func selectIngestDuration(short, full time.Duration) time.Duration {
 		return full
 	}
 	return short
-}
-
-func sendIngestRequest(ctx context.Context, method, url, key string, body []byte) (status int, responseBody []byte, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return 0, nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+key)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	responseBody, err = io.ReadAll(response.Body)
-	return response.StatusCode, responseBody, err
-}
-
-// checkIngestWindow fetches every segment that was acknowledged within the window from baseURL.
-// It retries only an unknown outcome.
-func checkIngestWindow(t *testing.T, baseURL, stream string, acknowledgements []acknowledgement) {
-	t.Helper()
-	for _, saved := range acknowledgements {
-		testwait.WaitUntil(t, progressTimeout, func() error {
-			if time.Since(saved.AcknowledgedAt) > segment.WindowDuration {
-				return nil
-			}
-			status, body, err := sendIngestRequest(t.Context(), http.MethodGet, fmt.Sprintf("%s/v1/streams/%s/segments/%d", baseURL, stream, saved.Number), "", nil)
-			if err != nil || status == http.StatusServiceUnavailable {
-				return fmt.Errorf("fetch of segment %d = %d %s: %w", saved.Number, status, body, err)
-			}
-			if status != http.StatusOK || sha256.Sum256(body) != saved.Digest {
-				t.Fatalf("fetch of segment %d after %v = %d %.200q, expected the acknowledged bytes", saved.Number, time.Since(saved.AcknowledgedAt), status, body)
-			}
-			return nil
-		})
-	}
 }
 
 // checkIngestNumbers checks that numbers rise, and returns the longest wait for an acknowledgement.
@@ -107,7 +68,7 @@ func TestPausedOwnerCannotGiveANumberTwoContents(t *testing.T) {
 	var saved eventLog[acknowledgement]
 	uploadSegment := func(node devcluster.Node, broadcastID string, index int, body string) int {
 		url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s/segments/%d", node.URL, stream, broadcastID, index)
-		status, responseBody, err := sendIngestRequest(t.Context(), http.MethodPut, url, key, []byte(body))
+		status, responseBody, err := requestStatus(t.Context(), http.MethodPut, url, key, []byte(body))
 		var result api.UploadResult
 		if err == nil && status < 300 && json.Unmarshal(responseBody, &result) == nil {
 			saved.appendEvent(acknowledgement{Number: result.Number, Digest: sha256.Sum256([]byte(body)), AcknowledgedAt: time.Now()})
@@ -148,7 +109,7 @@ func TestPausedOwnerCannotGiveANumberTwoContents(t *testing.T) {
 		}
 	}
 	for _, node := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
-		checkIngestWindow(t, node.URL, stream, saved.listEvents())
+		checkWindow(t, node.URL, stream, saved.listEvents())
 	}
 	if status := c.GetStream(stream); status.Owner == owner.ID {
 		t.Errorf("stream = %+v, expected the resumed server not to own it", status)
@@ -176,14 +137,14 @@ func TestWindowSurvivesTheLossOfBothDisksInTurn(t *testing.T) {
 				nextLoss := time.After(selectIngestDuration(0, time.Minute))
 				c.KillNode(id)
 				c.WipeDisk(id)
-				checkIngestWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
+				checkWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
 				waitForIngestRepair(t, c, "chess", id)
 				<-nextLoss
 			}
 			c.RestartNodes(holders.Owner, holders.Backup)
 			for isDone := false; !isDone; time.Sleep(time.Second) {
 				isDone = time.Since(last.AcknowledgedAt) > selectIngestDuration(0, segment.WindowDuration)
-				checkIngestWindow(t, c.GetNode(holders.Owner).URL, "chess", broadcast.listEvents())
+				checkWindow(t, c.GetNode(holders.Owner).URL, "chess", broadcast.listEvents())
 			}
 			t.Logf("longest wait for an acknowledgement: %v", checkIngestNumbers(t, broadcast, false))
 		})
@@ -209,7 +170,7 @@ func TestBroadcastAndViewerOutliveTheMetadataStore(t *testing.T) {
 	time.Sleep(selectIngestDuration(15*time.Second, 5*time.Minute+10*time.Second)) // Longer than a lease.
 	broadcast.waitForMore(t, 1)
 	for _, node := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
-		checkIngestWindow(t, node.URL, "chess", broadcast.listEvents())
+		checkWindow(t, node.URL, "chess", broadcast.listEvents())
 	}
 	c.RestartNodes(stoppedIDs...)
 	viewer.waitForMore(t, 30)
@@ -240,10 +201,10 @@ func TestClusterRestartReusesNoNumber(t *testing.T) {
 			c.WipeDisk(ownerID)
 		}
 		c.RestartNodes(ids...)
-		checkIngestWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
+		checkWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
 	}
 	broadcast.waitForMore(t, 10)
-	checkIngestWindow(t, c.DirectoryURLs[1], "chess", broadcast.listEvents())
+	checkWindow(t, c.DirectoryURLs[1], "chess", broadcast.listEvents())
 	checkIngestNumbers(t, broadcast, true)
 	if actual := broadcast.Publisher.GetBroadcastID(); actual != broadcastID {
 		t.Errorf("broadcast ID = %q after the restarts, expected %q to continue", actual, broadcastID)
@@ -260,7 +221,7 @@ func BenchmarkOwnerFailover(b *testing.B) {
 			uploadSegment := func(baseURL string) {
 				testwait.WaitUntil(b, progressTimeout, func() error {
 					url := fmt.Sprintf("%s/v1/streams/chess/broadcasts/a/segments/%d", baseURL, index)
-					if status, body, err := sendIngestRequest(b.Context(), http.MethodPut, url, key, make([]byte, 1_500_000)); err != nil || status >= 300 {
+					if status, body, err := requestStatus(b.Context(), http.MethodPut, url, key, make([]byte, 1_500_000)); err != nil || status >= 300 {
 						return fmt.Errorf("upload %d = %d %s: %w", index, status, body, err)
 					}
 					return nil

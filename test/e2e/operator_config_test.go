@@ -88,7 +88,7 @@ func TestRegionMapProxiesAndLimits(t *testing.T) {
 	if actual := joinThroughProxy(t, server.URL, strings.Repeat("a", 32<<10)).StatusCode; actual != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("join with 32 KiB of headers = %d, expected 431", actual)
 	}
-	status, _, err := sendIngestRequest(t.Context(), http.MethodPut, server.URL+"/v1/streams/chess/broadcasts/b/segments/0", broadcast.Key, make([]byte, 5001))
+	status, _, err := requestStatus(t.Context(), http.MethodPut, server.URL+"/v1/streams/chess/broadcasts/b/segments/0", broadcast.Key, make([]byte, 5001))
 	if status != http.StatusRequestEntityTooLarge {
 		t.Errorf("upload above max-segment-bytes = %d %v, expected 413", status, err)
 	}
@@ -152,7 +152,7 @@ func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 	startViewer(t, c.DirectoryURLs, "chess", "").waitForMore(t, 2)
 	var exposition string
 	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory, cluster.RoleMetadata) {
-		_, body := fetchHLS(t, c.GetNode(id).URL+"/metrics")
+		_, body := fetchURL(t, c.GetNode(id).URL+"/metrics")
 		exposition += body
 	}
 	for _, name := range regexp.MustCompile(`\b(bitlark|etcd)_\w+`).FindAllString(readRepositoryFile(t, "deploy/alerts.yaml"), -1) {

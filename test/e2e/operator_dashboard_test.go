@@ -43,7 +43,7 @@ func TestDashboardShowsARaidAndAFailover(t *testing.T) {
 	startViewer(t, c.DirectoryURLs, "small", "").waitForMore(t, 1)
 	for _, route := range []string{"GET status", "GET servers/server-0-0", "POST servers/server-0-0/drain", "DELETE nodes/server-0-0"} {
 		method, path, _ := strings.Cut(route, " ")
-		if status, _, err := sendIngestRequest(t.Context(), method, c.DirectoryURLs[0]+"/v1/admin/"+path, "wrong", nil); status != http.StatusUnauthorized {
+		if status, _, err := requestStatus(t.Context(), method, c.DirectoryURLs[0]+"/v1/admin/"+path, "wrong", nil); status != http.StatusUnauthorized {
 			t.Errorf("%s with a wrong token = %d %v, expected 401", route, status, err)
 		}
 	}

@@ -98,7 +98,7 @@ func TestDrainThatCannotFinishLosesNothing(t *testing.T) {
 	broadcast.waitForMore(t, 2)
 	broadcast.Stop()
 	checkIngestNumbers(t, broadcast, false)
-	checkIngestWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
+	checkWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
 }
 
 func TestServersAndRegionsJoinAndLeaveWithoutRestarts(t *testing.T) {

@@ -38,7 +38,7 @@ func publishTexts(t *testing.T, c *testcluster.Cluster, stream, key string, bodi
 
 func checkSegmentStatus(t *testing.T, c *testcluster.Cluster, stream string, number uint64, expected int) {
 	t.Helper()
-	if response, body := fetchHLS(t, fmt.Sprintf("%s/v1/streams/%s/segments/%d", c.DirectoryURLs[0], stream, number)); response.StatusCode != expected {
+	if response, body := fetchURL(t, fmt.Sprintf("%s/v1/streams/%s/segments/%d", c.DirectoryURLs[0], stream, number)); response.StatusCode != expected {
 		t.Errorf("segment %d of %s = %d %.200q, expected %d", number, stream, response.StatusCode, body, expected)
 	}
 }
@@ -116,7 +116,7 @@ func TestRolledBackEtcdIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.RestartNodes("metadata-0")
-	status, body, err := sendIngestRequest(t.Context(), http.MethodPut, c.DirectoryURLs[0]+"/v1/streams/chess/broadcasts/second/segments/0", key, []byte("c"))
+	status, body, err := requestStatus(t.Context(), http.MethodPut, c.DirectoryURLs[0]+"/v1/streams/chess/broadcasts/second/segments/0", key, []byte("c"))
 	if status != http.StatusServiceUnavailable {
 		t.Errorf("upload against a rolled-back etcd = %d %s %v, expected 503", status, body, err)
 	}

@@ -121,7 +121,7 @@ func (l *checkedLoad) checkPromises(baseURL string) {
 	}
 	var longestWait time.Duration
 	for stream, saved := range l.acknowledgements {
-		checkIngestWindow(l.t, baseURL, stream, saved.listEvents())
+		checkWindow(l.t, baseURL, stream, saved.listEvents())
 		for index, event := range saved.listEvents() {
 			longestWait = max(longestWait, event.AcknowledgedAt.Sub(event.StartedAt))
 			if event.Number != uint64(index+1) {

@@ -184,5 +184,5 @@ func TestCrashedOwnerDoesNotLockOutANewBroadcast(t *testing.T) {
 		t.Errorf("the new broadcast starts at number %d, expected more than %d", number, last)
 	}
 	t.Logf("accepted %v after the crash", time.Since(killedAt))
-	checkIngestWindow(t, c.DirectoryURLs[0], "chess", saved)
+	checkWindow(t, c.DirectoryURLs[0], "chess", saved)
 }

@@ -50,11 +50,11 @@ func TestPrivateStreamPlaysOnlyWithASignature(t *testing.T) {
 	signature := c.RunCommand("sign", "paid-1", "--format=signature")
 	for _, id := range c.ListIDs(cluster.RoleDirectory, cluster.RoleServer) {
 		for _, path := range []string{"/v1/streams/paid-1/segments/1", "/v1/streams/paid-1/live", "/hls/paid-1/index.m3u8", "/hls/paid-1/rewind.m3u8"} {
-			if response, _ := fetchHLS(t, c.GetNode(id).URL+path); response.StatusCode != http.StatusForbidden {
+			if response, _ := fetchURL(t, c.GetNode(id).URL+path); response.StatusCode != http.StatusForbidden {
 				t.Errorf("unsigned %s at %s = %d, expected 403", path, id, response.StatusCode)
 			}
 		}
-		if response, body := fetchHLS(t, c.GetNode(id).URL+"/v1/streams/paid-1/segments/1?signature="+signature); response.StatusCode != http.StatusOK {
+		if response, body := fetchURL(t, c.GetNode(id).URL+"/v1/streams/paid-1/segments/1?signature="+signature); response.StatusCode != http.StatusOK {
 			t.Errorf("signed window fetch at %s = %d %s, expected 200", id, response.StatusCode, body)
 		}
 	}
@@ -82,11 +82,11 @@ func TestPrivateStreamPlaysOnlyWithASignature(t *testing.T) {
 	}
 
 	session := openHLSSession(t, c.RunCommand("sign", "paid-1", "--valid-for=3s"))
-	if response, _ := fetchHLS(t, regexp.MustCompile(`~[^/]*`).ReplaceAllString(session.playlistURL, "")); response.StatusCode != http.StatusForbidden {
+	if response, _ := fetchURL(t, regexp.MustCompile(`~[^/]*`).ReplaceAllString(session.playlistURL, "")); response.StatusCode != http.StatusForbidden {
 		t.Errorf("playlist with a token but no signature = %d, expected 403", response.StatusCode)
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
-		if _, body := fetchHLS(t, session.playlistURL); !strings.Contains(body, "signature expired") {
+		if _, body := fetchURL(t, session.playlistURL); !strings.Contains(body, "signature expired") {
 			return fmt.Errorf("playlist after the expiry = %s", body)
 		}
 		return nil
@@ -101,7 +101,7 @@ func TestCredentialsNeverReachLogsOrMetrics(t *testing.T) {
 		t.Fatal(err)
 	}
 	signature := c.RunCommand("sign", "paid-1", "--format=signature")
-	response, _ := fetchHLS(t, c.DirectoryURLs[0]+"/v1/streams/paid-1/live?signature="+signature)
+	response, _ := fetchURL(t, c.DirectoryURLs[0]+"/v1/streams/paid-1/live?signature="+signature)
 	link, err := url.Parse(strings.TrimSuffix(strings.TrimPrefix(response.Header.Get("Link"), "<"), `>; rel="next"`))
 	if err != nil {
 		t.Fatal(err)
@@ -125,7 +125,7 @@ func TestCredentialsNeverReachLogsOrMetrics(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 					defer cancel()
 					method, target, _ := strings.Cut(route, " ")
-					_, _, _ = sendIngestRequest(ctx, method, c.GetNode(id).URL+target, broadcast.Key, []byte("not video")) // Any outcome may be logged.
+					_, _, _ = requestStatus(ctx, method, c.GetNode(id).URL+target, broadcast.Key, []byte("not video")) // Any outcome may be logged.
 				})
 			}
 		}
@@ -143,7 +143,7 @@ func TestCredentialsNeverReachLogsOrMetrics(t *testing.T) {
 		outputs[node.ID] = c.ReadLog(node.ID) + strings.Join(node.Argv, " ")
 	}
 	for _, id := range []string{"directory-0-0", "server-1-1"} {
-		_, outputs["metrics of "+id] = fetchHLS(t, c.GetNode(id).URL+"/metrics")
+		_, outputs["metrics of "+id] = fetchURL(t, c.GetNode(id).URL+"/metrics")
 	}
 	if !strings.Contains(outputs["directory-0-0"], `"level":"DEBUG"`) {
 		t.Error("directory-0-0 has no debug message")

@@ -22,15 +22,6 @@ type Flags struct {
 	Scheduler     string            `default:"auto" enum:"auto,on,off" help:"Egress scheduler: on, off (fair share), or auto (on for bitlark only)."`
 }
 
-// FormatArguments returns the command-line arguments that reproduce f in a child process.
-func (f Flags) FormatArguments() []string {
-	arguments := []string{"--policy=" + f.Policy, "--scheduler=" + f.Scheduler}
-	for _, name := range slices.Sorted(maps.Keys(f.PolicySetting)) {
-		arguments = append(arguments, "--policy-setting="+name+"="+f.PolicySetting[name])
-	}
-	return arguments
-}
-
 // Selection is a policy with validated settings.
 type Selection struct {
 	Name    string
