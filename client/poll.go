@@ -21,7 +21,7 @@ const (
 	handshakeAllowance = 300 * time.Millisecond
 	// minHoldTime separates a 204 that the server held from one that it sent at once.
 	minHoldTime = 100 * time.Millisecond
-	// rejoinDelay follows an error of Next, and a refusal without a retry hint.
+	// rejoinDelay follows an error of ReceiveSegment, and a refusal without a retry hint.
 	rejoinDelay = time.Second
 
 	// A directory answers from memory. A viewer that resumes has a deadline and allows only for a
@@ -35,13 +35,13 @@ const (
 	stallBackoff = 500 * time.Millisecond
 )
 
-// runStep performs one delay and one HTTP exchange. It returns only errors that end Next.
+// runStep performs one delay and one HTTP exchange. It returns only errors that end ReceiveSegment.
 func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (Delivery, bool, error) {
 	if err := v.beginStep(cancel); err != nil {
 		return Delivery{}, false, err
 	}
 	if delay := time.Until(v.retryAt); delay > 0 && !timing.SleepFor(ctx, delay) {
-		return Delivery{}, false, nil // Next examines the cause of the interruption.
+		return Delivery{}, false, nil // ReceiveSegment examines the cause of the interruption.
 	}
 	isLookup := v.target == nil
 	target, timeout := v.selectTarget()
@@ -177,7 +177,7 @@ func (v *Viewer) followRedirect(target *url.URL, location string) error {
 	return nil
 }
 
-// handleFailure schedules the next directory request. It returns an error if Next must end.
+// handleFailure schedules the next directory request. It returns an error if ReceiveSegment must end.
 func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	wasJoining := isLookup || v.isRedirected
 	v.target, v.isRedirected = nil, false

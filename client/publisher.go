@@ -39,13 +39,13 @@ type PublisherOptions struct {
 	MaxBacklog time.Duration
 	// Transport must allow concurrent calls. Default: http.DefaultTransport.
 	Transport http.RoundTripper
-	// OnRetry, if set, is called by Publish with each failure that it handles itself.
+	// OnRetry, if set, is called by PublishSegment with each failure that it handles itself.
 	OnRetry func(cause error)
 }
 
 // Segment is one upload.
 type Segment struct {
-	// Body must not be modified after Publish is called.
+	// Body must not be modified after PublishSegment is called.
 	Body []byte
 	// Duration is the media duration. 0 selects 2 s.
 	Duration    time.Duration
@@ -66,7 +66,7 @@ type Publisher struct {
 	isClosed    bool
 }
 
-// NewPublisher validates options. It sends no request; the first Publish starts the broadcast.
+// NewPublisher validates options. It sends no request; the first PublishSegment starts the broadcast.
 func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if err := validateBaseURLs(options.URLs); err != nil {
 		return nil, err
@@ -94,16 +94,16 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 }
 
 // GetBroadcastID returns the ID of the current broadcast. It changes when the cluster has ended
-// the broadcast and Publish starts another.
+// the broadcast and PublishSegment starts another.
 func (p *Publisher) GetBroadcastID() string {
 	return p.broadcastID
 }
 
-// Publish returns the number of segment once it is saved on two servers. It retries at other
+// PublishSegment returns the number of segment once it is saved on two servers. It retries at other
 // nodes until ctx ends or the segment is older than MaxBacklog (ErrSegmentDropped). A permanent
 // rejection, such as a bad key or an oversized body, is a *Problem. The Publisher remains usable
 // after any error.
-func (p *Publisher) Publish(ctx context.Context, segment Segment) (uint64, error) {
+func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64, error) {
 	if p.isClosed {
 		return 0, ErrClosed
 	}

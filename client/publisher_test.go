@@ -44,7 +44,7 @@ func startPublisher(t *testing.T, owner fakeNode) (*Publisher, *fakeTransport) {
 func publishSegment(t *testing.T, publisher *Publisher) (time.Duration, error) {
 	t.Helper()
 	startedAt := time.Now()
-	number, err := publisher.Publish(t.Context(), Segment{Body: []byte("body"), Duration: 1500 * time.Millisecond, ContentType: "video/mp2t"})
+	number, err := publisher.PublishSegment(t.Context(), Segment{Body: []byte("body"), Duration: 1500 * time.Millisecond, ContentType: "video/mp2t"})
 	if err == nil && number != 17 {
 		t.Errorf("number = %d, expected 17", number)
 	}
@@ -110,7 +110,7 @@ func TestPublisherHandlesResponses(t *testing.T) {
 				publisher, transport := startPublisher(t, testCase.owner)
 				broadcastID := publisher.GetBroadcastID()
 				if elapsed, err := publishSegment(t, publisher); err != nil || elapsed != testCase.elapsed {
-					t.Errorf("Publish = %v after %v, expected success after %v", err, elapsed, testCase.elapsed)
+					t.Errorf("PublishSegment = %v after %v, expected success after %v", err, elapsed, testCase.elapsed)
 				}
 				if actual := listAttempts(transport); !slices.Equal(actual, testCase.attempts) {
 					t.Errorf("attempts = %q, expected %q", actual, testCase.attempts)
@@ -127,7 +127,7 @@ func TestPublisherReturnsPermanentRejection(t *testing.T) {
 	publisher, transport := startPublisher(t, newRejectingNode(http.StatusUnauthorized, api.ProblemUnauthorized, 0))
 	_, err := publishSegment(t, publisher)
 	if problem, isProblem := errors.AsType[*Problem](err); !isProblem || problem.Status != http.StatusUnauthorized || len(transport.requests) != 1 {
-		t.Errorf("Publish = %v after %d requests, expected a 401 Problem after 1", err, len(transport.requests))
+		t.Errorf("PublishSegment = %v after %d requests, expected a 401 Problem after 1", err, len(transport.requests))
 	}
 }
 
@@ -137,7 +137,7 @@ func TestPublisherDropsSegmentAtBacklogLimit(t *testing.T) {
 		transport.setNode("backup", nil)
 		transport.setNode("d", newRejectingNode(http.StatusServiceUnavailable, api.ProblemUnavailable, time.Second))
 		if elapsed, err := publishSegment(t, publisher); !errors.Is(err, ErrSegmentDropped) || elapsed != DefaultMaxBacklog {
-			t.Fatalf("Publish = %v after %v, expected ErrSegmentDropped after %v", err, elapsed, DefaultMaxBacklog)
+			t.Fatalf("PublishSegment = %v after %v, expected ErrSegmentDropped after %v", err, elapsed, DefaultMaxBacklog)
 		}
 		if requestCount := len(transport.requests); requestCount > 45 {
 			t.Errorf("%d requests in %v, expected at most 45", requestCount, DefaultMaxBacklog)
@@ -145,7 +145,7 @@ func TestPublisherDropsSegmentAtBacklogLimit(t *testing.T) {
 		transport.requests = nil
 		transport.setNode("owner", acknowledgeUpload)
 		if _, err := publishSegment(t, publisher); err != nil || !slices.Equal(listAttempts(transport), []string{"owner 2"}) {
-			t.Errorf("Publish = %v with attempts %q, expected success with index 2", err, listAttempts(transport))
+			t.Errorf("PublishSegment = %v with attempts %q, expected success with index 2", err, listAttempts(transport))
 		}
 	})
 }

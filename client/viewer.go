@@ -15,7 +15,7 @@ import (
 // DefaultStallTimeout is the longest hold of a live request, 2.5 s, plus one round trip.
 const DefaultStallTimeout = 2900 * time.Millisecond
 
-// Errors of Viewer.Next. After either one, a further call joins again, at most once a second.
+// Errors of Viewer.ReceiveSegment. After either one, a further call joins again, at most once a second.
 var (
 	// ErrStreamOffline indicates that the stream is offline or unknown.
 	ErrStreamOffline = errors.New("stream is offline")
@@ -26,7 +26,7 @@ var (
 // ErrStalled indicates that a node sent no byte within the timeout. It is reported to OnRetry.
 var ErrStalled = errors.New("node sent no byte within the timeout")
 
-// errInterrupted is the cancellation cause of a request that Switch or Close interrupts.
+// errInterrupted is the cancellation cause of a request that SwitchStream or Close interrupts.
 var errInterrupted = errors.New("request was interrupted")
 
 // ViewerOptions configures a Viewer.
@@ -44,17 +44,17 @@ type ViewerOptions struct {
 	// StallTimeout is how long a server may send no byte before the Viewer resumes elsewhere.
 	// Raise it on links with a round trip above 400 ms. Default: DefaultStallTimeout.
 	StallTimeout time.Duration
-	// OnRetry, if set, is called by Next with each refusal (a *Problem) or failure that it
+	// OnRetry, if set, is called by ReceiveSegment with each refusal (a *Problem) or failure that it
 	// handles itself, and with the delay before the next request.
 	OnRetry func(cause error, delay time.Duration)
 }
 
 // Viewer receives the segments of a live stream in order. It starts no goroutine. One goroutine
-// at a time may call Next; any goroutine may call Switch and Close.
+// at a time may call ReceiveSegment; any goroutine may call SwitchStream and Close.
 type Viewer struct {
 	options ViewerOptions // Immutable after construction.
 
-	// Owned by the caller of Next.
+	// Owned by the caller of ReceiveSegment.
 	stream       string
 	target       *url.URL // The next request, or nil to ask a directory.
 	isRedirected bool     // target came from a Location header.
@@ -65,7 +65,7 @@ type Viewer struct {
 	watchdog        watchdog
 
 	mu            sync.Mutex // Guards the fields below.
-	slotURL       *url.URL   // The newest URL with a token, or nil. Written only by Next.
+	slotURL       *url.URL   // The newest URL with a token, or nil. Written only by ReceiveSegment.
 	pendingStream string
 	isClosed      bool
 	cancelStep    context.CancelCauseFunc
@@ -80,7 +80,7 @@ type retryState struct {
 	failedJoinCount int // Attempts that a directory answered and no server served.
 }
 
-// NewViewer validates options. It sends no request; the first call of Next joins.
+// NewViewer validates options. It sends no request; the first call of ReceiveSegment joins.
 func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if err := validateBaseURLs(options.DirectoryURLs); err != nil {
 		return nil, err
@@ -96,12 +96,12 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	return &Viewer{options: options, stream: stream}, nil
 }
 
-// Next returns the next segment. It follows redirects, waits out refusals and resumes after
+// ReceiveSegment returns the next segment. It follows redirects, waits out refusals and resumes after
 // failures until ctx ends. Its other errors are ErrStreamOffline, ErrBroadcastEnded, ErrClosed
 // and a *Problem for a request that the cluster rejects as invalid or unauthorized.
 //
-// A server frees the slot of a viewer that does not call Next for 10 s.
-func (v *Viewer) Next(ctx context.Context) (Delivery, error) {
+// A server frees the slot of a viewer that does not call ReceiveSegment for 10 s.
+func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
 	for {
 		if err := ctx.Err(); err != nil {
 			return Delivery{}, err
@@ -115,10 +115,10 @@ func (v *Viewer) Next(ctx context.Context) (Delivery, error) {
 	}
 }
 
-// Switch changes the channel: every delivery that Next starts afterwards is of stream. The slot
-// moves on the current server, with no lookup. A blocked Next continues with the new stream; over
-// HTTP/1.1 that costs its connection, while a Switch between calls of Next keeps it.
-func (v *Viewer) Switch(stream string) error {
+// SwitchStream changes the channel: every delivery that ReceiveSegment starts afterwards is of stream. The slot
+// moves on the current server, with no lookup. A blocked ReceiveSegment continues with the new stream; over
+// HTTP/1.1 that costs its connection, while a SwitchStream between calls of ReceiveSegment keeps it.
+func (v *Viewer) SwitchStream(stream string) error {
 	stream, err := api.ParseStreamName(stream)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (v *Viewer) Switch(stream string) error {
 	return nil
 }
 
-// Close frees the viewer's slot and makes Next return ErrClosed. If it fails, the server frees
+// Close frees the viewer's slot and makes ReceiveSegment return ErrClosed. If it fails, the server frees
 // the slot after its idle timeout.
 func (v *Viewer) Close(ctx context.Context) error {
 	v.mu.Lock()
@@ -164,7 +164,7 @@ func (v *Viewer) interruptStep() {
 	}
 }
 
-// beginStep registers cancel for Switch and Close, and applies a pending Switch.
+// beginStep registers cancel for SwitchStream and Close, and applies a pending SwitchStream.
 func (v *Viewer) beginStep(cancel context.CancelCauseFunc) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()

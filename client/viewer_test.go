@@ -25,15 +25,15 @@ func startViewer(t *testing.T, nodes map[string]fakeNode, directories ...string)
 	return viewer, transport
 }
 
-// expectDelivery returns the delivery and the time that Next took.
+// expectDelivery returns the delivery and the time that ReceiveSegment took.
 func expectDelivery(t *testing.T, viewer *Viewer, server string, number uint64) (Delivery, time.Duration) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	startedAt := time.Now()
-	delivery, err := viewer.Next(ctx)
+	delivery, err := viewer.ReceiveSegment(ctx)
 	if err != nil || delivery.Server != server || delivery.Number != number {
-		t.Fatalf("Next = segment %d from %q, %v; expected segment %d from %q", delivery.Number, delivery.Server, err, number, server)
+		t.Fatalf("ReceiveSegment = segment %d from %q, %v; expected segment %d from %q", delivery.Number, delivery.Server, err, number, server)
 	}
 	return delivery, time.Since(startedAt)
 }
@@ -64,8 +64,8 @@ func TestViewerJoinsResumesAndLeaves(t *testing.T) {
 	if method := transport.requests[8].Method; method != http.MethodDelete {
 		t.Errorf("last method = %s, expected DELETE", method)
 	}
-	if _, err := viewer.Next(t.Context()); !errors.Is(err, ErrClosed) {
-		t.Errorf("Next after Close = %v, expected ErrClosed", err)
+	if _, err := viewer.ReceiveSegment(t.Context()); !errors.Is(err, ErrClosed) {
+		t.Errorf("ReceiveSegment after Close = %v, expected ErrClosed", err)
 	}
 }
 
@@ -178,7 +178,7 @@ func TestViewerLimitsItsRequestRate(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				for ctx.Err() == nil {
-					_, _ = viewer.Next(ctx)
+					_, _ = viewer.ReceiveSegment(ctx)
 				}
 				limit := 130
 				if name == "redirect loop" {
@@ -205,8 +205,8 @@ func TestViewerReportsGapAndEnd(t *testing.T) {
 	if delivery, _ := expectDelivery(t, viewer, "a", 10); delivery.Gap != (Gap{7, 9}) || !delivery.Discontinuity {
 		t.Errorf("gap = %v, discontinuity = %v; expected {7 9}, true", delivery.Gap, delivery.Discontinuity)
 	}
-	if _, err := viewer.Next(t.Context()); !errors.Is(err, ErrBroadcastEnded) {
-		t.Errorf("Next = %v, expected ErrBroadcastEnded", err)
+	if _, err := viewer.ReceiveSegment(t.Context()); !errors.Is(err, ErrBroadcastEnded) {
+		t.Errorf("ReceiveSegment = %v, expected ErrBroadcastEnded", err)
 	}
 }
 
@@ -216,7 +216,7 @@ func TestSwitchInterruptsHeldRequest(t *testing.T) {
 			"d": newRedirectingNode("a"), "a": newSequenceNode(serveNextSegment, hangRequest, serveNextSegment),
 		}, "d")
 		expectDelivery(t, viewer, "a", 10)
-		time.AfterFunc(time.Second, func() { _ = viewer.Switch("go") })
+		time.AfterFunc(time.Second, func() { _ = viewer.SwitchStream("go") })
 		if delivery, elapsed := expectDelivery(t, viewer, "a", 10); delivery.Stream != "go" || elapsed != time.Second {
 			t.Errorf("delivery of stream %q after %v, expected go after 1s", delivery.Stream, elapsed)
 		}
@@ -262,7 +262,7 @@ func BenchmarkViewerNext(b *testing.B) {
 	viewer, _ := NewViewer(ViewerOptions{DirectoryURLs: []string{"http://a"}, Stream: "chess", Transport: transport})
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := viewer.Next(b.Context()); err != nil {
+		if _, err := viewer.ReceiveSegment(b.Context()); err != nil {
 			b.Fatal(err)
 		}
 	}

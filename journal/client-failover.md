@@ -9,7 +9,7 @@ millions of times, so a viewer cannot have a goroutine of its own.
 ## Viewer
 
 Servers send headers within 2.5 s, so 2.9 s of silence means failure. That leaves 1.1 s for a lookup
-and a first segment. One `Next` costs 11 allocations and 2.8 µs with a transport that does nothing
+and a first segment. One `ReceiveSegment` costs 11 allocations and 2.8 µs with a transport that does nothing
 (`BenchmarkViewerNext`, one run on a shared machine). Letting the transport enforce the timeout through
 socket deadlines would save only a part of that, and was not built.
 
@@ -24,7 +24,7 @@ abandoned them and retried on cold connections: 247,869 timeouts in 30 s for 10,
 goodput, and no recovery. Now a new viewer starts at 2 s and doubles its timeouts and backoff. Only a
 resume's first two lookups keep 700 ms. `TestViewerJoinsOverloadedCluster` has the case in virtual time.
 
-**Channel switch.** HTTP/1.1 cannot cancel a held request and keep the connection. `Switch` reconnects to
+**Channel switch.** HTTP/1.1 cannot cancel a held request and keep the connection. `SwitchStream` reconnects to
 the same server: join p99 is 232 ms on `raid-from` (measured once, scale 0.005), against a target of
 250 ms and 270 ms for an ordinary join. A second request that wakes the held one would keep the
 congestion window, for an estimated 180 ms. It needs the server's cooperation, and was not built.
@@ -36,5 +36,5 @@ the transport has taken no byte of the body, the same request also goes to the n
 attempt continues. Uploads are idempotent, so both may succeed. `Retry-After` on a 503 applies only to
 the node that sent it; waiting it out everywhere would spend a third of the 3 s.
 
-The backlog is bounded by age rather than by a queue in the client. `Publish` stays synchronous, and an
+The backlog is bounded by age rather than by a queue in the client. `PublishSegment` stays synchronous, and an
 expired segment uses up its index, which the cluster reports to viewers as a discontinuity.

@@ -29,7 +29,7 @@ func (c *checkCommand) Run() error {
 			return fmt.Errorf("history %s: %w", path, err)
 		}
 	}
-	verdict := checker.Check(history.CheckOptions{
+	verdict := checker.CheckPromises(history.CheckOptions{
 		Faults: details.FaultIntervals, ClockError: time.Duration(float64(details.ClockError) * float64(time.Millisecond)),
 	})
 	fmt.Printf("%d violations in %d deliveries, %d acknowledgements and %d fetches\n%s", verdict.ViolationCount,

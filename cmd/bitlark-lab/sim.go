@@ -33,7 +33,7 @@ type simCommand struct {
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
-	policy, err := c.Resolve()
+	policy, err := c.ResolvePolicy()
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		debug.SetGCPercent(simGCPercent)
 		debug.SetMemoryLimit(simMemoryLimitBytes)
 	}
-	result, err := simulator.Simulate(ctx, scenario, simulator.Options{
+	result, err := simulator.SimulateWorkload(ctx, scenario, simulator.Options{
 		Policy: policy, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle,
 		ReportProgress: func(now time.Duration) {
 			if now%simProgressInterval == 0 {

@@ -46,7 +46,7 @@ func broadcastDemo(ctx context.Context, manifest devcluster.Manifest) error {
 	if err != nil {
 		return err
 	}
-	return demo.Broadcast(ctx, manifest.DirectoryURLs, demoStream, key)
+	return demo.BroadcastPattern(ctx, manifest.DirectoryURLs, demoStream, key)
 }
 
 func (c *DevCommand) printInstructions(manifest devcluster.Manifest) {

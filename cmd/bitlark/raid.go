@@ -78,7 +78,7 @@ func (c *RaidCommand) watchStream(ctx context.Context, transport http.RoundTripp
 	defer viewer.Close(context.WithoutCancel(ctx)) // If this fails, the slot expires by itself.
 	arrivedAt := time.Now()
 	for {
-		delivery, err := viewer.Next(ctx)
+		delivery, err := viewer.ReceiveSegment(ctx)
 		if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 			return nil
 		} else if err != nil {

@@ -31,7 +31,7 @@ func (c *SignCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	output := signature.Sign(secrets[0], stream, time.Now().Add(c.ValidFor))
+	output := signature.CreateSignature(secrets[0], stream, time.Now().Add(c.ValidFor))
 	paths := map[string]string{"hls": "/hls/" + stream + "/index.m3u8", "page": "/watch/" + stream, "live": "/v1/streams/" + stream + "/live"}
 	if path, isURL := paths[c.Format]; isURL && len(c.URLs) > 0 {
 		output = strings.TrimSuffix(c.URLs[0], "/") + path + "?" + api.QuerySignature + "=" + output

@@ -50,7 +50,7 @@ func (c *WatchCommand) Run(ctx context.Context) error {
 func (c *WatchCommand) copySegments(ctx context.Context, viewer *client.Viewer, output io.Writer) error {
 	isLive := true
 	for segmentCount := uint(0); c.Count == 0 || segmentCount < c.Count; {
-		delivery, err := viewer.Next(ctx)
+		delivery, err := viewer.ReceiveSegment(ctx)
 		hasEnded := errors.Is(err, client.ErrBroadcastEnded)
 		switch {
 		case errors.Is(err, context.Canceled):

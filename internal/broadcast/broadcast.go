@@ -87,7 +87,7 @@ func publishQueue(ctx context.Context, publisher *client.Publisher, queue <-chan
 			if !isOpen {
 				return nil
 			}
-			number, err := publisher.Publish(ctx, segment)
+			number, err := publisher.PublishSegment(ctx, segment)
 			if err != nil && !errors.Is(err, client.ErrSegmentDropped) {
 				return err
 			}

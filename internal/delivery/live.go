@@ -191,7 +191,7 @@ func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request)
 		api.WriteError(writer, err)
 		return
 	}
-	claims, err := s.options.Signer.Verify(query.Token, time.Now())
+	claims, err := s.options.Signer.VerifyToken(query.Token, time.Now())
 	if errors.Is(err, token.ErrInvalid) {
 		api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "%v", err))
 		return

@@ -106,7 +106,7 @@ func (s *Service) sendRelocated(to cluster.NodeID, viewerID uint64, server clust
 
 // sendMessage may lose message: a move is retried, and a surplus slot expires.
 func (s *Service) sendMessage(to cluster.NodeID, message *deliverypb.SlotMessage) {
-	if !s.messenger.Send(to, message, nil) {
+	if !s.messenger.SendMessage(to, message, nil) {
 		s.metrics.droppedMessages.Inc()
 	}
 }

@@ -93,7 +93,7 @@ func (s *Session) openSlot(httpRequest *http.Request) error {
 
 func (s *Session) identifyViewer() {
 	s.viewer = applicant{kind: placement.ViewerNew, stream: s.request.Stream, region: s.request.Region}
-	claims, err := s.service.options.Signer.Verify(s.request.Token, s.receivedAt)
+	claims, err := s.service.options.Signer.VerifyToken(s.request.Token, s.receivedAt)
 	switch {
 	case err == nil:
 		s.viewer.claims, s.viewer.kind = claims, placement.ViewerDisplaced
@@ -135,7 +135,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 func (s *Service) acquireSlot(ctx context.Context, viewer applicant) (attachment, error) {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
-	source, err := s.options.Hub.Acquire(ctx, viewer.stream)
+	source, err := s.options.Hub.AcquireReplica(ctx, viewer.stream)
 	if err != nil {
 		return attachment{}, fmt.Errorf("acquire replica of stream %s: %w", viewer.stream, err)
 	}
@@ -155,7 +155,7 @@ func (s *Session) SignToken() string {
 
 func (s *Session) signTokenFor(server cluster.NodeID) string {
 	transferTime, transferBytes := s.link.getTrustedSample()
-	return s.service.options.Signer.Sign(token.Claims{
+	return s.service.options.Signer.SignToken(token.Claims{
 		ViewerID:      s.viewer.claims.ViewerID,
 		Stream:        s.request.Stream,
 		Server:        server,

@@ -93,7 +93,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica
 		joined = &audience{stream: viewer.stream, replica: source}
 		t.audiences[viewer.stream] = joined
 	} else {
-		source.Release()
+		source.ReleaseReference()
 	}
 	joined.referenceCount++
 	defer t.releaseAudience(joined)
@@ -202,7 +202,7 @@ func (t *slotTable) leaveAudience(leaving *slot) {
 func (t *slotTable) releaseAudience(released *audience) {
 	if released.referenceCount--; released.referenceCount == 0 {
 		delete(t.audiences, released.stream)
-		released.replica.Release()
+		released.replica.ReleaseReference()
 	}
 }
 

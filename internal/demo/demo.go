@@ -28,8 +28,8 @@ const (
 	firstTimestamp = media.ClockRate
 )
 
-// Broadcast publishes the test pattern until ctx ends, and then ends the broadcast.
-func Broadcast(ctx context.Context, urls []string, stream, key string) error {
+// BroadcastPattern publishes the test pattern until ctx ends, and then ends the broadcast.
+func BroadcastPattern(ctx context.Context, urls []string, stream, key string) error {
 	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: urls, Stream: stream, Key: key, BitrateBps: BitrateBps})
 	if err != nil {
 		return err

@@ -124,7 +124,7 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 		}
 	}
 	if signed := query.Get(api.QueryToken); signed != "" {
-		if claims, err := s.options.Signer.Verify(signed, time.Now()); err == nil {
+		if claims, err := s.options.Signer.VerifyToken(signed, time.Now()); err == nil {
 			route.Kind, route.ViewerID, route.ExcludedServer = placement.ViewerDisplaced, claims.ViewerID, claims.Server
 			route.MayReturn = true
 		}

@@ -82,7 +82,7 @@ func TestRedirectKeepsThePathEscaped(t *testing.T) {
 func TestResumeAvoidsTheServerOfItsToken(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for server, expected := range map[cluster.NodeID]string{"east-server-0": "east-server-1", "east-server-1": "east-server-0"} {
-			signed := f.signer.Sign(token.Claims{ViewerID: 1, Stream: "chess", Server: server, ExpiresAt: time.Now().Add(time.Minute)})
+			signed := f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "chess", Server: server, ExpiresAt: time.Now().Add(time.Minute)})
 			checkMatch(t, f.lookUp(chessURL+"?token="+signed, http.StatusTemporaryRedirect), "http://"+expected+"/.*"+regexp.QuoteMeta(signed))
 		}
 	})
@@ -133,16 +133,16 @@ func TestFullRegionSpillsAndFullClusterRefuses(t *testing.T) {
 func TestUploadFailsOverFromPausedServer(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const path = "/v1/streams/new/broadcasts/b/segments/0"
-		upload := func() string {
+		sendUpload := func() string {
 			return checkMatch(t, f.sendRequest(http.MethodPut, eastURL+path, streamKey, "bytes", http.StatusOK).Body.String(), `(east-server-\d) PUT `+path+" bytes")
 		}
-		first := upload()
-		if second := upload(); second != first {
+		first := sendUpload()
+		if second := sendUpload(); second != first {
 			t.Errorf("uploads of one stream reached %s and %s", first, second)
 		}
 		f.servers[cluster.NodeID(first)].pauseServer(t)
 		startTime := time.Now()
-		if actual := upload(); actual == first || time.Since(startTime) > time.Second {
+		if actual := sendUpload(); actual == first || time.Since(startTime) > time.Second {
 			t.Errorf("upload reached %s after %v while %s is paused", actual, time.Since(startTime), first)
 		}
 	})

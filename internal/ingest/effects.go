@@ -43,14 +43,14 @@ func (s *Service) sendMessage(to cluster.NodeID, message *ingestpb.Message, payl
 	case *ingestpb.Message_Prepare:
 		// The copy on the save connection opens it. The other does not wait behind segment bodies.
 		if messenger = s.saves; len(payload) == 0 {
-			s.control.Send(to, message, nil)
+			s.control.SendMessage(to, message, nil)
 		}
 	case *ingestpb.Message_Fetch, *ingestpb.Message_Fetched:
 		messenger = s.repairs
 	default:
 		messenger = s.control
 	}
-	if !messenger.Send(to, message, payload) {
+	if !messenger.SendMessage(to, message, payload) {
 		s.metrics.droppedMessages.Inc()
 	}
 }
@@ -84,7 +84,7 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 
 // readBody reads an entry from the log, and reports to the node if it is unreadable.
 func (s *Service) readBody(key segmentlog.Key) ([]byte, bool) {
-	stored, err := s.options.Log.Read(key)
+	stored, err := s.options.Log.ReadEntry(key)
 	if err == nil {
 		return stored.Body, true
 	}
@@ -98,7 +98,7 @@ func (s *Service) readBody(key segmentlog.Key) ([]byte, bool) {
 func (e effects) WriteEntry(entry segmentlog.Entry) {
 	s := e.service
 	s.tasks.Go(func() {
-		err := s.options.Log.Append(entry)
+		err := s.options.Log.AppendEntries(entry)
 		if err != nil {
 			s.options.Logger.Error("segment write failed", "stream", entry.Stream, "number", entry.Number, "error", err)
 		}
@@ -106,7 +106,7 @@ func (e effects) WriteEntry(entry segmentlog.Entry) {
 	})
 }
 
-func (e effects) DeleteEntry(key segmentlog.Key) { e.service.options.Log.Delete(key) }
+func (e effects) DeleteEntry(key segmentlog.Key) { e.service.options.Log.DeleteEntry(key) }
 
 func (e effects) ReadRecord(stream string) {
 	s := e.service

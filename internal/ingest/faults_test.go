@@ -120,7 +120,7 @@ func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		ceiling := c.metadata.getRecord(testStream).Ceiling
-		disks := []*memfs.FS{c.servers[0].disk.Crash(nil), c.servers[1].disk.Crash(nil)}
+		disks := []*memfs.FS{c.servers[0].disk.SimulatePowerLoss(nil), c.servers[1].disk.SimulatePowerLoss(nil)}
 		c.servers[0].stop()
 		c.servers[1].stop()
 		c.startServer(0, disks[0])
@@ -151,7 +151,7 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 		expectProblem(t, server.serveRequest(newUpload("a", 5, makeBody("a", 5))), http.StatusConflict, api.ProblemBroadcastEnded)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 		expectProblem(t, server.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
-		returned := c.startServer(backup.index, backup.disk.Restart())
+		returned := c.startServer(backup.index, backup.disk.SimulateRestart())
 		server.expectWindow(t, 4)
 		time.Sleep(10 * time.Second)
 		returned.stop()
@@ -235,7 +235,7 @@ func TestRepairAndFetchesProceedOnASaturatedLink(t *testing.T) {
 		time.Sleep(time.Second)
 		owner.stop()
 		time.Sleep(10 * time.Second)
-		if actual := len(successor.options.Log.List()); actual != 41 {
+		if actual := len(successor.options.Log.ListEntries()); actual != 41 {
 			t.Fatalf("the new backup has %d segments, expected 41", actual)
 		}
 		backup.expectWindow(t, 40)

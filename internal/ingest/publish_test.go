@@ -38,8 +38,8 @@ func TestAnyServerSavesOnTwoRegionsAndRecognizesRetries(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for _, server := range []*testServer{owner, backup} {
 			newest, proof := server.origin.getState()
-			if len(server.options.Log.List()) != 4 || newest.Number != 4 || proof.NewestNumber != 4 || time.Since(proof.ValidAt) > 600*time.Millisecond {
-				t.Fatalf("holder has %d entries, segment %d and proof %+v, expected 4 and a fresh proof", len(server.options.Log.List()), newest.Number, proof)
+			if len(server.options.Log.ListEntries()) != 4 || newest.Number != 4 || proof.NewestNumber != 4 || time.Since(proof.ValidAt) > 600*time.Millisecond {
+				t.Fatalf("holder has %d entries, segment %d and proof %+v, expected 4 and a fresh proof", len(server.options.Log.ListEntries()), newest.Number, proof)
 			}
 		}
 		if actual := owner.GetCopyBps(); actual != testBitrateBps {
@@ -128,7 +128,7 @@ func TestInvalidUploadChangesNothing(t *testing.T) {
 				t.Errorf("%s: response = %d %s, expected %d", name, response.Code, response.Body, testCase.status)
 			}
 		}
-		if record := c.metadata.getRecord(testStream); record.Revision != 0 || len(c.servers[0].options.Log.List()) != 0 {
+		if record := c.metadata.getRecord(testStream); record.Revision != 0 || len(c.servers[0].options.Log.ListEntries()) != 0 {
 			t.Fatalf("record = %+v after invalid uploads, expected none and an empty log", record)
 		}
 		expectProblem(t, c.servers[1].fetchSegment(1), http.StatusNotFound, api.ProblemSegmentNotSaved)

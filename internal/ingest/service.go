@@ -101,7 +101,7 @@ func New(options Options) (*Service, error) {
 		Membership: options.Metadata,
 		Effects:    effects{options.Origin, s},
 		Random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Entries:    options.Log.List(),
+		Entries:    options.Log.ListEntries(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore the window: %w", err)

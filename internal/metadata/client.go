@@ -56,7 +56,7 @@ type Client struct {
 	lastContact atomic.Pointer[time.Time]
 	roster      atomic.Pointer[cluster.Roster]
 	registered  chan struct{} // Closed once the roster has this process.
-	resigned    chan struct{} // Closed by Resign.
+	resigned    chan struct{} // Closed by RevokeLeaseOnExit.
 
 	keys    *keyCache
 	barrier *watchBarrier

@@ -22,9 +22,9 @@ const (
 // ErrDuplicateID indicates that two running processes have one node ID.
 var ErrDuplicateID = errors.New("each node needs an id of its own")
 
-// Resign makes Run revoke the lease when its context ends, so that other nodes see the exit at
+// RevokeLeaseOnExit makes Run revoke the lease when its context ends, so that other nodes see the exit at
 // once. Call it at most once.
-func (c *Client) Resign() { close(c.resigned) }
+func (c *Client) RevokeLeaseOnExit() { close(c.resigned) }
 
 func (c *Client) isRegistered() bool { return notify.IsClosed(c.registered) }
 

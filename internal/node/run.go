@@ -57,7 +57,7 @@ func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver
 		if err := handOver(groupContext); err != nil {
 			return err
 		}
-		m.metadata.Resign()
+		m.metadata.RevokeLeaseOnExit()
 		return errStopped
 	})
 	return group.Wait()

@@ -11,7 +11,7 @@ import (
 )
 
 // Handler receives the events of a Messenger. A call blocks later messages of the same peer.
-// Its methods may call Send and Disconnect, and may keep header and payload.
+// Its methods may call SendMessage and DisconnectPeer, and may keep header and payload.
 type Handler interface {
 	HandleMessage(from cluster.NodeID, header, payload []byte)
 	// HandleDisconnect reports that the session with peer failed to open or has ended, so
@@ -48,10 +48,10 @@ func NewMessenger(network *Network, protocol string, handler Handler) *Messenger
 	}
 }
 
-// Send queues a message for node to, and dials if there is no session. It never blocks. It
+// SendMessage queues a message for node to, and dials if there is no session. It never blocks. It
 // returns false if the queue of to is full or Run has stopped. The payload is not copied and
 // must not change afterwards.
-func (m *Messenger) Send(to cluster.NodeID, header proto.Message, payload []byte) bool {
+func (m *Messenger) SendMessage(to cluster.NodeID, header proto.Message, payload []byte) bool {
 	encoded, err := proto.Marshal(header)
 	if err != nil {
 		m.network.options.Logger.Error("peer message cannot be encoded", "protocol", m.protocol, "error", err)
@@ -66,8 +66,8 @@ func (m *Messenger) Send(to cluster.NodeID, header proto.Message, payload []byte
 	return current != nil && current.enqueueFrame(frame{kind: frameMessage, header: encoded, payload: payload})
 }
 
-// Disconnect ends the session with peer, if there is one, and discards its queue.
-func (m *Messenger) Disconnect(peer cluster.NodeID) {
+// DisconnectPeer ends the session with peer, if there is one, and discards its queue.
+func (m *Messenger) DisconnectPeer(peer cluster.NodeID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if current := m.sessions[peer]; current != nil {

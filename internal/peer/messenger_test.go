@@ -76,8 +76,8 @@ func TestSimultaneousDialsKeepOrder(t *testing.T) {
 		b, receivedByB := startMessenger(t, fabric.NewOptions("b"))
 		payload := bytes.Repeat([]byte("payload"), 3000)
 		for number := range int64(100) {
-			a.Send("b", wrapperspb.Int64(number), payload)
-			b.Send("a", wrapperspb.Int64(number), nil)
+			a.SendMessage("b", wrapperspb.Int64(number), payload)
+			b.SendMessage("a", wrapperspb.Int64(number), nil)
 		}
 		time.Sleep(time.Minute) // Heartbeats keep the session open.
 		receivedByA.checkCounts(t, 100, 0)
@@ -108,13 +108,13 @@ func TestSilentSessionEndsAndReopens(t *testing.T) {
 		fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return lossyConn{connection, &dropping} }
 		a, receivedByA := startMessenger(t, fabric.NewOptions("a"))
 		_, receivedByB := startMessenger(t, fabric.NewOptions("b"))
-		a.Send("b", wrapperspb.Int64(0), nil)
+		a.SendMessage("b", wrapperspb.Int64(0), nil)
 		receivedByB.checkCounts(t, 1, 0)
 		dropping.Store(true)
 		time.Sleep(20 * time.Second)
 		receivedByA.checkCounts(t, 0, 1)
 		dropping.Store(false)
-		a.Send("b", wrapperspb.Int64(1), nil)
+		a.SendMessage("b", wrapperspb.Int64(1), nil)
 		receivedByB.checkCounts(t, 2, 1)
 	})
 }
@@ -145,7 +145,7 @@ func TestOnlyHoldersOfASecretAreAccepted(t *testing.T) {
 					}
 					a, _ := startNode("a", testCase.sender)
 					_, received := startNode("b", testCase.receiver)
-					a.Send("b", wrapperspb.Int64(0), nil)
+					a.SendMessage("b", wrapperspb.Int64(0), nil)
 					time.Sleep(time.Second)
 					received.checkCounts(t, testCase.expectedCount, 0)
 				})

@@ -188,7 +188,7 @@ func (c *testCluster) ReadSegment(_ context.Context, _ string, number uint64) (*
 
 func (c *testCluster) acquireReplica(id cluster.NodeID) *Replica {
 	c.t.Helper()
-	r, err := c.hubs[id].Acquire(c.t.Context(), testStream)
+	r, err := c.hubs[id].AcquireReplica(c.t.Context(), testStream)
 	if err != nil {
 		c.t.Fatal(err)
 	}

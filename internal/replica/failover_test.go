@@ -260,7 +260,7 @@ func TestRandomCommandsAndFaultsConverge(t *testing.T) {
 						return from == id || to == other && carriesSegments
 					})
 				case 4:
-					c.hubs[id].segmentMessenger.Disconnect(c.getReport(id).Source)
+					c.hubs[id].segmentMessenger.DisconnectPeer(c.getReport(id).Source)
 				case 5:
 					if id != location.Backup {
 						c.startEpoch(location.Backup, id)

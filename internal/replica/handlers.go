@@ -103,6 +103,6 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 // HandleDisconnect ends the control session too, because segments may have been lost.
 func (h segmentHandler) HandleDisconnect(peer cluster.NodeID) {
 	if value, found := h.links.Load(peer); found && value.(*link).usesSegments.Load() {
-		h.controlMessenger.Disconnect(peer)
+		h.controlMessenger.DisconnectPeer(peer)
 	}
 }

@@ -55,7 +55,7 @@ type Options struct {
 	Metrics      prometheus.Registerer
 }
 
-// Hub holds the replicas of one server. Only Run, Acquire and Replica.FetchSegment block.
+// Hub holds the replicas of one server. Only Run, AcquireReplica and Replica.FetchSegment block.
 type Hub struct {
 	options          Options
 	metrics          metrics

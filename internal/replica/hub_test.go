@@ -119,7 +119,7 @@ func TestAcquireSharesOneLookupAndKeepsNothingAfterAnError(t *testing.T) {
 		for range 50 {
 			viewers.Go(func() { c.acquireReplica("a") })
 			viewers.Go(func() {
-				if _, err := c.hubs["b"].Acquire(t.Context(), "unknown"); !errors.Is(err, cluster.ErrStreamUnknown) {
+				if _, err := c.hubs["b"].AcquireReplica(t.Context(), "unknown"); !errors.Is(err, cluster.ErrStreamUnknown) {
 					t.Errorf("error = %v, expected %v", err, cluster.ErrStreamUnknown)
 				}
 			})
@@ -137,12 +137,12 @@ func TestUnusedReplicasLingerAndAreFreed(t *testing.T) {
 		c.hubs["a"].HoldReplica(c.getLocation(), nil, time.Second)
 		r := c.startReplica("b", "a")
 		time.Sleep(5 * time.Second)
-		r.Release()
+		r.ReleaseReference()
 		time.Sleep(lingerDuration / 2)
 		assertEqual(t, "replica after a quick return", c.acquireReplica("b"), r)
 		c.assertSource("b", "a")
 
-		r.Release()
+		r.ReleaseReference()
 		time.Sleep(lingerDuration + time.Second)
 		assertEqual(t, "replicas of a and b", countReplicas(c.hubs["a"])+countReplicas(c.hubs["b"]), 0)
 		assertEqual(t, "segments of the removed replica", len(r.GetSnapshot().Segments), 0)

@@ -96,7 +96,7 @@ func (l *link) flushControls() {
 	}
 	l.controls = nil
 	l.hub.metrics.sentBatches.Inc()
-	if !l.hub.controlMessenger.Send(l.peer, batch, nil) {
+	if !l.hub.controlMessenger.SendMessage(l.peer, batch, nil) {
 		l.handleOverflow()
 	}
 }
@@ -105,13 +105,13 @@ func (l *link) flushControls() {
 // would dial only after that subscription has arrived.
 func (l *link) openSegmentConnection() {
 	if !l.usesSegments.Swap(true) {
-		l.hub.segmentMessenger.Send(l.peer, &replicapb.Segment{}, nil)
+		l.hub.segmentMessenger.SendMessage(l.peer, &replicapb.Segment{}, nil)
 	}
 }
 
 func (l *link) sendSegment(stream string, sent *segment.Segment) {
 	l.usesSegments.Store(true)
-	if !l.hub.segmentMessenger.Send(l.peer, encodeSegment(stream, sent, l.getAnchor()), sent.Body) {
+	if !l.hub.segmentMessenger.SendMessage(l.peer, encodeSegment(stream, sent, l.getAnchor()), sent.Body) {
 		l.handleOverflow()
 		return
 	}
@@ -122,6 +122,6 @@ func (l *link) sendSegment(stream string, sent *segment.Segment) {
 // handleOverflow ends all subscriptions with the peer, which then subscribes again or elsewhere.
 func (l *link) handleOverflow() {
 	l.hub.metrics.queueOverflows.Inc()
-	l.hub.segmentMessenger.Disconnect(l.peer)
-	l.hub.controlMessenger.Disconnect(l.peer)
+	l.hub.segmentMessenger.DisconnectPeer(l.peer)
+	l.hub.controlMessenger.DisconnectPeer(l.peer)
 }

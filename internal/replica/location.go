@@ -89,7 +89,7 @@ func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bo
 		return false
 	}
 	if !r.isStarted() {
-		// Acquire returns on this signal, so the snapshot must have the location first.
+		// AcquireReplica returns on this signal, so the snapshot must have the location first.
 		defer close(r.started)
 	} else if location == r.location {
 		return true

@@ -88,9 +88,9 @@ func newReplica(hub *Hub, stream string) *Replica {
 	return r
 }
 
-// Acquire returns a reference to the replica of stream, starting it through the Locator if there
-// is none. It does not wait for a segment. The caller calls Release once.
-func (h *Hub) Acquire(ctx context.Context, stream string) (*Replica, error) {
+// AcquireReplica returns a reference to the replica of stream, starting it through the Locator if there
+// is none. It does not wait for a segment. The caller calls ReleaseReference once.
+func (h *Hub) AcquireReplica(ctx context.Context, stream string) (*Replica, error) {
 	r := h.lockReplica(stream)
 	r.referenceCount++
 	// A new broadcast may have begun since an end, possibly on other servers.
@@ -116,14 +116,14 @@ func (h *Hub) Acquire(ctx context.Context, stream string) (*Replica, error) {
 		err = errHubStopped
 	}
 	if !r.isStarted() {
-		r.Release()
+		r.ReleaseReference()
 		return nil, fmt.Errorf("locate stream %q: %w", stream, err)
 	}
 	return r, nil
 }
 
-// Release ends a reference from Acquire.
-func (r *Replica) Release() {
+// ReleaseReference ends a reference from AcquireReplica.
+func (r *Replica) ReleaseReference() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.referenceCount == 0 {
@@ -157,7 +157,7 @@ func (r *Replica) applyUpdate(update func(r *Replica)) bool {
 	return true
 }
 
-// isStarted is false while a subscription or an Acquire waits for the location. It needs no lock.
+// isStarted is false while a subscription or an AcquireReplica waits for the location. It needs no lock.
 func (r *Replica) isStarted() bool { return notify.IsClosed(r.started) }
 
 func (r *Replica) isInUse(now time.Time) bool {

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// batch is the records that share one sync. Its size is bounded by the blocked Append calls.
+// batch is the records that share one sync. Its size is bounded by the blocked AppendEntries calls.
 type batch struct {
 	records []*record
 	bodies  [][]byte
@@ -18,12 +18,12 @@ type batch struct {
 	err     error
 }
 
-// Append stores entries and returns once they are durable. An entry replaces an earlier one with
+// AppendEntries stores entries and returns once they are durable. An entry replaces an earlier one with
 // the same key. Concurrent calls share one sync.
 //
 // After an error the entries are not readable, but any of them may appear after the next Open.
 // The Log stays usable: the next call writes to a new file.
-func (l *Log) Append(entries ...Entry) error {
+func (l *Log) AppendEntries(entries ...Entry) error {
 	records := make([]*record, len(entries))
 	for index, entry := range entries {
 		if err := validateEntry(entry); err != nil {

@@ -29,12 +29,12 @@ func BenchmarkAppend(b *testing.B) {
 				appenders.Go(func() {
 					entry := template
 					entry.Number = uint64(index + retainedEntryCount)
-					if err := log.Append(entry); err != nil {
+					if err := log.AppendEntries(entry); err != nil {
 						b.Error(err)
 					}
 					latencies[index] = time.Since(scheduledAt)
 					entry.Number -= retainedEntryCount
-					log.Delete(entry.Key)
+					log.DeleteEntry(entry.Key)
 				})
 			}
 			appenders.Wait()

@@ -23,7 +23,7 @@ func TestFlippedBitLosesOnlyItsEntry(t *testing.T) {
 		for _, log := range []*segmentlog.Log{running, openMemoryLog(t, disk.CloneDurable())} {
 			var lost []segmentlog.Entry
 			for _, expected := range entries {
-				actual, err := log.Read(expected.Key)
+				actual, err := log.ReadEntry(expected.Key)
 				if errors.Is(err, segmentlog.ErrCorrupt) || errors.Is(err, segmentlog.ErrNotFound) {
 					lost = append(lost, expected)
 				} else if !isSameEntry(actual, expected) {
@@ -47,7 +47,7 @@ func TestRecordInsideBodyIsNeverRecovered(t *testing.T) {
 	disk := memfs.New()
 	appendEntries(t, openMemoryLog(t, disk), carrier, makeEntry(2, 10))
 	disk.FlipBit(0)
-	assertEntries(t, openMemoryLog(t, disk.Crash(nil)), makeEntry(2, 10))
+	assertEntries(t, openMemoryLog(t, disk.SimulatePowerLoss(nil)), makeEntry(2, 10))
 }
 
 func TestFullDiskKeepsEntriesAndRecovers(t *testing.T) {
@@ -57,7 +57,7 @@ func TestFullDiskKeepsEntriesAndRecovers(t *testing.T) {
 	appendEntries(t, log, makeEntry(1, 1000), makeEntry(2, 1000))
 	usedBytes := disk.GetUsedBytes()
 	for range 10 {
-		assertError(t, log.Append(makeEntry(3, 1000)), syscall.ENOSPC)
+		assertError(t, log.AppendEntries(makeEntry(3, 1000)), syscall.ENOSPC)
 	}
 	if names, _ := disk.ListFiles(memoryDirectory); len(names) != 1 || disk.GetUsedBytes() != usedBytes {
 		t.Fatalf("failed appends left files %v with %d bytes, expected 1 file with %d", names, disk.GetUsedBytes(), usedBytes)
@@ -65,11 +65,11 @@ func TestFullDiskKeepsEntriesAndRecovers(t *testing.T) {
 	assertEntries(t, log, makeEntry(1, 1000), makeEntry(2, 1000))
 	assertEntries(t, openMemoryLog(t, disk.CloneDurable()), makeEntry(1, 1000), makeEntry(2, 1000))
 
-	log.Delete(makeEntry(1, 0).Key)
-	log.Delete(makeEntry(2, 0).Key)
+	log.DeleteEntry(makeEntry(1, 0).Key)
+	log.DeleteEntry(makeEntry(2, 0).Key)
 	log.WaitForRemovals()
 	appendEntries(t, log, makeEntry(3, 1000))
-	assertEntries(t, openMemoryLog(t, disk.Crash(nil)), makeEntry(3, 1000))
+	assertEntries(t, openMemoryLog(t, disk.SimulatePowerLoss(nil)), makeEntry(3, 1000))
 }
 
 func failOperation(disk *memfs.FS, failed memfs.Operation) {
@@ -86,11 +86,11 @@ func TestFailedSyncIsNotRecoveredFromPageCache(t *testing.T) {
 	log := openMemoryLog(t, disk)
 	appendEntries(t, log, makeEntry(1, 100))
 	failOperation(disk, memfs.OperationSync)
-	assertError(t, log.Append(makeEntry(2, 100)), syscall.EIO)
+	assertError(t, log.AppendEntries(makeEntry(2, 100)), syscall.EIO)
 	disk.SetFault(nil)
 	appendEntries(t, log, makeEntry(3, 100))
 	assertEntries(t, log, makeEntry(1, 100), makeEntry(3, 100))
-	assertEntries(t, openMemoryLog(t, disk.Restart()), makeEntry(1, 100), makeEntry(3, 100))
+	assertEntries(t, openMemoryLog(t, disk.SimulateRestart()), makeEntry(1, 100), makeEntry(3, 100))
 }
 
 func TestOpenMakesUnsyncedEntriesDurable(t *testing.T) {
@@ -98,19 +98,19 @@ func TestOpenMakesUnsyncedEntriesDurable(t *testing.T) {
 	var restarted *memfs.FS
 	disk.SetFault(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationSync {
-			restarted = disk.Restart()
+			restarted = disk.SimulateRestart()
 		}
 		return nil
 	})
-	assertError(t, openMemoryLog(t, disk).Append(makeEntry(1, 100)), memfs.ErrCrashed)
+	assertError(t, openMemoryLog(t, disk).AppendEntries(makeEntry(1, 100)), memfs.ErrCrashed)
 	assertEntries(t, openMemoryLog(t, restarted), makeEntry(1, 100))
-	assertEntries(t, openMemoryLog(t, restarted.Crash(nil)), makeEntry(1, 100))
+	assertEntries(t, openMemoryLog(t, restarted.SimulatePowerLoss(nil)), makeEntry(1, 100))
 }
 
 func TestReadErrorDuringOpenRemovesNothing(t *testing.T) {
 	disk := memfs.New()
 	appendEntries(t, openMemoryLog(t, disk), makeEntry(1, 100))
-	disk = disk.Restart()
+	disk = disk.SimulateRestart()
 	failOperation(disk, memfs.OperationRead)
 	_, err := segmentlog.Open(memoryDirectory, segmentlog.Options{FS: disk})
 	assertError(t, err, syscall.EIO)
@@ -120,7 +120,7 @@ func TestReadErrorDuringOpenRemovesNothing(t *testing.T) {
 
 // crashModel tracks the contents that each key may have.
 type crashModel struct {
-	// confirmed keys must be readable, with the confirmed content or one from a later failed Append.
+	// confirmed keys must be readable, with the confirmed content or one from a later failed AppendEntries.
 	confirmed map[segmentlog.Key][]segmentlog.Entry
 	attempted map[segmentlog.Key][]segmentlog.Entry
 }
@@ -129,7 +129,7 @@ func (m crashModel) applyRandomOperation(log *segmentlog.Log, random *rand.Rand)
 	const keyCount = 12
 	if random.IntN(5) == 0 {
 		key := makeEntry(random.Uint64N(keyCount), 0).Key
-		log.Delete(key)
+		log.DeleteEntry(key)
 		log.WaitForRemovals()
 		delete(m.confirmed, key)
 		return
@@ -138,7 +138,7 @@ func (m crashModel) applyRandomOperation(log *segmentlog.Log, random *rand.Rand)
 	for range 1 + random.IntN(3) {
 		entries = append(entries, makeEntry(random.Uint64N(keyCount), random.IntN(200)))
 	}
-	err := log.Append(entries...)
+	err := log.AppendEntries(entries...)
 	for _, entry := range entries {
 		m.attempted[entry.Key] = append(m.attempted[entry.Key], entry)
 		if err == nil {
@@ -152,7 +152,7 @@ func (m crashModel) applyRandomOperation(log *segmentlog.Log, random *rand.Rand)
 func (m crashModel) assertRecovered(t *testing.T, log *segmentlog.Log, seed uint64) {
 	t.Helper()
 	assertOneOf := func(key segmentlog.Key, allowed []segmentlog.Entry) {
-		actual, err := log.Read(key)
+		actual, err := log.ReadEntry(key)
 		if !slices.ContainsFunc(allowed, func(entry segmentlog.Entry) bool { return isSameEntry(entry, actual) }) {
 			t.Fatalf("seed %d: Read(%v) returned none of the %d allowed contents, error %v", seed, key, len(allowed), err)
 		}
@@ -160,7 +160,7 @@ func (m crashModel) assertRecovered(t *testing.T, log *segmentlog.Log, seed uint
 	for key, allowed := range m.confirmed {
 		assertOneOf(key, allowed)
 	}
-	for _, listed := range log.List() {
+	for _, listed := range log.ListEntries() {
 		assertOneOf(listed.Key, m.attempted[listed.Key])
 	}
 }
@@ -178,15 +178,15 @@ func TestConfirmedEntriesSurviveRandomCrashes(t *testing.T) {
 				switch draw := random.IntN(100); {
 				case nextDisk != disk:
 				case draw < 4:
-					nextDisk = disk.Crash(random)
+					nextDisk = disk.SimulatePowerLoss(random)
 				case draw < 6:
-					nextDisk = disk.Restart()
+					nextDisk = disk.SimulateRestart()
 				// A failed truncation after a failed sync is outside the guarantee in docs/storage.md.
 				case draw < 10 && operation != memfs.OperationTruncate:
 					return syscall.EIO
 				}
 				if operation == memfs.OperationTruncate && nextDisk != disk {
-					nextDisk = nextDisk.Crash(random)
+					nextDisk = nextDisk.SimulatePowerLoss(random)
 				}
 				return nil
 			})

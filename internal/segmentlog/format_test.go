@@ -53,7 +53,7 @@ func TestAppendWritesFormat1(t *testing.T) {
 	directory := t.TempDir()
 	log := openLog(t, directory, segmentlog.Options{})
 	entries := listGoldenEntries()
-	assertError(t, errors.Join(log.Append(entries[:2]...), log.Append(entries[2])), nil)
+	assertError(t, errors.Join(log.AppendEntries(entries[:2]...), log.AppendEntries(entries[2])), nil)
 
 	paths, err := filepath.Glob(filepath.Join(directory, "0000000000000001-*.v1.log"))
 	if err != nil || len(paths) != 1 {
@@ -95,7 +95,7 @@ func FuzzRecovery(f *testing.F) {
 		for _, expected := range listGoldenEntries() {
 			end := start + 42 + len(expected.Stream) + len(expected.Metadata) + len(expected.Body)
 			untouched := end <= len(content) && bytes.Equal(content[start:end], golden[start:end])
-			actual, err := log.Read(expected.Key)
+			actual, err := log.ReadEntry(expected.Key)
 			if (untouched || err == nil) && !isSameEntry(actual, expected) {
 				t.Fatalf("Read(%v) returned other content or error %v; untouched = %t", expected.Key, err, untouched)
 			}

@@ -41,7 +41,7 @@ type Log struct {
 	metrics   metrics
 	removals  sync.WaitGroup // Started with mu held and closed false.
 
-	// Owned by the Append call that set committing.
+	// Owned by the AppendEntries call that set committing.
 	writeBuffer  *bufio.Writer
 	lastSequence uint64
 
@@ -103,8 +103,8 @@ func Open(directory string, options Options) (*Log, error) {
 	return l, nil
 }
 
-// Read returns the entry with key, or ErrNotFound or ErrCorrupt. The caller owns the slices.
-func (l *Log) Read(key Key) (Entry, error) {
+// ReadEntry returns the entry with key, or ErrNotFound or ErrCorrupt. The caller owns the slices.
+func (l *Log) ReadEntry(key Key) (Entry, error) {
 	var failed *record
 	var readErr error
 	for {
@@ -164,8 +164,8 @@ func (l *Log) countDamage(file *logFile, offset int64) {
 	l.options.Logger.Warn("segment log record is damaged or incomplete", "path", file.path, "offset", offset)
 }
 
-// GetDamageCount returns the number of damaged records that Open and Read have found. Adjacent
-// damaged headers count once. An Append that a crash interrupted counts too, because recovery
+// GetDamageCount returns the number of damaged records that Open and ReadEntry have found. Adjacent
+// damaged headers count once. An AppendEntries that a crash interrupted counts too, because recovery
 // cannot distinguish it from damage to the last confirmed records.
 func (l *Log) GetDamageCount() int {
 	l.mu.Lock()
@@ -173,9 +173,9 @@ func (l *Log) GetDamageCount() int {
 	return l.damageCount
 }
 
-// List returns all entries without bodies, ascending by stream, epoch and number. Read can still
+// ListEntries returns all entries without bodies, ascending by stream, epoch and number. ReadEntry can still
 // return ErrCorrupt for a listed entry.
-func (l *Log) List() []Entry {
+func (l *Log) ListEntries() []Entry {
 	l.mu.Lock()
 	entries := make([]Entry, 0, len(l.records))
 	for key, indexed := range l.records {
@@ -188,10 +188,10 @@ func (l *Log) List() []Entry {
 	return entries
 }
 
-// Delete removes the entry with key, and then in the background its file if no other entry remains
+// DeleteEntry removes the entry with key, and then in the background its file if no other entry remains
 // in it. It never waits for the disk, and is not durable: the entry, or one that it replaced, may
 // appear after the next Open.
-func (l *Log) Delete(key Key) {
+func (l *Log) DeleteEntry(key Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	deleted := l.records[key]

@@ -48,7 +48,7 @@ func makeEntry(number uint64, bodySize int) segmentlog.Entry {
 func appendEntries(t testing.TB, log *segmentlog.Log, entries ...segmentlog.Entry) {
 	t.Helper()
 	for _, entry := range entries {
-		if err := log.Append(entry); err != nil {
+		if err := log.AppendEntries(entry); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -58,18 +58,18 @@ func isSameEntry(a, b segmentlog.Entry) bool {
 	return a.Key == b.Key && bytes.Equal(a.Metadata, b.Metadata) && bytes.Equal(a.Body, b.Body)
 }
 
-// assertEntries checks that log holds exactly the expected entries, which are in List order.
+// assertEntries checks that log holds exactly the expected entries, which are in ListEntries order.
 func assertEntries(t testing.TB, log *segmentlog.Log, expected ...segmentlog.Entry) {
 	t.Helper()
-	listed := log.List()
+	listed := log.ListEntries()
 	if len(listed) != len(expected) {
-		t.Fatalf("List returned %d entries, expected %d", len(listed), len(expected))
+		t.Fatalf("ListEntries returned %d entries, expected %d", len(listed), len(expected))
 	}
 	for index, entry := range expected {
 		if !isSameEntry(listed[index], segmentlog.Entry{Key: entry.Key, Metadata: entry.Metadata}) {
 			t.Fatalf("List()[%d] = %v, expected %v without a body", index, listed[index], entry.Key)
 		}
-		if actual, err := log.Read(entry.Key); err != nil || !isSameEntry(actual, entry) {
+		if actual, err := log.ReadEntry(entry.Key); err != nil || !isSameEntry(actual, entry) {
 			t.Fatalf("Read(%v) returned other content or error %v", entry.Key, err)
 		}
 	}
@@ -91,11 +91,11 @@ func TestEntriesSurviveReopenOnDisk(t *testing.T) {
 	if err := errors.Join(log.Close(), os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	assertError(t, log.Append(expected[0]), segmentlog.ErrClosed)
+	assertError(t, log.AppendEntries(expected[0]), segmentlog.ErrClosed)
 
 	reopened := openLog(t, directory, segmentlog.Options{})
 	assertEntries(t, reopened, expected...)
-	_, err := reopened.Read(makeEntry(4, 0).Key)
+	_, err := reopened.ReadEntry(makeEntry(4, 0).Key)
 	assertError(t, err, segmentlog.ErrNotFound)
 	if actual := reopened.GetDamageCount(); actual != 0 {
 		t.Fatalf("damage count = %d, expected 0", actual)
@@ -118,7 +118,7 @@ func TestInvalidEntryRejectsWholeAppend(t *testing.T) {
 		{Key: segmentlog.Key{Stream: string(make([]byte, segmentlog.MaxStreamBytes+1))}},
 		{Key: segmentlog.Key{Stream: "alpha"}, Metadata: make([]byte, segmentlog.MaxMetadataBytes+1)},
 	} {
-		assertError(t, log.Append(makeEntry(1, 10), invalid), segmentlog.ErrInvalidEntry)
+		assertError(t, log.AppendEntries(makeEntry(1, 10), invalid), segmentlog.ErrInvalidEntry)
 	}
 	assertEntries(t, log)
 }
@@ -141,7 +141,7 @@ func TestConcurrentAppendsShareOneSync(t *testing.T) {
 			entry := makeEntry(number, 100)
 			expected = append(expected, entry)
 			appenders.Go(func() {
-				if err := log.Append(entry); err != nil {
+				if err := log.AppendEntries(entry); err != nil {
 					t.Error(err)
 				}
 			})
@@ -150,7 +150,7 @@ func TestConcurrentAppendsShareOneSync(t *testing.T) {
 		if actual := syncCount.Load(); actual > 2 {
 			t.Fatalf("100 concurrent appends used %d syncs, expected at most 2", actual)
 		}
-		assertEntries(t, openMemoryLog(t, disk.Crash(nil)), expected...)
+		assertEntries(t, openMemoryLog(t, disk.SimulatePowerLoss(nil)), expected...)
 	})
 }
 
@@ -167,21 +167,21 @@ func TestExpiryFreesTheDisk(t *testing.T) {
 				log := openLog(t, memoryDirectory, options)
 				for number := range uint64(4 * windowEntryCount) {
 					appendEntries(t, log, makeEntry(number, bodySize))
-					log.Delete(makeEntry(number-windowEntryCount, 0).Key)
+					log.DeleteEntry(makeEntry(number-windowEntryCount, 0).Key)
 					time.Sleep(appendInterval)
 					if actual, limit := disk.GetUsedBytes(), int64(windowEntryCount*bodySize*6/5); actual > limit {
 						t.Fatalf("disk holds %d bytes after entry %d, expected at most %d", actual, number, limit)
 					}
 				}
-				for _, entry := range log.List() {
-					log.Delete(entry.Key)
+				for _, entry := range log.ListEntries() {
+					log.DeleteEntry(entry.Key)
 				}
 				log.WaitForRemovals()
 				if actual := disk.GetUsedBytes(); actual != 0 {
 					t.Fatalf("disk holds %d bytes without entries, expected 0", actual)
 				}
 				appendEntries(t, log, makeEntry(1, 10))
-				assertEntries(t, openMemoryLog(t, disk.Crash(nil)), makeEntry(1, 10))
+				assertEntries(t, openMemoryLog(t, disk.SimulatePowerLoss(nil)), makeEntry(1, 10))
 			})
 		})
 	}
@@ -194,12 +194,12 @@ func TestReadDuringFileRemovalIsNotDamage(t *testing.T) {
 	appendEntries(t, log, entry)
 	disk.SetFault(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationRead {
-			log.Delete(entry.Key)
+			log.DeleteEntry(entry.Key)
 			log.WaitForRemovals()
 		}
 		return nil
 	})
-	_, err := log.Read(entry.Key)
+	_, err := log.ReadEntry(entry.Key)
 	assertError(t, err, segmentlog.ErrNotFound)
 	if actual := log.GetDamageCount(); actual != 0 {
 		t.Fatalf("damage count = %d, expected 0", actual)

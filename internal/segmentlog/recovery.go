@@ -130,7 +130,7 @@ func findMarker(file *logFile, start int64) (int64, error) {
 }
 
 // dropTornRecords verifies the bodies of the last batch, the only one that a crash can have torn.
-// A torn record must not replace a confirmed record with the same key. Read verifies the others.
+// A torn record must not replace a confirmed record with the same key. ReadEntry verifies the others.
 func (l *Log) dropTornRecords(records []*record) ([]*record, error) {
 	lastBatchIndex := 0
 	for index, scanned := range records {

@@ -17,15 +17,15 @@ import (
 	"bitlark.example/bitlark/internal/credentials"
 )
 
-// Sign returns the value of api.QuerySignature that permits watching stream until expiresAt:
+// CreateSignature returns the value of api.QuerySignature that permits watching stream until expiresAt:
 // the Unix time, a hyphen, and the hexadecimal HMAC-SHA256 of "STREAM:TIME".
-func Sign(secret []byte, stream string, expiresAt time.Time) string {
+func CreateSignature(secret []byte, stream string, expiresAt time.Time) string {
 	expiry := strconv.FormatInt(expiresAt.Unix(), 10)
 	return expiry + "-" + hex.EncodeToString(credentials.ComputeMAC(secret, []byte(stream+":"+expiry)))
 }
 
-// Verify returns nil if one of secrets has made signature for stream, and it has not expired.
-func Verify(secrets credentials.Secrets, stream, signature string, now time.Time) error {
+// VerifySignature returns nil if one of secrets has made signature for stream, and it has not expired.
+func VerifySignature(secrets credentials.Secrets, stream, signature string, now time.Time) error {
 	if signature == "" {
 		return errors.New("the request has no signature")
 	}
@@ -33,7 +33,7 @@ func Verify(secrets credentials.Secrets, stream, signature string, now time.Time
 	seconds, err := strconv.ParseInt(expiry, 10, 64)
 	expiresAt := time.Unix(seconds, 0)
 	isAuthentic := func(secret []byte) bool {
-		return hmac.Equal([]byte(signature), []byte(Sign(secret, stream, expiresAt)))
+		return hmac.Equal([]byte(signature), []byte(CreateSignature(secret, stream, expiresAt)))
 	}
 	if err != nil || !slices.ContainsFunc(secrets, isAuthentic) {
 		return errors.New("the signature is not valid for it")
@@ -55,7 +55,7 @@ func NewGuard(secrets credentials.Secrets, patterns []string, next http.Handler)
 			return isMatch
 		})
 		if err == nil && isPrivate {
-			if cause := Verify(secrets, stream, getSignature(request), time.Now()); cause != nil {
+			if cause := VerifySignature(secrets, stream, getSignature(request), time.Now()); cause != nil {
 				err = api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "stream %s is private, and %v", stream, cause)
 			}
 		}

@@ -15,7 +15,7 @@ const testSecret = "0123456789abcdef"
 func TestSignMatchesTheDocumentedFormula(t *testing.T) {
 	// printf paid-1:2000000000 | openssl dgst -sha256 -hmac 0123456789abcdef
 	const expected = "2000000000-a70c905e57d5a3a9757aa2f7b764551eafb2e55e1e719b9a3a848514bb1c11a0"
-	if actual := Sign([]byte(testSecret), "paid-1", time.Unix(2000000000, 0)); actual != expected {
+	if actual := CreateSignature([]byte(testSecret), "paid-1", time.Unix(2000000000, 0)); actual != expected {
 		t.Errorf("signature = %s, expected %s", actual, expected)
 	}
 }
@@ -24,9 +24,9 @@ func TestGuard(t *testing.T) {
 	guard := NewGuard(credentials.Secrets{[]byte("newer secret"), []byte(testSecret)}, []string{"paid-*"}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	later := time.Now().Add(time.Hour)
 	signatures := strings.NewReplacer(
-		"VALID", Sign([]byte(testSecret), "paid-1", later),
-		"EXPIRED", Sign([]byte(testSecret), "paid-1", time.Now()),
-		"FOREIGN", Sign([]byte("unknown secret"), "paid-1", later))
+		"VALID", CreateSignature([]byte(testSecret), "paid-1", later),
+		"EXPIRED", CreateSignature([]byte(testSecret), "paid-1", time.Now()),
+		"FOREIGN", CreateSignature([]byte("unknown secret"), "paid-1", later))
 	for route, expected := range map[string]int{
 		"GET /v1/streams/free/live":                         http.StatusOK,
 		"PUT /ingest/paid-1/key/index0.ts":                  http.StatusOK,
@@ -52,12 +52,12 @@ func TestGuard(t *testing.T) {
 
 func FuzzVerifyAcceptsOnlyTheSignedValue(f *testing.F) {
 	now := time.Unix(1900000000, 0)
-	valid := Sign([]byte(testSecret), "paid-1", now.Add(time.Hour))
+	valid := CreateSignature([]byte(testSecret), "paid-1", now.Add(time.Hour))
 	for _, seed := range []string{valid, "+" + valid, "0" + valid, strings.ToUpper(valid), "-", "99999999999999999999-"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, signature string) {
-		if err := Verify(credentials.Secrets{[]byte(testSecret)}, "paid-1", signature, now); (err == nil) != (signature == valid) {
+		if err := VerifySignature(credentials.Secrets{[]byte(testSecret)}, "paid-1", signature, now); (err == nil) != (signature == valid) {
 			t.Errorf("Verify(%q) = %v", signature, err)
 		}
 	})

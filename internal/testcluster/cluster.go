@@ -80,7 +80,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.dev, err = subprocess.StartProcess(argv, devcluster.GetLogPath(c.DataDirectory, "dev"))
 	c.checkError(err)
 	t.Cleanup(func() {
-		c.Stop()
+		c.StopCluster()
 		c.allocator.Close()
 		c.checkLogs()
 	})
@@ -98,8 +98,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-// Stop stops every node and keeps the data.
-func (c *Cluster) Stop() {
+// StopCluster stops every node and keeps the data.
+func (c *Cluster) StopCluster() {
 	c.mu.Lock()
 	processes := []*subprocess.Process{c.dev}
 	for _, process := range c.restarted {

@@ -88,8 +88,8 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 	return signer, nil
 }
 
-// Sign returns the token for claims. It needs no escaping in a URL path or query.
-func (s *Signer) Sign(claims Claims) string {
+// SignToken returns the token for claims. It needs no escaping in a URL path or query.
+func (s *Signer) SignToken(claims Claims) string {
 	payload := make([]byte, 0, 160)
 	payload = append(payload, formatVersion)
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
@@ -103,9 +103,9 @@ func (s *Signer) Sign(claims Claims) string {
 	return base64.RawURLEncoding.EncodeToString(append(payload, signature[:]...))
 }
 
-// Verify returns the claims of token. With ErrExpired the claims are still returned: they are
+// VerifyToken returns the claims of token. With ErrExpired the claims are still returned: they are
 // authentic, and identify a slot that is in use even if a wall clock has been stepped.
-func (s *Signer) Verify(token string, now time.Time) (Claims, error) {
+func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 	if len(token) > maxTokenLength || strings.ContainsAny(token, "\r\n") {
 		return Claims{}, ErrInvalid
 	}

@@ -26,7 +26,7 @@ func newTestClaims() Claims {
 func TestVerifyReturnsClaims(t *testing.T) {
 	signer, expected := newTestSigner(t, "secret"), newTestClaims()
 	for age, expectedErr := range map[time.Duration]error{0: nil, time.Second: ErrExpired} {
-		actual, err := signer.Verify(signer.Sign(expected), expected.ExpiresAt.Add(age))
+		actual, err := signer.VerifyToken(signer.SignToken(expected), expected.ExpiresAt.Add(age))
 		if actual != expected || !errors.Is(err, expectedErr) {
 			t.Errorf("Verify %v after expiry = %+v, %v; expected %+v, %v", age, actual, err, expected, expectedErr)
 		}
@@ -35,10 +35,10 @@ func TestVerifyReturnsClaims(t *testing.T) {
 
 func TestSecretRotation(t *testing.T) {
 	oldSigner, rotatingSigner, claims := newTestSigner(t, "old"), newTestSigner(t, "new", "old"), newTestClaims()
-	if _, err := rotatingSigner.Verify(oldSigner.Sign(claims), claims.ExpiresAt); err != nil {
+	if _, err := rotatingSigner.VerifyToken(oldSigner.SignToken(claims), claims.ExpiresAt); err != nil {
 		t.Errorf("token of the second secret: %v", err)
 	}
-	if _, err := oldSigner.Verify(rotatingSigner.Sign(claims), claims.ExpiresAt); !errors.Is(err, ErrInvalid) {
+	if _, err := oldSigner.VerifyToken(rotatingSigner.SignToken(claims), claims.ExpiresAt); !errors.Is(err, ErrInvalid) {
 		t.Errorf("token of an unknown secret: error = %v, expected ErrInvalid", err)
 	}
 }
@@ -53,14 +53,14 @@ func TestNewSignerRejectsMissingSecret(t *testing.T) {
 
 func FuzzVerifyAcceptsOnlySignedToken(f *testing.F) {
 	signer, claims := newTestSigner(f, "secret"), newTestClaims()
-	signed := signer.Sign(claims)
+	signed := signer.SignToken(claims)
 	f.Add(signed + "\n")
 	for index := range signed {
 		f.Add(signed[:index])
 		f.Add(signed[:index] + string(signed[index]^1) + signed[index+1:])
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if _, err := signer.Verify(text, claims.ExpiresAt); text != signed && !errors.Is(err, ErrInvalid) {
+		if _, err := signer.VerifyToken(text, claims.ExpiresAt); text != signed && !errors.Is(err, ErrInvalid) {
 			t.Errorf("Verify(%q) error = %v, expected ErrInvalid", text, err)
 		}
 	})
@@ -70,7 +70,7 @@ func BenchmarkSignAndVerify(b *testing.B) {
 	signer, claims := newTestSigner(b, "secret"), newTestClaims()
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := signer.Verify(signer.Sign(claims), claims.ExpiresAt); err != nil {
+		if _, err := signer.VerifyToken(signer.SignToken(claims), claims.ExpiresAt); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -67,7 +67,7 @@ func startDemoWithHistory(t *testing.T, c *testcluster.Cluster, stream string, h
 			if dueAt = dueAt.Add(segment.Duration); !timing.SleepFor(ctx, time.Until(dueAt)) {
 				return io.EOF
 			}
-			_, err := publisher.Publish(ctx, client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS})
+			_, err := publisher.PublishSegment(ctx, client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS})
 			return err
 		})
 		if ctx.Err() != nil {

@@ -60,7 +60,7 @@ func runShortBroadcast(ctx context.Context, c *testcluster.Cluster, stream strin
 	}
 	for index := range churnSegmentCount {
 		nextSegment := time.After(churnSegmentDuration)
-		if _, err := publisher.Publish(ctx, client.Segment{Body: make([]byte, 10_000), Duration: churnSegmentDuration}); err != nil {
+		if _, err := publisher.PublishSegment(ctx, client.Segment{Body: make([]byte, 10_000), Duration: churnSegmentDuration}); err != nil {
 			return fmt.Errorf("publish %s: %w", stream, err)
 		}
 		urls := c.DirectoryURLs[index/2:][:1]
@@ -68,7 +68,7 @@ func runShortBroadcast(ctx context.Context, c *testcluster.Cluster, stream strin
 		if err != nil {
 			return err
 		}
-		if _, err = viewer.Next(ctx); err == nil && index%2 == 0 {
+		if _, err = viewer.ReceiveSegment(ctx); err == nil && index%2 == 0 {
 			err = viewer.Close(ctx)
 		}
 		if err != nil {
@@ -79,7 +79,7 @@ func runShortBroadcast(ctx context.Context, c *testcluster.Cluster, stream strin
 			if err != nil {
 				return err
 			}
-			if _, err := unknown.Next(ctx); !errors.Is(err, client.ErrStreamOffline) {
+			if _, err := unknown.ReceiveSegment(ctx); !errors.Is(err, client.ErrStreamOffline) {
 				return errors.Join(errors.New("lookup of an unknown name did not report an offline stream"), err)
 			}
 		}

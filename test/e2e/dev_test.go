@@ -29,7 +29,7 @@ func TestDevRunsEveryNodeAndStopsThem(t *testing.T) {
 		t.Errorf("second cluster on one data-dir = %v, %q; expected an error that it is in use", err, output)
 	}
 	c.SignalNode("server-0-0", syscall.SIGSTOP)
-	c.Stop()
+	c.StopCluster()
 	for _, node := range c.Nodes {
 		if syscall.Kill(node.PID, 0) == nil {
 			t.Errorf("node %s is running after the cluster has stopped", node.ID)

@@ -45,7 +45,7 @@ func BenchmarkIngestLoad(b *testing.B) {
 
 func measureIngestLoad(b *testing.B, streamCount int) {
 	c := testcluster.Start(b, testcluster.Options{ServersPerRegion: 1})
-	defer c.Stop()
+	defer c.StopCluster()
 	servers := c.ListNodes(cluster.RoleServer, cluster.AllRegions)
 	sumMetric := func(name string) (sum float64) {
 		for _, server := range servers {

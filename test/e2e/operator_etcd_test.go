@@ -26,7 +26,7 @@ func publishTexts(t *testing.T, c *testcluster.Cluster, stream, key string, bodi
 		t.Fatal(err)
 	}
 	for _, body := range bodies {
-		if number, err = publisher.Publish(t.Context(), client.Segment{Body: []byte(body)}); err != nil {
+		if number, err = publisher.PublishSegment(t.Context(), client.Segment{Body: []byte(body)}); err != nil {
 			t.Fatal(err)
 		}
 	}

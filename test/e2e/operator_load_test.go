@@ -60,7 +60,7 @@ func (l *checkedLoad) startPublisher(options client.PublisherOptions) {
 		for dueAt := time.Now(); timing.SleepFor(ctx, time.Until(dueAt)); dueAt = dueAt.Add(checkedSegmentDuration) {
 			body, startedAt := make([]byte, 20_000), time.Now()
 			rand.Read(body)
-			number, err := publisher.Publish(ctx, client.Segment{Body: body, Duration: checkedSegmentDuration})
+			number, err := publisher.PublishSegment(ctx, client.Segment{Body: body, Duration: checkedSegmentDuration})
 			if err == nil {
 				saved.appendEvent(acknowledgement{number, sha256.Sum256(body), startedAt, time.Now()})
 			} else if ctx.Err() == nil {
@@ -86,7 +86,7 @@ func (l *checkedLoad) startViewer(options client.ViewerOptions) {
 	l.deliveries = append(l.deliveries, servers)
 	stop := peertest.StartService(l.t, func(ctx context.Context) error {
 		for ctx.Err() == nil {
-			if delivery, err := viewer.Next(ctx); err == nil {
+			if delivery, err := viewer.ReceiveSegment(ctx); err == nil {
 				servers.appendEvent(delivery.Server)
 			} else if ctx.Err() == nil {
 				return fmt.Errorf("watch %q: %w", options.Stream, err)
@@ -137,7 +137,7 @@ func (l *checkedLoad) checkPromises(baseURL string) {
 	if err := checker.ReadSummary(&summary); err != nil {
 		l.t.Fatal(err)
 	}
-	result := checker.Check(history.CheckOptions{})
+	result := checker.CheckPromises(history.CheckOptions{})
 	l.t.Logf("%+v, longest wait for an acknowledgement %v", result.Totals, longestWait)
 	if result.ViolationCount > 0 || result.SkippedSegmentCount > 0 || result.DroppedViewerCount > 0 || result.DeliveryCount == 0 {
 		l.t.Errorf("result = %+v, expected deliveries without a violation, a skip or a dropped viewer", result)

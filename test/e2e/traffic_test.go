@@ -100,7 +100,7 @@ func startBroadcast(t *testing.T, c *testcluster.Cluster, stream string, options
 		for ctx.Err() == nil {
 			body, startedAt := make([]byte, 2000), time.Now()
 			rand.Read(body)
-			number, err := broadcast.Publisher.Publish(ctx, client.Segment{Body: body, Duration: interval})
+			number, err := broadcast.Publisher.PublishSegment(ctx, client.Segment{Body: body, Duration: interval})
 			if err == nil {
 				broadcast.appendEvent(acknowledgement{number, sha256.Sum256(body), startedAt, time.Now()})
 			} else if ctx.Err() == nil && !errors.Is(err, client.ErrSegmentDropped) {
@@ -146,7 +146,7 @@ func startViewer(t *testing.T, urls []string, stream, region string) *testViewer
 	}
 	viewer.Stop = peertest.StartService(t, func(ctx context.Context) error {
 		for {
-			delivery, err := viewer.Viewer.Next(ctx)
+			delivery, err := viewer.Viewer.ReceiveSegment(ctx)
 			switch {
 			case err == nil:
 				viewer.appendEvent(receivedDelivery{delivery, time.Now()})

@@ -99,7 +99,7 @@ func (f *fixture) openSession(*http.Request, delivery.SessionRequest) (Session, 
 }
 
 func (f *fixture) SignToken() string {
-	return f.signer.Sign(token.Claims{ViewerID: 1, Stream: "show", Server: "east-0", ExpiresAt: time.Now().Add(token.Lifetime)})
+	return f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "show", Server: "east-0", ExpiresAt: time.Now().Add(token.Lifetime)})
 }
 
 func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {

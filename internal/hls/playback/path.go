@@ -51,7 +51,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	if path.firstNumber, err = strconv.ParseUint(request.PathValue("first"), 10, 64); err != nil {
 		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("first segment %q is not a number", request.PathValue("first"))
 	}
-	claims, err := signer.Verify(path.token, time.Now())
+	claims, err := signer.VerifyToken(path.token, time.Now())
 	if errors.Is(err, token.ErrInvalid) || claims.Stream != stream {
 		return sessionPath{}, token.Claims{}, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)

@@ -130,7 +130,7 @@ func TestMediaSequenceNeverDecreases(t *testing.T) {
 		time.Sleep(2 * minListInterval)
 		f.saveSegments(2, nil)
 		f.expectListed(t, target, 20, 22)
-		other := sessionPath{stream: "show", token: f.signer.Sign(token.Claims{ViewerID: 3, Stream: "show"}), firstNumber: 1, region: "east"}
+		other := sessionPath{stream: "show", token: f.signer.SignToken(token.Claims{ViewerID: 3, Stream: "show"}), firstNumber: 1, region: "east"}
 		f.expectListed(t, other.buildPath(playlistFile), 8, 22)
 	})
 }
@@ -274,7 +274,7 @@ func TestSteeringNamesAvailableBackups(t *testing.T) {
 			}
 			for _, clone := range manifest.PathwayClones {
 				elements := strings.Split(clone.URIReplacement.PerVariantURIs[variantID], "/")
-				if claims, err := f.signer.Verify(elements[6], time.Now().Add(pathwayPeriod-time.Second)); err == nil && claims.ViewerID == 1 {
+				if claims, err := f.signer.VerifyToken(elements[6], time.Now().Add(pathwayPeriod-time.Second)); err == nil && claims.ViewerID == 1 {
 					hosts = append(hosts, elements[2])
 				}
 			}

@@ -73,7 +73,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL / time.Second), PathwayPriority: []string{currentPathway}}
 	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
 	if directories := selectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
-		path.token = signer.Sign(claims)
+		path.token = signer.SignToken(claims)
 		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile)
 	}
 
@@ -84,7 +84,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	for _, backup := range append(backups, selectMembers(roster, cluster.RoleServer, otherRegions, claims, 1)...) {
 		backupClaims := claims
 		backupClaims.Server = backup.ID
-		path.token = signer.Sign(backupClaims)
+		path.token = signer.SignToken(backupClaims)
 		clone := pathwayClone{BaseID: initialPathway, ID: fmt.Sprintf("%x-%d", xxh3.HashString(string(backup.ID)), period.Unix())}
 		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile)}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)

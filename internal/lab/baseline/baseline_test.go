@@ -29,7 +29,7 @@ func getServerID(index int) cluster.NodeID { return cluster.NodeID(fmt.Sprint("s
 // newTestRegion gives server i viewerCounts[i] viewers, and the stream to the servers of holderIndexes.
 func newTestRegion(t *testing.T, flags Flags, viewerCounts []int, holderIndexes ...int) *testRegion {
 	t.Helper()
-	selection, err := flags.Resolve()
+	selection, err := flags.ResolvePolicy()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,7 +79,7 @@ func TestBoundedLoadFillsServersToTheBoundInRingOrder(t *testing.T) {
 	counts := newTestRegion(t, flags, slices.Repeat([]int{100}, 10)).routeViewers(100)
 	for server, count := range counts {
 		if count > 66 || len(counts) != 2 {
-			t.Errorf("%s got %d of %v, expected two servers and at most 1.5 times the mean of 110, less 100", server, count, counts)
+			t.Errorf("%s received %d of %v, expected two servers and at most 1.5 times the mean of 110, less 100", server, count, counts)
 		}
 	}
 }
@@ -126,7 +126,7 @@ func TestFullRegionRefusesUntilAnotherOffersRoom(t *testing.T) {
 }
 
 func TestResolveAppliesAndValidatesSettings(t *testing.T) {
-	selection, err := Flags{Policy: ProductPolicy, PolicySetting: map[string]string{"viewers_per_replica": "250"}}.Resolve()
+	selection, err := Flags{Policy: ProductPolicy, PolicySetting: map[string]string{"viewers_per_replica": "250"}}.ResolvePolicy()
 	if run := selection.NewRun("sim"); err != nil || run.ViewersPerReplica != 250 || !run.Scheduler {
 		t.Errorf("run = %+v with error %v, expected 250 viewers per replica and the scheduler", run, err)
 	}
@@ -137,7 +137,7 @@ func TestResolveAppliesAndValidatesSettings(t *testing.T) {
 		"poll_interval":   {Policy: "score", PolicySetting: map[string]string{"poll_interval": "0s"}},
 		"balance_factor":  {Policy: "bounded-load", PolicySetting: map[string]string{"balance_factor": "100"}},
 	} {
-		if _, err := flags.Resolve(); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := flags.ResolvePolicy(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error for %+v = %v, expected it to contain %q", flags, err, expected)
 		}
 	}

@@ -39,8 +39,8 @@ func (s Selection) NewRun(mode string) report.Run {
 	return report.Run{Mode: mode, Policy: s.Name, PolicySettings: s.Settings, Scheduler: !s.FairShare, ViewersPerReplica: viewersPerReplica}
 }
 
-// Resolve returns the policy that f names.
-func (f Flags) Resolve() (Selection, error) {
+// ResolvePolicy returns the policy that f names.
+func (f Flags) ResolvePolicy() (Selection, error) {
 	policies := listPolicies()
 	configure, found := policies[f.Policy]
 	if !found {

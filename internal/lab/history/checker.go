@@ -75,8 +75,8 @@ func (c *Checker) WriteSummary(writer io.Writer) error {
 	return c.state.buildSummary(nil).encodeTo(writer)
 }
 
-// Check validates the merged history. It does not modify it.
-func (c *Checker) Check(options CheckOptions) Result {
+// CheckPromises validates the merged history. It does not modify it.
+func (c *Checker) CheckPromises(options CheckOptions) Result {
 	checked := newAggregates()
 	checked.mergeAggregates(c.state.aggregates)
 	for _, name := range slices.Sorted(maps.Keys(c.state.streams)) {

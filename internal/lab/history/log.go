@@ -78,7 +78,7 @@ func (c *Checker) ReplayLog(reader io.Reader) error {
 		case entry.Fetch != nil:
 			recorder.RecordFetch(*entry.Fetch)
 		case entry.Viewer != nil && entry.Exchange != nil:
-			viewers[entry.Viewer.ID].Record(*entry.Exchange)
+			viewers[entry.Viewer.ID].RecordExchange(*entry.Exchange)
 		case entry.Viewer != nil && !entry.ClosedAt.IsZero():
 			viewers[entry.Viewer.ID].closeAt(entry.ClosedAt)
 		default:

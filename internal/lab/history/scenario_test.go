@@ -51,7 +51,7 @@ func (s *scenario) watchStream(info ViewerInfo, closeSeconds float64, exchanges 
 	info.ID = s.viewerCount
 	viewer := s.viewers.NewViewer(info)
 	for _, exchange := range exchanges {
-		viewer.Record(exchange)
+		viewer.RecordExchange(exchange)
 	}
 	viewer.closeAt(getTime(closeSeconds))
 }
@@ -129,7 +129,7 @@ func runScenarios(t *testing.T, tests []scenarioTest) {
 			requireNoError(t, checkers["merged twice"].ReadSummary(&merged))
 
 			for name, checker := range checkers {
-				if result := checker.Check(single.options); !maps.Equal(result.ViolationCounts, test.expected) {
+				if result := checker.CheckPromises(single.options); !maps.Equal(result.ViolationCounts, test.expected) {
 					t.Errorf("%s: violations = %v, expected %v; samples %+v", name, result.ViolationCounts, test.expected, result.Violations)
 				}
 			}

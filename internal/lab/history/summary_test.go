@@ -15,10 +15,10 @@ func TestClockErrorRelaxesFreshnessAndWitnessSurvivesMerge(t *testing.T) {
 	checker := NewChecker()
 	mergeRecorder(t, checker, script.publisher, nil)
 	mergeRecorder(t, checker, script.viewers, nil)
-	if result := checker.Check(CheckOptions{ClockError: 250 * time.Millisecond}); result.ViolationCount != 0 {
+	if result := checker.CheckPromises(CheckOptions{ClockError: 250 * time.Millisecond}); result.ViolationCount != 0 {
 		t.Errorf("violations with a clock error of 250 ms = %+v, expected none", result.Violations)
 	}
-	result := checker.Check(CheckOptions{ClockError: 150 * time.Millisecond})
+	result := checker.CheckPromises(CheckOptions{ClockError: 150 * time.Millisecond})
 	if len(result.Violations) != 1 || result.Violations[0].ViewerID != 1 || result.Violations[0].Number != 2 {
 		t.Errorf("violations with a clock error of 150 ms = %+v, expected viewer 1 at number 2", result.Violations)
 	}
@@ -60,7 +60,7 @@ func TestWorkerSummaryFitsFullScaleBudget(t *testing.T) {
 			for number := uint64(1); number <= segmentCount; number++ {
 				delivery := newDelivery(phase+float64(2*number)+0.15+0.5*random.Float64(), number)
 				delivery.Stream, delivery.Content = stream, series+Content(number)
-				viewer.Record(delivery)
+				viewer.RecordExchange(delivery)
 			}
 			viewer.closeAt(getTime(2*segmentCount + 3))
 		}
@@ -71,7 +71,7 @@ func TestWorkerSummaryFitsFullScaleBudget(t *testing.T) {
 	if summaryBytes > budgetBytes {
 		t.Errorf("summary has %d bytes, expected at most %d", summaryBytes, budgetBytes)
 	}
-	if result := checker.Check(CheckOptions{}); result.ViolationCount != 0 || result.DeliveryCount != 160*3*segmentCount {
+	if result := checker.CheckPromises(CheckOptions{}); result.ViolationCount != 0 || result.DeliveryCount != 160*3*segmentCount {
 		t.Errorf("result = %+v, expected all deliveries and no violation", result)
 	}
 }

@@ -17,12 +17,12 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 func (v *Viewer) WrapTransport(base http.RoundTripper) http.RoundTripper {
 	return roundTripFunc(func(request *http.Request) (*http.Response, error) {
 		response, err := v.recorder.observeRoundTrip(base, request, func(response *http.Response, body []byte, timing Timing) {
-			v.Record(parseExchange(request, response, body, timing))
+			v.RecordExchange(parseExchange(request, response, body, timing))
 		})
 		if err == nil && response.StatusCode == http.StatusOK && response.Header.Get(api.HeaderGap) != "" {
 			marker := parseExchange(request, nil, nil, Timing{FinishedAt: v.recorder.readClock()})
 			marker.IsMarker, marker.Gap = true, parseGap(response.Header)
-			v.Record(marker)
+			v.RecordExchange(marker)
 		}
 		return response, err
 	})

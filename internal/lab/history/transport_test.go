@@ -70,7 +70,7 @@ func TestTransportsRecordWhatIsOnTheWire(t *testing.T) {
 
 	checker := NewChecker()
 	mergeRecorder(t, checker, recorder, nil)
-	result := checker.Check(CheckOptions{})
+	result := checker.CheckPromises(CheckOptions{})
 	expected := map[Clause]int{ClauseMissingRetryHint: 1, ClauseWrongDigest: 1, ClauseContentConflict: 1, ClauseDropped: 1, ClauseSkipped: 1}
 	if !maps.Equal(result.ViolationCounts, expected) || result.DeliveryCount != 2 || result.SkippedSegmentCount != 2 {
 		t.Errorf("result = %+v, expected 2 deliveries, 2 skipped segments and violations %v", result, expected)

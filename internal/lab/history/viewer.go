@@ -62,8 +62,8 @@ func (v *Viewer) closeAt(at time.Time) {
 	v.isClosed, v.session = true, session{}
 }
 
-// Record checks the next exchange of the viewer.
-func (v *Viewer) Record(exchange Exchange) {
+// RecordExchange checks the next exchange of the viewer.
+func (v *Viewer) RecordExchange(exchange Exchange) {
 	if v.recorder.log != nil {
 		v.recorder.log.writeEntry(logEntry{Viewer: &v.info, Exchange: new(exchange)})
 	}

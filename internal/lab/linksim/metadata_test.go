@@ -73,8 +73,8 @@ func TestEtcdPeerTrafficIsDelayedAndPartitioned(t *testing.T) {
 		return address
 	}
 	peerAddresses := map[string]string{"first": allocateAddress(), "second": allocateAddress()}
-	var victim *subprocess.Process
-	var clientAddress string // Of the member that is not the victim.
+	var isolated *subprocess.Process
+	var clientAddress string // Of the member that is not cut off.
 	for region, name := range []string{"first", "second"} {
 		settings := memberSettings{MetadataProxy{name, peerAddresses, allocateAddress(), allocateAddress()}, region, t.TempDir()}
 		encodedSettings, err := json.Marshal(settings)
@@ -83,7 +83,7 @@ func TestEtcdPeerTrafficIsDelayedAndPartitioned(t *testing.T) {
 		process, err := subprocess.StartProcess(argv, filepath.Join(settings.Directory, "log"))
 		requireNoError(t, err)
 		t.Cleanup(func() { subprocess.StopProcesses(0, process) })
-		if victim = process; region == 0 {
+		if isolated = process; region == 0 {
 			clientAddress = settings.Proxy.ClientAddress
 		}
 	}
@@ -106,13 +106,13 @@ func TestEtcdPeerTrafficIsDelayedAndPartitioned(t *testing.T) {
 	if elapsed := time.Since(startedAt); elapsed < remoteRoundTrip-2*earlyTolerance {
 		t.Errorf("a commit across regions took %v, expected at least %v", elapsed, remoteRoundTrip)
 	}
-	requireNoError(t, victim.Signal(syscall.SIGUSR1))
+	requireNoError(t, isolated.Signal(syscall.SIGUSR1))
 	testwait.WaitUntil(t, time.Minute, func() error {
 		if putKey() == nil {
 			return errors.New("a put succeeded without a quorum")
 		}
 		return nil
 	})
-	requireNoError(t, victim.Signal(syscall.SIGUSR2))
+	requireNoError(t, isolated.Signal(syscall.SIGUSR2))
 	testwait.WaitUntil(t, time.Minute, putKey)
 }

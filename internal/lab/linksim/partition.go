@@ -40,7 +40,7 @@ func (e *Emulator) SetPartition(partition Partition) {
 	for sender := range e.held {
 		if !partition.blocksOutbound(sender.conn.route) {
 			delete(e.held, sender)
-			sender.release(now)
+			sender.resumeSending(now)
 		}
 	}
 	e.deliverAndUnlock(now)

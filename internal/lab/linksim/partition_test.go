@@ -40,16 +40,16 @@ func TestPartitionHoldsBytesUntilHealed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := newPipeNetwork(t)
-				victim := network.startNode(Endpoint{Kind: KindServer})
-				peerConn, victimConn := victim.connectFrom(network.newEmulator(Endpoint{}), test.peer)
-				victim.SetPartition(test.partition)
-				holdsInput, holdsOutput := !sendAndProbe(t, peerConn, victimConn), !sendAndProbe(t, victimConn, peerConn)
+				isolated := network.startNode(Endpoint{Kind: KindServer})
+				peerConn, isolatedConn := isolated.connectFrom(network.newEmulator(Endpoint{}), test.peer)
+				isolated.SetPartition(test.partition)
+				holdsInput, holdsOutput := !sendAndProbe(t, peerConn, isolatedConn), !sendAndProbe(t, isolatedConn, peerConn)
 				if holdsInput != test.holdsInput || holdsOutput != test.holdsOutput {
 					t.Fatalf("holds input, output = %v, %v, expected %v, %v", holdsInput, holdsOutput, test.holdsInput, test.holdsOutput)
 				}
-				time.AfterFunc(time.Second, func() { victim.SetPartition(Partition{}) })
+				time.AfterFunc(time.Second, func() { isolated.SetPartition(Partition{}) })
 				if holdsInput {
-					expectBytes(t, victimConn, []byte("x"))
+					expectBytes(t, isolatedConn, []byte("x"))
 				}
 				if holdsOutput {
 					expectBytes(t, peerConn, []byte("x"))
@@ -62,20 +62,20 @@ func TestPartitionHoldsBytesUntilHealed(t *testing.T) {
 func TestPartitionHoldsBytesInFlightAndEndOfStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newPipeNetwork(t)
-		victim := network.startNode(Endpoint{Kind: KindServer})
-		peerConn, victimConn := victim.connectFromNode(network.startNode(Endpoint{Kind: KindServer, Region: 1}))
-		_, err := victimConn.Write([]byte("x"))
+		isolated := network.startNode(Endpoint{Kind: KindServer})
+		peerConn, isolatedConn := isolated.connectFromNode(network.startNode(Endpoint{Kind: KindServer, Region: 1}))
+		_, err := isolatedConn.Write([]byte("x"))
 		requireNoError(t, err)
 		time.Sleep(time.Millisecond)
-		victim.SetPartition(Partition{Inbound: true, Outbound: true})
+		isolated.SetPartition(Partition{Inbound: true, Outbound: true})
 		requireNoError(t, peerConn.SetDeadline(time.Now().Add(time.Second)))
 		if _, err := peerConn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("Read of a byte in flight returned %v, expected a timeout", err)
 		}
 		requireNoError(t, peerConn.Close())
 		startedAt := time.Now()
-		time.AfterFunc(time.Minute, func() { victim.SetPartition(Partition{}) })
-		if _, err := victimConn.Read(make([]byte, 1)); err == nil || time.Since(startedAt) != time.Minute {
+		time.AfterFunc(time.Minute, func() { isolated.SetPartition(Partition{}) })
+		if _, err := isolatedConn.Read(make([]byte, 1)); err == nil || time.Since(startedAt) != time.Minute {
 			t.Errorf("Read returned %v after %v, expected the end of the stream after 1m", err, time.Since(startedAt))
 		}
 	})
@@ -85,21 +85,21 @@ func TestDialHangsDuringPartition(t *testing.T) {
 	for _, partition := range []Partition{{Inbound: true}, {Outbound: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			network := newPipeNetwork(t)
-			victim, peer := network.startNode(Endpoint{Kind: KindServer}), network.startNode(Endpoint{Kind: KindServer})
-			victim.SetPartition(partition)
-			for _, pair := range [][2]*testNode{{victim, peer}, {peer, victim}} {
+			isolated, peer := network.startNode(Endpoint{Kind: KindServer}), network.startNode(Endpoint{Kind: KindServer})
+			isolated.SetPartition(partition)
+			for _, pair := range [][2]*testNode{{isolated, peer}, {peer, isolated}} {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				if _, err := pair[0].Dial(ctx, pair[1].address); !errors.Is(err, context.DeadlineExceeded) {
 					t.Errorf("Dial during %+v returned %v, expected a timeout", partition, err)
 				}
 				cancel()
 			}
-			victim.connectFrom(peer.Emulator, newReferenceClient())
-			victim.connectFrom(peer.Emulator, Endpoint{Kind: KindController})
+			isolated.connectFrom(peer.Emulator, newReferenceClient())
+			isolated.connectFrom(peer.Emulator, Endpoint{Kind: KindController})
 
 			startedAt := time.Now()
-			time.AfterFunc(time.Minute, func() { victim.SetPartition(Partition{}) })
-			victim.connectFromNode(peer)
+			time.AfterFunc(time.Minute, func() { isolated.SetPartition(Partition{}) })
+			isolated.connectFromNode(peer)
 			expectDuration(t, "dial across the heal", time.Since(startedAt), time.Minute, time.Millisecond)
 		})
 	}

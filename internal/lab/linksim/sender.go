@@ -175,8 +175,8 @@ func (s *sender) holdIfPartitioned() bool {
 	return isBlocked
 }
 
-// release resumes after a partition in slow start, as TCP does after a retransmission timeout.
-func (s *sender) release(now time.Duration) {
+// resumeSending resumes after a partition in slow start, as TCP does after a retransmission timeout.
+func (s *sender) resumeSending(now time.Duration) {
 	s.windowBytes, s.roundBytes = InitialWindowBytes, 0
 	s.scheduleArrival(now)
 	s.startSending(now)

@@ -99,7 +99,7 @@ func publishStream(ctx context.Context, admin *client.Admin, options client.Publ
 	for {
 		stamped := slices.Clone(body) // A hedged upload may still read the previous one.
 		load.StampBody(stamped, time.Now())
-		if _, err := publisher.Publish(ctx, client.Segment{Body: stamped, Duration: segmentDuration, ContentType: "video/mp2t"}); err != nil {
+		if _, err := publisher.PublishSegment(ctx, client.Segment{Body: stamped, Duration: segmentDuration, ContentType: "video/mp2t"}); err != nil {
 			return fmt.Errorf("publish %s: %w", options.Stream, err)
 		}
 		reportSaved()

@@ -13,24 +13,24 @@ const goodputWindowSeconds = 10
 // BuildReport derives the report of a run. samples are ascending by Second and may have gaps.
 func BuildReport(scenario *workload.Scenario, run Run, m *Measurements, samples []ClusterSample) *Report {
 	var background Histogram
-	background.Merge(&m.BackgroundJoinInSurge)
-	background.Merge(&m.BackgroundJoinQuiet)
+	background.MergeSamples(&m.BackgroundJoinInSurge)
+	background.MergeSamples(&m.BackgroundJoinQuiet)
 	r := &Report{
 		Workload: scenario.Name, Scale: scenario.Scale, Seed: scenario.Seed, Scaling: scenario.Scaling,
 		Run: run, Valid: len(run.InvalidReasons) == 0,
-		RaidJoin: m.RaidJoin.Summarize(), RaidJoinByRegion: make(map[string]Percentiles),
-		SpilledJoinAboveFloor: m.SpilledJoinAboveFloor.Summarize(), BackgroundJoin: background.Summarize(),
-		BackgroundJoinInSurge: m.BackgroundJoinInSurge.Summarize(), BackgroundJoinQuiet: m.BackgroundJoinQuiet.Summarize(),
+		RaidJoin: m.RaidJoin.ComputePercentiles(), RaidJoinByRegion: make(map[string]Percentiles),
+		SpilledJoinAboveFloor: m.SpilledJoinAboveFloor.ComputePercentiles(), BackgroundJoin: background.ComputePercentiles(),
+		BackgroundJoinInSurge: m.BackgroundJoinInSurge.ComputePercentiles(), BackgroundJoinQuiet: m.BackgroundJoinQuiet.ComputePercentiles(),
 		RefusedShare: computeRatio(m.RefusedJoinCount, m.JoinCount), RefusedRaidJoinCount: m.RefusedRaidJoinCount,
 		SkippedSegmentCount: m.SkippedSegmentCount, DroppedViewerCount: m.DroppedViewerCount,
 		MovedViewerCount: m.MovedViewerCount, SlowViewerSkippedSegmentCount: m.SlowViewerSkippedSegmentCount,
 		SlowViewerJoinCount: m.SlowViewerJoinCount, SlowViewerUnservedCount: m.SlowViewerUnservedCount,
-		SavedToDelivered: m.SavedToDelivered.Summarize(), UploadAcknowledgement: m.UploadAcknowledgement.Summarize(),
-		FailoverAcknowledgement: m.FailoverAcknowledgement.Summarize(), DisplacedResume: m.DisplacedResume.Summarize(),
-		Lookup: m.Lookup.Summarize(), ReplicaFigures: computeReplicaFigures(scenario, run.ViewersPerReplica, samples),
+		SavedToDelivered: m.SavedToDelivered.ComputePercentiles(), UploadAcknowledgement: m.UploadAcknowledgement.ComputePercentiles(),
+		FailoverAcknowledgement: m.FailoverAcknowledgement.ComputePercentiles(), DisplacedResume: m.DisplacedResume.ComputePercentiles(),
+		Lookup: m.Lookup.ComputePercentiles(), ReplicaFigures: computeReplicaFigures(scenario, run.ViewersPerReplica, samples),
 	}
 	for index, region := range scenario.Regions {
-		percentiles := m.RaidJoinByRegion[index].Summarize()
+		percentiles := m.RaidJoinByRegion[index].ComputePercentiles()
 		r.RaidJoinByRegion[region.Name] = percentiles
 		r.RaidJoinWorstRegionP99 = max(r.RaidJoinWorstRegionP99, percentiles.P99)
 	}
@@ -66,7 +66,7 @@ func (r *Report) addSeries(scenario *workload.Scenario, m *Measurements, samples
 		sample.Second = index
 		measured := &m.Seconds[index]
 		second := Second{
-			ClusterSample: sample, RaidJoin: measured.RaidJoin.Summarize(), BackgroundJoin: measured.BackgroundJoin.Summarize(),
+			ClusterSample: sample, RaidJoin: measured.RaidJoin.ComputePercentiles(), BackgroundJoin: measured.BackgroundJoin.ComputePercentiles(),
 			RefusedJoinCount: measured.RefusedJoinCount, DeliveryCount: measured.DeliveryCount,
 		}
 		r.Series = append(r.Series, second)

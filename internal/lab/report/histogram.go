@@ -39,8 +39,8 @@ func (h *Histogram) RecordDuration(duration time.Duration, count int64) {
 // RecordInfinite adds one sample of something that never completed.
 func (h *Histogram) RecordInfinite() { h.infiniteCount++ }
 
-// Merge adds the samples of other.
-func (h *Histogram) Merge(other *Histogram) {
+// MergeSamples adds the samples of other.
+func (h *Histogram) MergeSamples(other *Histogram) {
 	h.infiniteCount += other.infiniteCount
 	switch {
 	case other.finite == nil:
@@ -72,8 +72,8 @@ func (h *Histogram) ComputeQuantile(quantile float64) Milliseconds {
 	return ConvertDuration(time.Duration(h.finite.ValueAtPercentile(100*rank/finiteCount)) * histogramUnit)
 }
 
-// Summarize returns the percentiles of h.
-func (h *Histogram) Summarize() Percentiles {
+// ComputePercentiles returns the percentiles of h.
+func (h *Histogram) ComputePercentiles() Percentiles {
 	return Percentiles{
 		P50: h.ComputeQuantile(0.5), P99: h.ComputeQuantile(0.99), P999: h.ComputeQuantile(0.999),
 		Max: h.ComputeQuantile(1), Count: h.GetCount(), InfiniteCount: h.infiniteCount,

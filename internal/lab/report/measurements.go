@@ -142,12 +142,12 @@ func (m *Measurements) RecordDeliveries(at time.Duration, count, segmentBytes in
 	}
 }
 
-// Merge adds other, which must belong to the same scenario.
-func (m *Measurements) Merge(other *Measurements) {
+// MergeMeasurements adds other, which must belong to the same scenario.
+func (m *Measurements) MergeMeasurements(other *Measurements) {
 	otherHistograms, otherCounters := other.listFields()
 	histograms, counters := m.listFields()
 	for index, histogram := range histograms {
-		histogram.Merge(otherHistograms[index])
+		histogram.MergeSamples(otherHistograms[index])
 	}
 	for index, counter := range counters {
 		*counter += *otherCounters[index]

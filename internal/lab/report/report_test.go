@@ -36,7 +36,7 @@ func TestUnservedJoinsSurviveMergeAndBecomeNull(t *testing.T) {
 		if err != nil || json.Unmarshal(text, &decoded) != nil {
 			t.Fatalf("JSON round trip of measurements failed: %v", err)
 		}
-		merged.Merge(&decoded)
+		merged.MergeMeasurements(&decoded)
 	}
 	path := filepath.Join(t.TempDir(), "report.json")
 	if err := BuildReport(scenario, Run{Mode: ModeSim}, merged, nil).WriteFile(path); err != nil {

@@ -135,7 +135,7 @@ func (s *server) dropState() {
 		}
 		for _, lost := range slices.Clone(held.slots) {
 			wasIdle := lost.state == slotIdle
-			lost.release(r.now)
+			lost.releaseSlot(r.now)
 			if !wasIdle {
 				s.displaceViewer(lost.viewer, held.receivedAt)
 			}

@@ -140,7 +140,7 @@ func (r *region) runUntilBarrier() {
 	}
 	for range barrierInterval / stepDuration {
 		for len(r.arrivals) > 0 && r.arrivals[0].join.arrivedAt < r.now+stepDuration {
-			r.arrivals[0].arrive()
+			r.arrivals[0].handleArrival()
 			r.arrivals = r.arrivals[1:]
 		}
 		r.calendar.runStep()

@@ -90,7 +90,7 @@ func (r *replica) removeFromServer(at time.Duration) {
 	r.isRemoved = true
 	delete(r.server.replicas, r.stream.index)
 	r.markChanged()
-	r.unsubscribe(at)
+	r.leaveSource(at)
 }
 
 func (r *replica) newTransfer(number, receiverCount int32) transfer {

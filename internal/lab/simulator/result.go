@@ -80,7 +80,7 @@ type breakdown struct {
 // breakdownKey is the key of a []breakdown in the report's details.
 const breakdownKey = "join_breakdown"
 
-// FormatBreakdown returns the join stages of a report of Simulate as lines for a terminal.
+// FormatBreakdown returns the join stages of a report of SimulateWorkload as lines for a terminal.
 func FormatBreakdown(result *report.Report) string {
 	text := "  mean ms by stage          routing  replica    queue transfer redirects spilled refused\n"
 	breakdowns, _ := result.Details[breakdownKey].([]breakdown)
@@ -164,7 +164,7 @@ func (s *simulation) buildReport(wallTime time.Duration) *report.Report {
 	var lateDeliveryCount int64
 	var control controlCounts
 	for _, r := range s.regions {
-		measurements.Merge(r.measurements)
+		measurements.MergeMeasurements(r.measurements)
 		lateDeliveryCount += r.lateDeliveryCount
 		control.ReportCount += r.controlCounts.ReportCount
 		control.ReplicaReportCount += r.controlCounts.ReplicaReportCount

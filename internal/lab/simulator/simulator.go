@@ -71,8 +71,8 @@ type simulation struct {
 	hasFaults       bool
 }
 
-// Simulate runs scenario and returns its report.
-func Simulate(ctx context.Context, scenario *workload.Scenario, options Options) (*report.Report, error) {
+// SimulateWorkload runs scenario and returns its report.
+func SimulateWorkload(ctx context.Context, scenario *workload.Scenario, options Options) (*report.Report, error) {
 	if options.DirectoryCount < 1 || options.Ramp <= 0 || options.Settle < -segmentsStartAt {
 		return nil, fmt.Errorf("directory count is %d, ramp %v and settle %v, expected at least 1, more than 0s and at least %v",
 			options.DirectoryCount, options.Ramp, options.Settle, -segmentsStartAt)

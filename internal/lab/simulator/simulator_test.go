@@ -30,11 +30,11 @@ func simulateEvents(t *testing.T, flags baseline.Flags, events string) *report.R
 	if err != nil {
 		t.Fatal(err)
 	}
-	policy, err := flags.Resolve()
+	policy, err := flags.ResolvePolicy()
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := Simulate(t.Context(), scenario, Options{Policy: policy, DirectoryCount: 3, Ramp: 4 * time.Second, Settle: 4 * time.Second})
+	result, err := SimulateWorkload(t.Context(), scenario, Options{Policy: policy, DirectoryCount: 3, Ramp: 4 * time.Second, Settle: 4 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}

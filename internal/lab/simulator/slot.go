@@ -49,7 +49,7 @@ func (s *slot) startDelivery(at time.Duration) {
 	switch {
 	case at < segmentsStartAt:
 		s.viewer.join = nil
-		s.establish(at)
+		s.establishSlot(at)
 	case s.replica.newestNumber == noSegment:
 		s.replica.waitingSlots = append(s.replica.waitingSlots, s)
 	default:
@@ -69,7 +69,7 @@ func (s *slot) sendFirstSegment(at time.Duration) {
 func (s *slot) finishFirstSegment(at time.Duration, number int32) {
 	target := s.replica
 	s.viewer.finishJoin(target.server.region, at)
-	s.establish(at)
+	s.establishSlot(at)
 	if number < target.newestNumber {
 		target.server.region.scheduleCall(target.server.region, at+s.roundTrip/2, func(at time.Duration) {
 			if s.state == slotEstablished {
@@ -79,8 +79,8 @@ func (s *slot) finishFirstSegment(at time.Duration, number int32) {
 	}
 }
 
-// establish adds the slot to the replica's batch, and schedules the viewer's next action.
-func (s *slot) establish(at time.Duration) {
+// establishSlot adds the slot to the replica's batch, and schedules the viewer's next action.
+func (s *slot) establishSlot(at time.Duration) {
 	s.state = slotEstablished
 	s.replica.establishedCount++
 	r, v := s.replica.server.region, s.viewer
@@ -98,21 +98,21 @@ func (s *slot) leaveStream(at time.Duration) {
 		s.state = slotIdle
 		s.replica.establishedCount--
 		r := s.replica.server.region
-		r.scheduleCall(r, at+slotIdleTimeout, s.release)
+		r.scheduleCall(r, at+slotIdleTimeout, s.releaseSlot)
 	default:
-		s.release(at)
+		s.releaseSlot(at)
 	}
 }
 
-func (s *slot) release(at time.Duration) {
+func (s *slot) releaseSlot(at time.Duration) {
 	if s.state != slotReleased {
 		s.replica.server.budget.ReleaseViewer(s.replica.stream.location.BitrateBps)
-		s.detach(at)
+		s.detachReplica(at)
 	}
 }
 
-// detach removes the slot from its replica and leaves the budget unchanged.
-func (s *slot) detach(at time.Duration) {
+// detachReplica removes the slot from its replica and leaves the budget unchanged.
+func (s *slot) detachReplica(at time.Duration) {
 	target := s.replica
 	if s.state == slotEstablished {
 		target.establishedCount--
@@ -145,10 +145,10 @@ func (s *slot) switchChannel(at time.Duration) {
 		case s.state == slotReleased:
 			v.sendLookup(r, at)
 		case holder.budget.ChangeBitrate(previous.location.BitrateBps, v.stream.location.BitrateBps):
-			s.detach(at)
+			s.detachReplica(at)
 			holder.addSlot(at, v).startDelivery(at)
 		default:
-			s.release(at)
+			s.releaseSlot(at)
 			v.followDecision(r, at+s.roundTrip/2, holder.routeElsewhere(at, v, v.buildRouteRequest()))
 		}
 	})
@@ -171,13 +171,13 @@ func (r *replica) moveViewers(at time.Duration) {
 		if target == nil || target.region != own || target.state != nodeRunning || !target.budget.AdmitViewer(placement.ViewerMoving, location.BitrateBps) {
 			continue
 		}
-		moved.release(at)
+		moved.releaseSlot(at)
 		// The viewer has the newest segment, so it joins the target's batch after that has left.
 		added := target.addSlot(at, v)
 		added.state = slotIdle
 		own.scheduleCall(own, at+workload.SegmentDuration/2, func(at time.Duration) {
 			if added.state == slotIdle {
-				added.establish(at)
+				added.establishSlot(at)
 			}
 		})
 		if own.simulation.isMeasured(at) {

@@ -40,7 +40,7 @@ func (r *replica) setSources(at time.Duration, ids []cluster.NodeID) {
 }
 
 func (r *replica) subscribeToNextSource(at time.Duration) {
-	r.unsubscribe(at)
+	r.leaveSource(at)
 	own := r.server.region
 	if len(r.fallbacks) == 0 {
 		r.fallbacks = []*server{r.stream.owner, r.stream.backup}
@@ -54,7 +54,7 @@ func (r *replica) subscribeToNextSource(at time.Duration) {
 	own.scheduleCall(source.region, at+own.getRoundTrip(source.region)/2, func(at time.Duration) { source.acceptSubscriber(at, r) })
 }
 
-func (r *replica) unsubscribe(at time.Duration) {
+func (r *replica) leaveSource(at time.Duration) {
 	source, own := r.source, r.server.region
 	if r.source = nil; source == nil {
 		return

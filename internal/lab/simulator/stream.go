@@ -111,7 +111,7 @@ func (r *replica) becomeOrigin(at time.Duration) {
 	if r.isOrigin {
 		return
 	}
-	r.unsubscribe(at)
+	r.leaveSource(at)
 	r.isOrigin, r.isCurrent, r.depth = true, true, 0
 	r.markChanged()
 	r.newestNumber, r.receivedAt = r.stream.getNewestNumber(max(at, segmentsStartAt)), at
@@ -148,7 +148,7 @@ func (s *simulation) endBroadcast(ended *stream) {
 			holder.addCopyBps(-int64(copyCount) * ended.location.BitrateBps)
 			held.removeFromServer(s.now)
 			for _, occupied := range slices.Clone(held.slots) {
-				occupied.release(s.now)
+				occupied.releaseSlot(s.now)
 				occupied.viewer.finishJoin(r, workload.Never)
 			}
 		}

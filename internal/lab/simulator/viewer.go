@@ -73,7 +73,7 @@ func (v *viewer) startJoin(current *region, started *join) {
 	}
 }
 
-func (v *viewer) arrive() {
+func (v *viewer) handleArrival() {
 	v.startJoin(v.region, v.join)
 	v.sendLookup(v.region, v.join.arrivedAt)
 }

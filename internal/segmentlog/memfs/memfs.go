@@ -30,7 +30,7 @@ const (
 	OperationSyncDirectory Operation = "sync_directory"
 )
 
-// ErrCrashed is the result of every operation after Crash or Restart.
+// ErrCrashed is the result of every operation after SimulatePowerLoss or SimulateRestart.
 var ErrCrashed = errors.New("file system was used after a simulated crash")
 
 // FS implements segmentlog.FS. Directories exist implicitly.
@@ -62,7 +62,7 @@ func (f *FS) SetCapacity(capacityBytes int64) {
 }
 
 // SetFault installs a function that runs before each operation and fails it by returning an
-// error. It runs without a lock, so it may block or call Crash. nil removes it.
+// error. It runs without a lock, so it may block or call SimulatePowerLoss. nil removes it.
 func (f *FS) SetFault(injectFault func(operation Operation, path string) error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -99,9 +99,9 @@ func (f *FS) FlipBit(bitIndex int64) {
 	}
 }
 
-// Crash simulates a power loss: f fails from now on, and the result holds what was durable.
+// SimulatePowerLoss simulates a power loss: f fails from now on, and the result holds what was durable.
 // random selects which unsynced sectors and directory changes survive too; nil drops them all.
-func (f *FS) Crash(random *rand.Rand) *FS {
+func (f *FS) SimulatePowerLoss(random *rand.Rand) *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.crashed = true
@@ -134,9 +134,9 @@ func (f *FS) cloneDisk(random *rand.Rand) *FS {
 	return clone
 }
 
-// Restart simulates a killed process: f fails from now on, and the result has no locks and the
+// SimulateRestart simulates a killed process: f fails from now on, and the result has no locks and the
 // same content, of which the unsynced part is still unsynced.
-func (f *FS) Restart() *FS {
+func (f *FS) SimulateRestart() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.crashed = true

@@ -82,7 +82,7 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 		if !realnet.WaitUntilTime(ctx, run.getSegmentTime(stream, index)) {
 			return ctx.Err()
 		}
-		_, err = publisher.Publish(ctx, client.Segment{Body: body})
+		_, err = publisher.PublishSegment(ctx, client.Segment{Body: body})
 	}
 	return err
 }
@@ -93,7 +93,7 @@ func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transpo
 	})
 	for err == nil {
 		var delivery client.Delivery
-		if delivery, err = viewer.Next(ctx); err == nil {
+		if delivery, err = viewer.ReceiveSegment(ctx); err == nil {
 			err = deliver(delivery.Body)
 		}
 	}

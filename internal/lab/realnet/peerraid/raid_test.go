@@ -37,7 +37,7 @@ func TestEachStackServesEveryRaidViewer(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			joins := result.RaidJoins.Summarize()
+			joins := result.RaidJoins.ComputePercentiles()
 			if joins.Count != int64(options.RaidViewers) || math.IsInf(float64(joins.Max), 1) {
 				t.Errorf("raid joins = %+v, expected %d that were served", joins, options.RaidViewers)
 			}

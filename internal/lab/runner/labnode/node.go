@@ -30,7 +30,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return err
 	}
 	emulator.SetPartition(nodeConfig.Links.Partition)
-	policy, err := nodeConfig.Policy.Resolve()
+	policy, err := nodeConfig.Policy.ResolvePolicy()
 	if err != nil {
 		return err
 	}

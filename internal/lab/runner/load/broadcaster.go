@@ -118,7 +118,7 @@ func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publ
 	w := b.worker
 	b.requestCount.Store(0)
 	startedAt := w.clock.GetElapsed()
-	number, err := publisher.Publish(ctx, client.Segment{
+	number, err := publisher.PublishSegment(ctx, client.Segment{
 		Body: linksim.GenerateBody(body), Duration: workload.SegmentDuration, CompletedAt: w.clock.ConvertToTime(completedAt),
 	})
 	if err != nil && ctx.Err() != nil {

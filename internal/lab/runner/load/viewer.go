@@ -98,7 +98,7 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 		if len(switches) > 0 && !s.isJoining {
 			nextContext, cancel = context.WithDeadline(ctx, w.clock.ConvertToTime(switches[0].At))
 		}
-		delivery, err := s.viewer.Next(nextContext)
+		delivery, err := s.viewer.ReceiveSegment(nextContext)
 		cancel()
 		switch {
 		case err == nil:
@@ -110,7 +110,7 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 		case errors.Is(err, context.DeadlineExceeded) && len(switches) > 0:
 			s.beginJoin(switches[0].At, switches[0].Stream, true)
 			switches = switches[1:]
-			_ = s.viewer.Switch(w.scenario.Streams[s.stream].Name) // The name is valid and the viewer is open.
+			_ = s.viewer.SwitchStream(w.scenario.Streams[s.stream].Name) // The name is valid and the viewer is open.
 		case errors.Is(err, client.ErrBroadcastEnded) || errors.Is(err, client.ErrStreamOffline):
 			if w.clock.GetElapsed() >= w.scenario.Streams[s.stream].EndAt {
 				return

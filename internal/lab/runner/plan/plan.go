@@ -62,7 +62,7 @@ func New(spec Spec) (*Plan, error) {
 	if spec.SegmentBytes < linksim.MinBodyBytes || spec.SegmentBytes > ReferenceSegmentBytes {
 		return nil, fmt.Errorf("segment-bytes is %d, expected %d to %d", spec.SegmentBytes, linksim.MinBodyBytes, ReferenceSegmentBytes)
 	}
-	if _, err := spec.Policy.Resolve(); err != nil {
+	if _, err := spec.Policy.ResolvePolicy(); err != nil {
 		return nil, err
 	}
 	file, err := workload.ParseFile(spec.Workload)

@@ -48,11 +48,11 @@ func (f *ClientFigures) GetRecovery(event int) *Recovery {
 
 // Merge adds other, which must belong to the same scenario.
 func (f *ClientFigures) Merge(other *ClientFigures) {
-	f.Measurements.Merge(other.Measurements)
-	f.ScheduleLag.Merge(&other.ScheduleLag)
+	f.Measurements.MergeMeasurements(other.Measurements)
+	f.ScheduleLag.MergeSamples(&other.ScheduleLag)
 	for event, recovery := range other.Recoveries {
-		f.GetRecovery(event).Resume.Merge(&recovery.Resume)
-		f.GetRecovery(event).Acknowledgement.Merge(&recovery.Acknowledgement)
+		f.GetRecovery(event).Resume.MergeSamples(&recovery.Resume)
+		f.GetRecovery(event).Acknowledgement.MergeSamples(&recovery.Acknowledgement)
 	}
 	addCounts(f.RetryCounts, other.RetryCounts)
 	addCounts(f.ErrorCounts, other.ErrorCounts)

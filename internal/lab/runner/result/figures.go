@@ -44,13 +44,13 @@ func (m *Merger) listPhases() []Phase {
 		var raidJoin, backgroundJoin report.Histogram
 		var deliveryCount int64
 		for second := from; second < phase.ToSecond; second++ {
-			raidJoin.Merge(&seconds[second].RaidJoin)
-			backgroundJoin.Merge(&seconds[second].BackgroundJoin)
+			raidJoin.MergeSamples(&seconds[second].RaidJoin)
+			backgroundJoin.MergeSamples(&seconds[second].BackgroundJoin)
 			phase.RefusedJoinCount += seconds[second].RefusedJoinCount
 			deliveryCount += seconds[second].DeliveryCount
 			phase.BusiestServerShare = max(phase.BusiestServerShare, m.sum.Seconds[second].ReservedShare)
 		}
-		phase.RaidJoin, phase.BackgroundJoin = raidJoin.Summarize(), backgroundJoin.Summarize()
+		phase.RaidJoin, phase.BackgroundJoin = raidJoin.ComputePercentiles(), backgroundJoin.ComputePercentiles()
 		phase.DeliveriesPerSecond = deliveryCount / int64(phase.ToSecond-from)
 		phases = append(phases, phase)
 	}
@@ -79,7 +79,7 @@ func (m *Merger) listFaultFigures() []FaultFigures {
 		figures = append(figures, FaultFigures{
 			Type: event.Type, Role: event.Target.Role, Nodes: fault.Nodes,
 			StartSeconds: fault.Start.Seconds(), EndSeconds: fault.End.Seconds(),
-			Resume: recovery.Resume.Summarize(), Acknowledgement: recovery.Acknowledgement.Summarize(),
+			Resume: recovery.Resume.ComputePercentiles(), Acknowledgement: recovery.Acknowledgement.ComputePercentiles(),
 			RepairTime: m.computeRepairTime(fault.Start),
 		})
 	}

@@ -74,7 +74,7 @@ func ReadOutcome(path string) (*Outcome, error) {
 
 // BuildOutcome checks the merged history and derives the report.
 func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
-	policy, err := m.plan.Policy.Resolve()
+	policy, err := m.plan.Policy.ResolvePolicy()
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +83,8 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	details := Details{
 		CoalesceResponses: m.plan.CoalesceResponses,
 		HostCount:         len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
-		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.Summarize(), Failures: m.sum.Failures,
-		History: m.checker.Check(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
+		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.ComputePercentiles(), Failures: m.sum.Failures,
+		History: m.checker.CheckPromises(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
 		Phases: m.listPhases(), Faults: m.listFaultFigures(), Roles: summarizeRoles(m.sum.Processes), Processes: m.sum.Processes,
 	}
