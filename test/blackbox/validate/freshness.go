@@ -13,7 +13,7 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 	var (
 		position uint64 // The highest number that was delivered or covered by a marker.
 		server   string // The node that serves the viewer; "" after a redirect or refusal.
-		// lagLimitedFrom is the end of the first segment on a slow link, which no server can shorten.
+		// lagLimitedFrom is the end of the segment with which a viewer on a slow link became served.
 		lagLimitedFrom time.Duration
 		redirect       *history.Exchange // A redirect by the viewer's server that has no outcome yet.
 	)
@@ -22,7 +22,11 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 			return
 		}
 		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
-		v.require(lag <= freshnessBound, "freshness/late", e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
+		check := "freshness/late"
+		if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
+			check = "target/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
+		}
+		v.require(lag <= freshnessBound, check, e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
 	}
 	for _, e := range exchanges {
 		if e.Status == http.StatusOK {
@@ -48,7 +52,7 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		}
 		switch {
 		case e.HasStatus(http.StatusOK):
-			if server == "" && e.HasSlowLink && position == 0 {
+			if server == "" && e.HasSlowLink {
 				lagLimitedFrom = e.FinishedAt
 			}
 			position, server = e.Number, e.Node

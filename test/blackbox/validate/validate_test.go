@@ -79,6 +79,15 @@ func listPlantedViolations() []plantedViolation {
 		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
 		{"target/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
 		{"order/skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(8) }},
+		{"target/slow-resume-late", func(f *fixture) {
+			f.addResponse(503, "", 10.1).HasSlowLink = true
+			f.addFault(history.ScopeServer, "server-1", 5, 20)
+		}},
+		{"freshness/late", func(f *fixture) {
+			f.addResponse(503, "", 10.1).HasSlowLink = true
+			f.addFault(history.ScopeServer, "server-2", 5, 20)
+		}},
+		{"freshness/late", func(f *fixture) { f.addResponse(503, "", 10.1); f.addFault(history.ScopeServer, "server-1", 5, 20) }},
 		{"target/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
 		{"target/bystander-dropped", func(f *fixture) {
 			f.addResponse(503, "stale-replica", 3)
