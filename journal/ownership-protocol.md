@@ -71,7 +71,9 @@ exposed that one.
 Repair first used only the link capacity that viewers left over. With one of three regions cut off (24 servers at a quarter of
 full capacity, 300 streams, scale 0.005), displaced viewers filled the largest region's links to 95%. Repair from that region fell from
 4,437 missing segments to 3,977 in 6 s, and then stood at about 3,850 until the cut ended. Redundancy is a promise, so repair now
-gets at least 4% of the link, and admission reserves that while a repair runs.
+gets at least 4% of the link, and admission reserves that while a repair runs. That covers one server, which needs about 1%: repair
+after a kill took at most 15.5 s at scale 0.02. It does not always cover one region of three. Under random faults at scale 0.02, two
+copies took 26 to 90 s after such a cut, so the 60 s are missed there.
 
 Window fetches then starved in the same way: with both holders at 85 to 95% of their links, fetches got 503 for 15 s. They now have
 1% of the link, which starts at once.
@@ -94,4 +96,10 @@ The three changes were not measured separately.
 
 A later run of the simulation (seed 16,237) found a false proof. Both holders were paused for 17 s, and a third server jumped. On
 resuming, one holder renewed its lease before it checked for isolation, so it saw a fresh contact and proved a stale tail. The
-check now comes before the update.
+check now comes before the update. With that fix, seeds 1 to 100,000 pass: 1.3 million segments and 441,000 epochs.
+
+## Failover time
+
+Measured with `BenchmarkOwnerFailover` on real processes on loopback, eight failures each, from the start of a 1.5 MB upload at the
+backup to its acknowledgement: 0.55 s on average and 0.72 s at most after a kill, and 0.87 and 1.03 s after a pause. With emulated
+regions at scale 0.02, the slowest after a kill was 2.6 s.
