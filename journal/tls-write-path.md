@@ -1,0 +1,48 @@
+# TLS write path
+
+## Problem
+
+The target is twice nginx's TLS viewers per core. It was set against nginx 1.22 with OpenSSL 3.0. The newest
+packaged nginx has OpenSSL 3.6 and is 40% faster. `crypto/tls` makes one system call for each 16 KiB record.
+
+## Options
+
+`bitlark-lab bench tls`, Gbit/s on one core, median and range of three alternating runs of 4 s.
+
+| Server | Gbit/s | Against nginx 1.31 |
+|---|---|---|
+| nginx 1.22, OpenSSL 3.0 | 5.5 (4.7-5.6) | 0.7 |
+| nginx 1.31, OpenSSL 3.6 | 7.7 (6.3-9.5) | 1 |
+| `crypto/tls` as it is | 5.6 (5.2-7.2) | 0.7 |
+| **`crypto/tls`, 16 records in one write** | **10.2 (8.7-13.4)** | **1.3** |
+| The same batches from our own record layer (commit 3a30f35) | 15.2 (14.8-17.6) | 2.0 |
+
+Batching costs memory, because a blocked writer holds its buffer: 365 MiB against 125 MiB with 1,000 of them.
+
+## The fastest option lost
+
+A profile of the batched path had 28% in AES-GCM and 12% in copies. Commit 3a30f35 took over the sending side
+after the handshake. It got the traffic secret through `KeyLogWriter`, found the sequence number by decrypting
+the last record, and sealed records straight from the shared segment with AVX-512 VAES assembly: 12.3 GB/s
+against 2.9 GB/s. Its output equalled `crypto/cipher`'s for 2,000 keys, and it worked with OpenSSL's client,
+key updates included (tests in bd835c1).
+
+It gains 49% and reaches the target. Commit 5eea99e removed it: it would put unreviewed cryptography on every
+public connection, and one record of `crypto/tls` reaching the wire after the takeover would repeat a nonce
+without any visible failure. The link limits a server before its CPU does, since 25 Gbit/s needs about 3 cores
+without it. Wider AES in Go's standard library would bring much of the gain with no change here.
+
+## No gain
+
+Three alternating runs of 2 s each, which are noisy. Compare within a row.
+
+| Idea | With | Without |
+|---|---|---|
+| `TCP_NOTSENT_LOWAT` of 256 KiB, to keep pages in cache | 13.4 (10.0-14.3) | 13.0 (7.9-15.2) |
+| Raw system calls, so the Go scheduler does not hand off the thread | 13.7 (11.7-14.2) | 13.0 (7.9-15.2) |
+| Batches of 512 KiB (595 MiB instead of 344) | 13.2 (12.6-14.9) | 13.2 (13.0-13.6) |
+| `TCP_CORK` around the body | 10.3 (8.7-11.5) | 11.3 (10.9-11.4) |
+| `TCP_CORK` instead of batching | 5.4 (4.5-6.4) | 11.3 (10.9-11.4) |
+
+The last was my wrong guess: I expected the gain of batching to come from fuller packets, which a cork gives for
+free. It needs the fewer system calls.
