@@ -76,7 +76,8 @@ after a kill took at most 15.5 s at scale 0.02. It does not always cover one reg
 copies took 26 to 90 s after such a cut, so the 60 s are missed there.
 
 Window fetches then starved in the same way: with both holders at 85 to 95% of their links, fetches got 503 for 15 s. They now have
-1% of the link, which starts at once.
+3% of the link, which starts at once. The first choice, 1%, was one 100 kB segment in 4 s on a 20 Mbit/s server, and
+fetches still failed there.
 
 ## Takeover storms
 

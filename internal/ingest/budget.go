@@ -14,8 +14,8 @@ const (
 	// The loss of one server needs about 1% for a minute, and the loss of a region 2 to 4%.
 	guaranteedRepairShare = 0.04
 	// guaranteedWindowShare is the same for window fetches, of which windowBurst may start at once.
-	guaranteedWindowShare = 0.01
-	windowBurst           = 2 * time.Second
+	guaranteedWindowShare = 0.03
+	windowBurst           = 3 * time.Second
 	// spareCapacityTimeout is the wait for unused link capacity before the guarantee is used.
 	spareCapacityTimeout = 300 * time.Millisecond
 	// guaranteeTimeout bounds the queue of the guaranteed share.
@@ -44,6 +44,12 @@ func (l *linkShare) reserveBytes(bytes int, maxDelay time.Duration) (delay time.
 	return delay, true
 }
 
+func (l *linkShare) getBacklog() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Until(l.freeAt)
+}
+
 // linkBudget keeps viewers from starving repair and window fetches, both of which are promised.
 type linkBudget struct {
 	egress         Egress
@@ -59,12 +65,16 @@ func newLinkBudget(scheduler Egress, capacityBps int64) *linkBudget {
 	}
 }
 
-// getReservedBps returns the rate that admission must keep free while a repair runs.
-func (b *linkBudget) getReservedBps() int64 {
-	if repairedAt := b.repairedAt.Load(); repairedAt == nil || time.Since(*repairedAt) > reservationTime {
-		return 0
+// getReservedBps returns the rate that admission must keep free while a repair runs, or while
+// window fetches use up their share.
+func (b *linkBudget) getReservedBps() (reservedBps int64) {
+	if repairedAt := b.repairedAt.Load(); repairedAt != nil && time.Since(*repairedAt) <= reservationTime {
+		reservedBps += int64(b.repair.rateBps)
 	}
-	return int64(b.repair.rateBps)
+	if b.window.getBacklog() > windowBurst/2 {
+		reservedBps += int64(b.window.rateBps)
+	}
+	return reservedBps
 }
 
 // acquireRepair reports whether a repair transfer of bytes may start. It blocks for a bounded time.

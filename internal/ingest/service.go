@@ -148,7 +148,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups, plus the
-// guaranteed rate of a running repair.
+// guaranteed rates of repair and window fetches while they are in use.
 func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps + s.budget.getReservedBps() }
 
 func (s *Service) getSummary() (summary ownership.Summary) {
