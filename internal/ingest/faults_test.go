@@ -160,6 +160,27 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 	})
 }
 
+func TestRetryOfAnEndedBroadcastWaitsForRepair(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		c.servers[0].endBroadcast(t, "a")
+		owner, backup := c.getHolders()
+		server := c.getBystander()
+		c.metadata.setDownSince(time.Now())
+		owner.stop()
+		backup.stop()
+		c.metadata.setDownSince(time.Time{})
+		time.Sleep(abandonedScanInterval + 5*time.Second)
+
+		expectProblem(t, server.serveRequest(newUpload("a", 1, makeBody("a", 1))), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		expectProblem(t, server.serveRequest(newUpload("a", 5, makeBody("a", 5))), http.StatusConflict, api.ProblemBroadcastEnded)
+		c.startServer(backup.index, backup.disk.SimulateRestart())
+		time.Sleep(10 * time.Second)
+		server.expectSaved(t, "a", 1, http.StatusOK, 2)
+	})
+}
+
 func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)

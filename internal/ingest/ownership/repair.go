@@ -22,7 +22,8 @@ type repair struct {
 	fetches  []fetch
 	// sourceIndex selects the partner or a former holder. It advances when the source fails.
 	sourceIndex  int
-	failureCount int // Consecutive failures.
+	failureCount int       // Consecutive failures.
+	progressAt   time.Time // The start of the repair, or its last success.
 	pausedUntil  time.Time
 }
 
@@ -64,6 +65,7 @@ func (s *stream) advanceRepair() {
 	}
 	if r.outdated {
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
+		r.progressAt = n.now
 		slices.Reverse(r.queue)
 	}
 	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && n.fetchCount < maxFetchesPerNode &&
@@ -97,7 +99,7 @@ func (s *stream) finishFetch(index int, succeeded bool) {
 	r.fetches = slices.Delete(r.fetches, index, index+1)
 	s.node.fetchCount--
 	if succeeded {
-		r.failureCount = 0
+		r.failureCount, r.progressAt = 0, s.node.now
 		return
 	}
 	r.queue = append(r.queue, finished.key)

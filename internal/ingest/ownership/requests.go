@@ -161,7 +161,7 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 	switch {
 	case hasEnded(s.record, request.BroadcastID):
 		// A repair that cannot finish must not keep the publisher from starting a new broadcast.
-		if now.Sub(s.repair.pausedUntil) > maxFetchTime && len(s.listMissing()) > 0 {
+		if now.Sub(s.repair.progressAt) <= maxFetchTime && s.mayBeMissing(request) {
 			return newUnavailable("the window of stream %q is being repaired", s.name)
 		}
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
@@ -175,7 +175,7 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 				"another broadcast has uploaded to stream %q within %v", s.name, 2*duration).WithRetryAfter(wait)
 		}
 	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index:
-		if len(s.listMissing()) > 0 {
+		if s.mayBeMissing(request) {
 			return newUnavailable("the window of stream %q is being repaired", s.name)
 		}
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
@@ -190,6 +190,24 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 			"the window of stream %q has reached its limit of %d segments", s.name, maxWindowEntries).WithRetryAfter(time.Second)
 	}
 	return nil
+}
+
+// mayBeMissing reports whether request may be saved under a number that this server still lacks.
+// That number would be above those of all lower indexes of its broadcast.
+func (s *stream) mayBeMissing(request *Request) bool {
+	missing := s.listMissing()
+	if len(missing) == 0 {
+		return false
+	}
+	isAboveMissing := func(saved metadata.SegmentRecord) bool {
+		return saved.BroadcastID == request.BroadcastID && saved.Index < request.Index && saved.Number >= missing[len(missing)-1].number
+	}
+	for _, e := range s.window.byNumber {
+		if isAboveMissing(e.SegmentRecord) {
+			return false
+		}
+	}
+	return !isAboveMissing(s.tail)
 }
 
 // getBitrate returns the bitrate that the first upload of request's broadcast declared.
