@@ -34,6 +34,14 @@ admission, the server moves viewers away until it is within 97%.
 | `overload`, scale 0.003 (4 servers), copying 2% | 89.0% | 0 | 0 |
 | `overload-slow-viewers`, scale 0.02 (24 servers at a tenth of their capacity), copying 6%, 5% slow viewers | 85.4% | 0 | 0 |
 
+## A broadcaster above its declared bitrate
+
+Ingest accepts a sustained 125% of the declared bitrate, and admission reserved 100%. The black-box check raided a
+stream at 121% on a full fleet: other streams skipped 21 segments in 120 s. Reserving 125% for everyone would waste a
+fifth of the fleet. A slot now reserves the measured rate when that is higher. With the same seed, skips fell to 2, both on
+the offending stream, and window fetches that failed for 15 s from 57 to 1. If the rate rises only after every
+server is full, nobody can move, and the link is overcommitted until viewers leave.
+
 ## Cost
 
 A slot reserves the declared peak bitrate. A broadcast that declares none reserves the cluster maximum,

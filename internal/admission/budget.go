@@ -74,9 +74,12 @@ func (b *Budget) ChangeBitrate(oldBps, newBps int64) bool {
 		b.load.RefusedCount++
 		return false
 	}
-	b.load.ViewerBps += newBps - oldBps
+	b.ForceBitrate(oldBps, newBps)
 	return true
 }
+
+// ForceBitrate is ChangeBitrate without a limit.
+func (b *Budget) ForceBitrate(oldBps, newBps int64) { b.load.ViewerBps += newBps - oldBps }
 
 // ReleaseViewer frees the reservation of one admitted viewer.
 func (b *Budget) ReleaseViewer(bitrateBps int64) {

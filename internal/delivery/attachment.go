@@ -23,7 +23,7 @@ type attachment struct {
 func (s *slot) attachSession(now time.Time) attachment {
 	s.sessionCount++
 	s.audience.referenceCount++
-	s.link.observeRequest(now, s.bitrateBps)
+	s.link.observeRequest(now, s.audience.getDeclaredBitrate())
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
 	}
@@ -93,11 +93,21 @@ func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sen
 	}
 }
 
-// updateBitrate follows a new broadcast's declared bitrate, and reports whether it fits.
-func (t *slotTable) updateBitrate(attached attachment, bitrateBps int64) bool {
+// updateBitrate changes the reservation to bitrateBps, and reports whether it fits. Only a rise of
+// declaredBps needs admission. A measured rise stops other admissions and may start planned moves.
+func (t *slotTable) updateBitrate(attached attachment, bitrateBps, declaredBps int64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return attached.slot.audience != attached.audience || t.changeBitrate(attached.slot, bitrateBps)
+	updated := attached.slot
+	if updated.audience != attached.audience {
+		return true
+	}
+	if declaredBps > updated.bitrateBps {
+		return t.changeBitrate(updated, bitrateBps)
+	}
+	t.budget.ForceBitrate(updated.bitrateBps, bitrateBps)
+	updated.bitrateBps = bitrateBps
+	return true
 }
 
 // dropSlot removes the slot of a viewer that was redirected without a reservation.

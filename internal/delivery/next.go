@@ -117,7 +117,7 @@ func (s *Session) estimateLink(candidates []*segment.Segment) linkEstimate {
 	if s.viewer.claims.Server == s.service.options.Self.ID && s.receivedAt.Sub(issuedAt) >= slotIdleTimeout {
 		// The slot may have expired during a very slow transfer.
 		link.startTransfer(issuedAt, len(newest.Body))
-		link.observeRequest(s.receivedAt, s.bitrateBps)
+		link.observeRequest(s.receivedAt, s.audience.getDeclaredBitrate())
 	} else if time.Since(candidates[0].SavedAt) > maxBlindResumeAge {
 		link = assumeHalfRateLink(newest)
 	}

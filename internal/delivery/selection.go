@@ -35,7 +35,9 @@ func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstim
 	newest := candidates[len(candidates)-1]
 	for _, candidate := range candidates {
 		latestStart := computeLatestStart(candidate, newest, link)
-		if spareTime := latestStart.Sub(now); spareTime >= queueTime || (spareTime >= 0 && candidate == newest) {
+		// Skipping is cheaper than a wrong estimate, so an older segment needs a wider margin.
+		margin := queueTime + link.predictTransferTime(len(candidate.Body))/4
+		if spareTime := latestStart.Sub(now); spareTime >= margin || (spareTime >= 0 && candidate == newest) {
 			return selection{segment: candidate, latestStart: latestStart}
 		}
 	}

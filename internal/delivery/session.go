@@ -200,10 +200,10 @@ func (s *Session) waitForProof(ctx context.Context, isFirstSegment bool) (*repli
 	}
 }
 
-// followBitrate adapts the reservation to a broadcast with another declared bitrate.
+// followBitrate adapts the reservation to a change of the declared or the measured bitrate.
 func (s *Session) followBitrate(ctx context.Context, snapshot *replica.Snapshot) error {
-	bitrateBps := snapshot.Location.BitrateBps
-	if bitrateBps != s.bitrateBps && !s.service.slots.updateBitrate(s.attachment, bitrateBps) {
+	bitrateBps := computeReservedBitrate(snapshot)
+	if bitrateBps != s.bitrateBps && !s.service.slots.updateBitrate(s.attachment, bitrateBps, snapshot.Location.BitrateBps) {
 		return s.redirectOrRefuse(ctx, causeFull)
 	}
 	s.bitrateBps = bitrateBps

@@ -26,6 +26,8 @@ type audience struct {
 	referenceCount int // Slots and sessions.
 }
 
+func (a *audience) getDeclaredBitrate() int64 { return a.replica.GetSnapshot().Location.BitrateBps }
+
 // slot is the reservation of one viewer. slotTable.mu guards every field except viewerID.
 type slot struct {
 	viewerID   uint64

@@ -202,3 +202,12 @@ func TestViewerStaysWhenMoveTargetIsFull(t *testing.T) {
 		f.expectViewerCounts(1, 88, 0)
 	})
 }
+
+func TestStreamAboveItsDeclaredBitrateReservesItsMeasuredRate(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		// The segments have testBitrateBps, which is 120% of the declared bitrate.
+		f.saveSegment(testStream, testBitrateBps*5/6)
+		f.joinViewers("a", 88)
+		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
+	})
+}

@@ -103,7 +103,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica
 	var err error
 	switch {
 	case admitted == nil:
-		admitted, err = t.createSlot(now, viewer, snapshot.Location.BitrateBps)
+		admitted, err = t.createSlot(now, viewer, computeReservedBitrate(snapshot))
 	case viewer.isReservation && admitted.audience != joined:
 		err = errServerFull // A late request must not switch a viewer's stream.
 	case admitted.audience == joined:
@@ -158,7 +158,7 @@ func (t *slotTable) createSlot(now time.Time, viewer applicant, bitrateBps int64
 
 // vacateForSwitch takes switching out of its audience, and prepares it for the stream of snapshot.
 func (t *slotTable) vacateForSwitch(now time.Time, switching *slot, snapshot *replica.Snapshot) error {
-	if !t.changeBitrate(switching, snapshot.Location.BitrateBps) {
+	if !t.changeBitrate(switching, computeReservedBitrate(snapshot)) {
 		return errServerFull
 	}
 	t.leaveAudience(switching)

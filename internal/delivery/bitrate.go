@@ -1,0 +1,31 @@
+package delivery
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/replica"
+)
+
+const (
+	// maxRatePercent is the sustained share of its declared bitrate that ingest accepts.
+	maxRatePercent = 125
+	// toleratedRatePercent keeps rounding and jitter from changing reservations.
+	toleratedRatePercent = 102
+)
+
+// computeReservedBitrate returns what one viewer of snapshot's stream needs: the declared bitrate,
+// or the rate of the recent segments if the broadcaster exceeds it.
+func computeReservedBitrate(snapshot *replica.Snapshot) int64 {
+	var byteCount int
+	var duration time.Duration
+	for _, recent := range snapshot.Segments {
+		byteCount += len(recent.Body)
+		duration += recent.Duration
+	}
+	declaredBps := snapshot.Location.BitrateBps
+	measuredBps := int64(float64(byteCount) * 8 / max(duration, time.Millisecond).Seconds())
+	if measuredBps <= declaredBps*toleratedRatePercent/100 {
+		return declaredBps
+	}
+	return min(measuredBps, declaredBps*maxRatePercent/100)
+}
