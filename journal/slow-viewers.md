@@ -63,3 +63,12 @@ near the declared bitrate. The unit test of a paused client waited 7 s, and now 
 
 A link that becomes slow during a body, or a first segment on an unknown link, can miss the bound. No
 server can prevent that.
+
+## Open: a slow viewer whose server pauses in mid-body
+
+With 15% slow viewers and one server paused (scale 0.004, one run), 35 segments were late, at 6.7 to 7.9 s in the three that
+were traced. All three have one shape. A 4 s body starts when its segment is 0.6 to 2 s old, the server stops before the last
+byte, and the client needs 2.9 s of silence to notice. A shorter stall timeout would not close the gap: the pause can come at any
+time before a last byte that is due up to 5.75 s after the save. Only refusing every half-rate viewer would, which was rejected.
+The lab still counts these as violations. Its emulator runs inside the paused process, so it behaves like a paused host; a real
+kernel would keep sending the socket buffer of a stopped process.
