@@ -37,12 +37,13 @@ type runCommand struct {
 	RecordHistory bool   `help:"Save every client exchange in the log directory, for the check command."`
 	Profile       bool   `help:"Save CPU and heap profiles of each process in the log directory."`
 
-	Hosts     []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
-	HostIndex int      `group:"Several hosts" help:"Index of this host in --hosts."`
-	LoadHosts int      `group:"Several hosts" help:"Run only load on this many leading hosts, and only nodes on the others. Default: both on every host."`
-	Rejoin    bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
-	StartAt   int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
-	Result    string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
+	Hosts          []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
+	HostIndex      int      `group:"Several hosts" help:"Index of this host in --hosts."`
+	LoadHosts      int      `group:"Several hosts" help:"Run only load on this many leading hosts, and only nodes on the others. Default: both on every host."`
+	DirectoryHosts bool     `group:"Several hosts" help:"Run each directory node alone on one of the last hosts."`
+	Rejoin         bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
+	StartAt        int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
+	Result         string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -63,7 +64,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags,
-		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, Hosts: []string{drawLoopbackAddress()},
+		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, DirectoryHosts: c.DirectoryHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{
 		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,

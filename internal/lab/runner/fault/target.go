@@ -83,9 +83,9 @@ func (i *Injector) buildRoleFilter(ctx context.Context, target workload.Target) 
 		return func(node plan.Node) bool { return slices.Contains(servers, string(node.ID)) }, nil
 	}
 	switch target.Role {
-	case "", workload.RoleHost:
+	case "":
 		return func(plan.Node) bool { return true }, nil
-	case workload.RoleFullServer:
+	case workload.RoleFullServer, workload.RoleHost: // A lost host is one that runs a server.
 		return func(node plan.Node) bool { return node.Role == cluster.RoleServer }, nil
 	default:
 		return func(node plan.Node) bool { return node.Role == cluster.Role(target.Role) }, nil

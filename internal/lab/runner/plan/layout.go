@@ -76,7 +76,10 @@ func (p *Plan) placeNodes() error {
 	}
 	nodeCounts := make([]int, len(p.Hosts))
 	addNode := func(role cluster.Role, region, ordinal, adjacentServer int) {
-		host := p.LoadHostCount + (firstServers[region]+adjacentServer)*(len(p.Hosts)-p.LoadHostCount)/firstServers[len(regions)]
+		host := p.LoadHostCount + (firstServers[region]+adjacentServer)*(p.countSharedHosts()-p.LoadHostCount)/firstServers[len(regions)]
+		if role == cluster.RoleDirectory && p.DirectoryHosts {
+			host = p.countSharedHosts() + region*directoriesPerRegion + ordinal
+		}
 		p.Nodes = append(p.Nodes, Node{
 			ID: cluster.NodeID(fmt.Sprintf("%s-%s-%d", role, regions[region].Name, ordinal)), Role: role,
 			Region: region, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],
@@ -107,6 +110,14 @@ func (p *Plan) placeNodes() error {
 		return fmt.Errorf("one host would run %d nodes, expected at most %d", slices.Max(nodeCounts), limit)
 	}
 	return nil
+}
+
+// countSharedHosts returns the number of leading hosts that are not reserved for a directory node.
+func (p *Plan) countSharedHosts() int {
+	if p.DirectoryHosts {
+		return len(p.Hosts) - directoriesPerRegion*len(p.Scenario.Regions)
+	}
+	return len(p.Hosts)
 }
 
 // sortRegions returns the region indexes, ascending by getKey.

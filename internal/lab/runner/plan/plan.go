@@ -35,6 +35,10 @@ type Spec struct {
 	// LoadHostCount is the number of leading hosts that run the workers and no node. If it is 0,
 	// every host runs both.
 	LoadHostCount int
+	// DirectoryHosts gives each directory node one of the last hosts, which runs nothing else. It
+	// keeps the packets of all joins from competing with other traffic. It is off because it takes
+	// up to 42 hosts. Turn it on above about 100 hosts. See journal/scale-runs.md.
+	DirectoryHosts bool
 	// LoadStart is when the workers begin, in whole seconds. All nodes are ready by then.
 	LoadStart time.Time
 }
@@ -78,6 +82,9 @@ func New(spec Spec) (*Plan, error) {
 	p := &Plan{Spec: spec}
 	if p.Scenario, err = workload.NewScenario(file, spec.Scale); err != nil {
 		return nil, err
+	}
+	if p.countSharedHosts() <= spec.LoadHostCount {
+		return nil, fmt.Errorf("directory-hosts takes %d of %d hosts and leaves none for the servers", len(p.Hosts)-p.countSharedHosts(), len(p.Hosts))
 	}
 	if err := p.checkScaledUnits(); err != nil {
 		return nil, err

@@ -59,6 +59,18 @@ func TestFullScaleLayoutSpreadsNodesOverDistinctLowPorts(t *testing.T) {
 	}
 }
 
+func TestDirectoryHostsRunNothingElse(t *testing.T) {
+	spec := readSpec(t, "full-scale.yaml", 0.1, 40)
+	spec.DirectoryHosts = true
+	p := buildPlan(t, spec)
+	for _, directory := range p.ListNodes(func(node Node) bool { return node.Role == cluster.RoleDirectory }) {
+		nodes := p.ListNodes(func(node Node) bool { return node.Host == directory.Host })
+		if workers := p.ListWorkers(directory.Host); len(nodes) != 1 || len(workers) != 0 {
+			t.Errorf("host of %s has %d nodes and %d workers, expected 1 and 0", directory.ID, len(nodes), len(workers))
+		}
+	}
+}
+
 func TestEveryViewerHasOneWorkerAndSmallStreamsStayWithTheirBroadcaster(t *testing.T) {
 	p := buildPlan(t, readSpec(t, "raid.yaml", 0.01, 2))
 	workers := make(map[int]int)
@@ -126,11 +138,12 @@ func TestEveryFaultWorkloadHasAPlan(t *testing.T) {
 
 func TestInvalidSettingsAreNamed(t *testing.T) {
 	for expected, modify := range map[string]func(*Spec){
-		"distinct":      func(spec *Spec) { spec.Hosts = []string{"a", "a"} },
-		"load-hosts":    func(spec *Spec) { spec.LoadHostCount = 2 },
-		"segment-bytes": func(spec *Spec) { spec.SegmentBytes = 40 },
-		"warm-up":       func(spec *Spec) { spec.WarmUp = time.Second },
-		"random-faults": func(spec *Spec) { spec.RandomFaultInterval = time.Millisecond },
+		"distinct":        func(spec *Spec) { spec.Hosts = []string{"a", "a"} },
+		"directory-hosts": func(spec *Spec) { spec.DirectoryHosts = true },
+		"load-hosts":      func(spec *Spec) { spec.LoadHostCount = 2 },
+		"segment-bytes":   func(spec *Spec) { spec.SegmentBytes = 40 },
+		"warm-up":         func(spec *Spec) { spec.WarmUp = time.Second },
+		"random-faults":   func(spec *Spec) { spec.RandomFaultInterval = time.Millisecond },
 		"targets host 2": func(spec *Spec) {
 			spec.Workload = append(spec.Workload, "  - {at: 1s, type: kill, target: {host: 2}}\n"...)
 		},

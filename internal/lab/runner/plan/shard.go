@@ -22,7 +22,7 @@ type WorkerPool struct {
 	First, Count int
 }
 
-func (p *Plan) countWorkerHosts() int { return cmp.Or(p.LoadHostCount, len(p.Hosts)) }
+func (p *Plan) countWorkerHosts() int { return cmp.Or(p.LoadHostCount, p.countSharedHosts()) }
 
 // GetWorkerCount returns the number of workers on all hosts.
 func (p *Plan) GetWorkerCount() int { return p.BackgroundWorkers.Count + p.raidWorkers.Count }

@@ -1,0 +1,52 @@
+# Climbing to full scale
+
+## Problem
+
+Redirect storms, split ownership and hot keys appear only at scale, and a full-scale run costs about
+350 core-hours. The test bed is virtual machines of 8 cores whose traffic passes through a user-space
+tunnel, 256 of them at most. Full scale therefore means 11,700 viewers and 4.7 servers on each host.
+The plan was to find the bottlenecks at that density on few hosts. All figures here are measured, one
+run each. `docs/performance-scale.md` has the final runs.
+
+## The first fault batch measured the test bed
+
+To save machines, two 36-node clusters shared each host. Most violations then fell in the warm-up and
+came from a lack of CPU. Three findings were real, and showed on the unshared hosts too: window fetches
+hung during a region's partition, slow viewers passed the 6 s bound, and the checker took a number jump
+for a renumbered retry. Since then each run has its own hosts.
+
+## The bottleneck is packets, not process CPU
+
+Scale 0.1 on 26 hosts has the density of full scale. The nodes and workers used 3.3 of 8 cores, so we
+expected ample headroom. The run passed both raids and the paused owner, and collapsed 15 s into the
+region's partition, at only 4.3 cores: 2.5 million stall retries, and a fifth of the deliveries.
+Measured from outside, the hosts were 86% busy before the fault. The tunnel is one thread, needs about
+1.7 cores with its helpers, and drops packets under load. A drop delays a long poll past the client's
+timeout, the client reconnects, and a reconnect costs several times a delivery.
+
+The link emulator delivers a response's headers 120 ms before its body, so each delivery took two data
+packets and their acknowledgements. `--coalesce-responses` sends them together. It can only make
+headers later, so it cannot flatter the product. With it a host sends 23,500 packets a second:
+6,000 requests, 4,500 responses, 4,700 bare acknowledgements of parked requests, and 3,700 between nodes.
+
+| Scale 0.1 on 26 hosts | Seed 1, separate headers | Seed 2, coalesced |
+|---|---|---|
+| Raid join p99, 60 s raid with hot key | 640 ms | 392 ms |
+| Raid join p99, 5 s raid | 1,754 ms | 438 ms |
+| Stall retries | 2,471,357 | 29,440 |
+| Violations | 75,150 | 543 |
+
+The second run also had a change that damps repeated failovers. The first run started about 6,500 epochs
+from the partition on, for about 900 affected streams. The two changes were not measured apart.
+
+Both runs had violations in a warm-up that joined 260,000 viewers in 5 s. The ramp now adds 500 joins a
+second for each further host instead of 2,000.
+
+## What losing a region showed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Fetches got 503 from every region for 15 s and more | On links above 85%, window reads never got a turn | They have a guaranteed share of the link |
+| Viewers of small streams were 7 to 13 s late | Read from the code, and reproduced in a unit test only: a displaced viewer could wait 2 s for a stale replica at each of three servers | It is refused after one such wait |
+| With a third of a small fleet cut off, new viewers were admitted while displaced ones were refused (2,247 times) | Capacity that became free between two retries went to whoever asked first | New viewers are refused for 3 s after a displaced one did not fit |
+| After a restart of every node, two directory nodes exited | 54,000 viewers reconnected to the first nodes that were up and took every file descriptor, and the lab's telemetry treated that as fatal | Public connections are capped below the limit, and the telemetry carries on |
