@@ -14,7 +14,7 @@ const (
 	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
 	maxPauseTransferTime = 4500 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that a first sample can establish.
-	// A sample that leads to a refusal needs minRefusedLinkShare.
+	// A sample that leads to repeated refusals needs minRefusedLinkShare.
 	minLinkShare        = 0.2
 	minRefusedLinkShare = 0.25
 	// maxSizeRatio bounds the scaling of a fast sample by segment size: it is mostly round trips
@@ -33,6 +33,9 @@ type linkEstimate struct {
 	sampledAt    time.Time
 	// isSlow is true if the sample is slow and is not taken for a pause of the client.
 	isSlow bool
+	// isDoubtful is true, for one request, if a sample that is taken for a pause could also be a
+	// link that cannot meet any deadline.
+	isDoubtful bool
 
 	pendingSince time.Time // The start of the transfer that no request has followed yet.
 	pendingSize  int
@@ -67,18 +70,20 @@ func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
 // follows a fast one, or if it is the first and implies a rate far below bitrateBps.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.pendingSince.IsZero() {
+		e.isDoubtful = false
 		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
 			*e = linkEstimate{}
 		}
 		return
 	}
 	transferTime := now.Sub(e.pendingSince)
+	linkShare := float64(e.pendingSize) * 8 / transferTime.Seconds() / float64(bitrateBps)
 	isPlausible := e.transferTime >= slowTransferTime/2
 	if e.transferTime == 0 {
-		linkShare := float64(e.pendingSize) * 8 / transferTime.Seconds() / float64(bitrateBps)
 		isPlausible = linkShare >= minRefusedLinkShare || (linkShare >= minLinkShare && transferTime < deliveryBudget)
 	}
 	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isPlausible && transferTime >= slowTransferTime}
+	e.isDoubtful = !e.isSlow && transferTime > deliveryBudget && linkShare >= minLinkShare
 }
 
 // predictTransferTime returns the expected time for a segment of size bytes.

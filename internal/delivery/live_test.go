@@ -90,7 +90,8 @@ func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 		link := f.joinViewers("a", 1)[0]
 		f.saveSegment(testStream, testBitrateBps)
 		f.saveSegment(testStream, testBitrateBps)
-		time.Sleep(9 * time.Second) // A shorter pause would be a plausible link at this segment size.
+		time.Sleep(9 * time.Second) // At this segment size it could also be a very slow link.
+		f.expectStatus(link, http.StatusServiceUnavailable)
 		f.expectSegment(link, 3, "2-2")
 	})
 }
@@ -234,14 +235,19 @@ func TestLinkThatCannotMeetTheDeadlineIsRefused(t *testing.T) {
 	}
 }
 
-func TestPauseOfFastViewerIsNotRefused(t *testing.T) {
+func TestPauseOfFastViewerIsRefusedAtMostOnce(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.startBroadcast()
 		link := f.joinViewers("a", 1)[0]
 		time.Sleep(100 * time.Millisecond)
 		link = f.expectSegment(link, 2, "").next
 		time.Sleep(8500 * time.Millisecond)
-		f.expectSegment(link, 6, "3-5")
+		f.expectStatus(link, http.StatusServiceUnavailable)
+		link = f.expectSegment(link, 6, "3-5").next
+		time.Sleep(100 * time.Millisecond)
+		link = f.expectSegment(link, 7, "").next
+		time.Sleep(4500 * time.Millisecond)
+		f.expectSegment(link, 9, "8-8")
 	})
 }
 

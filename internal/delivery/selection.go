@@ -33,6 +33,9 @@ type selection struct {
 // but the newest must have queueTime to spare.
 func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstimate, queueTime time.Duration) selection {
 	newest := candidates[len(candidates)-1]
+	if link.isDoubtful {
+		return selection{isRefused: true}
+	}
 	for _, candidate := range candidates {
 		latestStart := computeLatestStart(candidate, newest, link)
 		// Skipping is cheaper than a wrong estimate, so an older segment needs a wider margin.
