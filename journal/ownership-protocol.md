@@ -45,7 +45,7 @@ the source with `go test -overlay`, so production code has no switches:
 | Copy the tail before the swap | Exposed with one copy, 13 | 1,800 |
 | Write on the owner first | Exposed with one copy, 4 | 426 |
 | No role after a restart | False proof, 2 | 2,585 |
-| Never testify alone | Saved segment reported as gone, 6 | 1,824 |
+| Never trust one restarted holder | Saved segment reported as gone, 6 | 1,824 |
 | Jump above the ceiling | Two contents, 3 | 192,800 |
 | Never serve an orphan | Exposed with one copy, 1 | not modelled |
 | No proofs while isolated | False proof, 556 | not modelled |

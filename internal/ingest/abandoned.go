@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // cluster lists the records, and only after the membership has changed.
 func (s *Service) recoverAbandonedStreams(ctx context.Context) {
 	var scannedRoster *cluster.Roster
-	for waitFor(ctx, abandonedScanInterval) {
+	for timing.SleepFor(ctx, abandonedScanInterval) {
 		roster := s.options.Metadata.GetRoster()
 		scanner := selectServer(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), "abandoned streams")
 		if roster != scannedRoster && scanner.ID == s.options.Self.ID && s.scanRecords(ctx, roster) {

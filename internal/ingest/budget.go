@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -83,7 +84,7 @@ func (b *linkBudget) acquireRepair(ctx context.Context, bytes int) bool {
 	if b.egress.Acquire(ctx, egress.ClassRepair, bytes, time.Now().Add(spareCapacityTimeout)) == nil {
 		return true
 	}
-	if delay, isReserved := b.repair.reserveBytes(bytes, guaranteeTimeout); !isReserved || !waitFor(ctx, delay) {
+	if delay, isReserved := b.repair.reserveBytes(bytes, guaranteeTimeout); !isReserved || !timing.SleepFor(ctx, delay) {
 		return false
 	}
 	b.egress.Charge(bytes)

@@ -8,13 +8,14 @@ import (
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const drainCheckInterval = 200 * time.Millisecond
 
-// Drain hands every stream to two other servers, and returns once both store its whole window.
+// DrainStreams hands every stream to two other servers, and returns once both store its whole window.
 // The server refuses new epochs from then on, also if ctx ends first.
-func (s *Service) Drain(ctx context.Context) error {
+func (s *Service) DrainStreams(ctx context.Context) error {
 	handedOver := make(map[string]bool)
 	for {
 		var streams []string
@@ -32,7 +33,7 @@ func (s *Service) Drain(ctx context.Context) error {
 		if len(streams) == 0 {
 			return nil
 		}
-		if !waitFor(ctx, drainCheckInterval) {
+		if !timing.SleepFor(ctx, drainCheckInterval) {
 			return fmt.Errorf("%d streams, such as %q, are not yet on two other servers: %w", len(streams), streams[0], ctx.Err())
 		}
 	}

@@ -28,7 +28,7 @@ type effects struct {
 	service *Service
 }
 
-func (e effects) Send(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+func (e effects) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	if len(payload) > 0 {
 		e.service.options.Egress.Charge(len(payload))
 	}
@@ -38,7 +38,7 @@ func (e effects) Send(to cluster.NodeID, message *ingestpb.Message, payload []by
 func (s *Service) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	var messenger *peer.Messenger
 	switch message.Kind.(type) {
-	case *ingestpb.Message_Append, *ingestpb.Message_Testimony:
+	case *ingestpb.Message_Append, *ingestpb.Message_TailReport:
 		messenger = s.saves
 	case *ingestpb.Message_Prepare:
 		// The copy on the save connection opens it. The other does not wait behind segment bodies.

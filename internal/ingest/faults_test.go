@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 func TestWindowSurvivesSuccessiveLosses(t *testing.T) {
@@ -106,7 +107,7 @@ func TestFormerOwnerForwardsWithoutMetadataStore(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		formerOwner := c.servers[0]
 		formerOwner.publishSegments(t, 0, 1)
-		if err := formerOwner.Drain(t.Context()); err != nil {
+		if err := formerOwner.DrainStreams(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		c.metadata.setDownSince(time.Now())
@@ -224,7 +225,7 @@ func TestDrainHandsOverTheWindow(t *testing.T) {
 		c.servers[0].publishSegments(t, 0, 20)
 		owner, backup := c.getHolders()
 		successor := c.getBystander()
-		if err := owner.Drain(t.Context()); err != nil {
+		if err := owner.DrainStreams(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		owner.stop()
@@ -232,7 +233,7 @@ func TestDrainHandsOverTheWindow(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		if err := backup.Drain(ctx); err == nil {
+		if err := backup.DrainStreams(ctx); err == nil {
 			t.Fatal("Drain() of one of the last two servers succeeded, expected an error")
 		}
 		successor.publishSegments(t, 22, 22)
@@ -248,7 +249,7 @@ func TestRepairAndFetchesProceedOnASaturatedLink(t *testing.T) {
 		owner, backup := c.getHolders()
 		successor := c.getBystander()
 		peertest.StartService(t, func(ctx context.Context) error {
-			for waitFor(ctx, 10*time.Millisecond) {
+			for timing.SleepFor(ctx, 10*time.Millisecond) {
 				backup.options.Egress.Charge(2 * testCapacityBps / 8 / 100) // Twice the capacity.
 			}
 			return nil

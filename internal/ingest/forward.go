@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s *Service) saveUpload(ctx context.Context, upload Upload) (Result, error)
 	case len(upload.Body) == 0:
 		return Result{}, api.NewInvalidRequest("the segment body is empty")
 	case len(upload.Body) > s.options.MaxSegmentBytes:
-		return Result{}, newTooLarge(s.options.MaxSegmentBytes)
+		return Result{}, api.NewTooLargeProblem(s.options.MaxSegmentBytes)
 	}
 	request.Body = upload.Body
 	response, err := s.submitRequest(ctx, request)
@@ -94,7 +95,7 @@ func (s *Service) submitRequest(ctx context.Context, request *ingestpb.SubmitReq
 		case !response.Redirected:
 			return response, nil
 		case newest.GetEpoch() == route.GetEpoch(): // The owner has not learned of its epoch yet.
-			waitFor(ctx, submitRetryDelay)
+			timing.SleepFor(ctx, submitRetryDelay)
 		}
 		route = newest
 	}
@@ -120,9 +121,9 @@ func (s *Service) submitToOwner(ctx context.Context, route *ingestpb.Route, requ
 	if owner != self {
 		s.options.Egress.Charge(len(request.Body))
 	}
-	response, err := callHolder(ctx, s.holders, owner, holder.Submit, request)
-	for err != nil && waitFor(ctx, submitRetryDelay) {
-		response, err = callHolder(ctx, s.holders, owner, holder.Submit, request)
+	response, err := callHolder(ctx, s.holders, owner, holder.SubmitUpload, request)
+	for err != nil && timing.SleepFor(ctx, submitRetryDelay) {
+		response, err = callHolder(ctx, s.holders, owner, holder.SubmitUpload, request)
 	}
 	cancel()
 	watcher.Wait()
@@ -135,7 +136,7 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 	isNewOwner := func(newest *ingestpb.Route) bool {
 		return newest.GetEpoch() > route.GetEpoch() && cmp.Or(newest.Owner, string(s.options.Self.ID)) != owner
 	}
-	for delay := ownerCheckDelay; waitFor(ctx, delay); delay = ownerCheckInterval {
+	for delay := ownerCheckDelay; timing.SleepFor(ctx, delay); delay = ownerCheckInterval {
 		newest := s.getKnownRoute(stream)
 		isBackupInformed := false
 		if !isNewOwner(newest) && newest.GetBackup() != "" {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,10 +24,10 @@ var errStopped = errors.New("the server is shutting down")
 // localHolder answers from the state of this server.
 type localHolder struct{ service *Service }
 
-func (h localHolder) Submit(ctx context.Context, request *ingestpb.SubmitRequest, _ ...grpc.CallOption) (*ingestpb.SubmitResponse, error) {
+func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest, _ ...grpc.CallOption) (*ingestpb.SubmitResponse, error) {
 	s := h.service
 	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
-		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(newUnauthorized(request.Stream))}, nil
+		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(api.NewInvalidKeyProblem(request.Stream))}, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("verify the key of stream %q: %w", request.Stream, err)
 	}
@@ -49,7 +48,7 @@ func (h localHolder) Submit(ctx context.Context, request *ingestpb.SubmitRequest
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s.useNode(func(node *ownership.Node, now time.Time) { node.Submit(now, queued) })
+	s.useNode(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
 	select {
 	case outcome := <-outcomes:
 		return &ingestpb.SubmitResponse{
@@ -66,18 +65,18 @@ func (h localHolder) Submit(ctx context.Context, request *ingestpb.SubmitRequest
 	}
 }
 
-func (h localHolder) Describe(_ context.Context, request *ingestpb.DescribeRequest, _ ...grpc.CallOption) (*ingestpb.DescribeResponse, error) {
+func (h localHolder) DescribeStream(_ context.Context, request *ingestpb.DescribeRequest, _ ...grpc.CallOption) (*ingestpb.DescribeResponse, error) {
 	response := &ingestpb.DescribeResponse{}
 	h.service.useNode(func(node *ownership.Node, now time.Time) {
 		if request.Inspect {
-			node.Inspect(now, request.Stream)
+			node.InspectStream(now, request.Stream)
 		}
 		response = node.DescribeStream(now, request.Stream, request.ListSegments)
 	})
 	return response, nil
 }
 
-func (h localHolder) Read(_ context.Context, request *ingestpb.ReadRequest, _ ...grpc.CallOption) (*ingestpb.ReadResponse, error) {
+func (h localHolder) ReadSegment(_ context.Context, request *ingestpb.ReadRequest, _ ...grpc.CallOption) (*ingestpb.ReadResponse, error) {
 	return h.service.attachBody(request, h.service.lookUpSegment(request)), nil
 }
 
@@ -108,15 +107,15 @@ type holderServer struct {
 	service *Service
 }
 
-func (h holderServer) Submit(ctx context.Context, request *ingestpb.SubmitRequest) (*ingestpb.SubmitResponse, error) {
-	return localHolder{h.service}.Submit(ctx, request)
+func (h holderServer) SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest) (*ingestpb.SubmitResponse, error) {
+	return localHolder{h.service}.SubmitUpload(ctx, request)
 }
 
-func (h holderServer) Describe(ctx context.Context, request *ingestpb.DescribeRequest) (*ingestpb.DescribeResponse, error) {
-	return localHolder{h.service}.Describe(ctx, request)
+func (h holderServer) DescribeStream(ctx context.Context, request *ingestpb.DescribeRequest) (*ingestpb.DescribeResponse, error) {
+	return localHolder{h.service}.DescribeStream(ctx, request)
 }
 
-func (h holderServer) Read(ctx context.Context, request *ingestpb.ReadRequest) (*ingestpb.ReadResponse, error) {
+func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadRequest) (*ingestpb.ReadResponse, error) {
 	s := h.service
 	response := s.lookUpSegment(request)
 	switch size := int(response.Segment.GetSize()); {
@@ -130,8 +129,4 @@ func (h holderServer) Read(ctx context.Context, request *ingestpb.ReadRequest) (
 		s.options.Egress.Charge(size)
 	}
 	return s.attachBody(request, response), nil
-}
-
-func newUnauthorized(stream string) *api.Problem {
-	return api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the key is not the current key of stream %q", stream)
 }

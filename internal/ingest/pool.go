@@ -22,9 +22,9 @@ const (
 
 // holder is the interface of one server's own state, be it this server or another.
 type holder interface {
-	Submit(ctx context.Context, request *ingestpb.SubmitRequest, options ...grpc.CallOption) (*ingestpb.SubmitResponse, error)
-	Describe(ctx context.Context, request *ingestpb.DescribeRequest, options ...grpc.CallOption) (*ingestpb.DescribeResponse, error)
-	Read(ctx context.Context, request *ingestpb.ReadRequest, options ...grpc.CallOption) (*ingestpb.ReadResponse, error)
+	SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest, options ...grpc.CallOption) (*ingestpb.SubmitResponse, error)
+	DescribeStream(ctx context.Context, request *ingestpb.DescribeRequest, options ...grpc.CallOption) (*ingestpb.DescribeResponse, error)
+	ReadSegment(ctx context.Context, request *ingestpb.ReadRequest, options ...grpc.CallOption) (*ingestpb.ReadResponse, error)
 }
 
 func listServerOptions() []grpc.ServerOption {

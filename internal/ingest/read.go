@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -34,10 +35,10 @@ func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64)
 
 // readAnswer is the answer of one server or, with an empty server, of the metadata store.
 type readAnswer struct {
-	server   string
-	askedAt  time.Time
-	response *ingestpb.ReadResponse // Nil if the server did not answer.
-	verdict  error                  // What the record proves about the number.
+	server         string
+	askedAt        time.Time
+	response       *ingestpb.ReadResponse // Nil if the server did not answer.
+	classification error                  // What the record proves about the number.
 }
 
 // readSegment asks one server after another without cancelling the slow ones. When all have been
@@ -75,8 +76,8 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 		}
 		delete(inFlight, answer.server)
 		route = s.routes.mergeRoute(request.Stream, answer.response.GetRoute())
-		if answer.verdict != nil {
-			return nil, answer.verdict
+		if answer.classification != nil {
+			return nil, answer.classification
 		}
 		if answer.server == "" {
 			round++
@@ -102,10 +103,10 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 func (s *Service) askForSegment(ctx context.Context, server string, request *ingestpb.ReadRequest, isRetry bool) readAnswer {
 	answer := readAnswer{server: server, askedAt: time.Now()}
 	if server != "" {
-		answer.response, _ = callHolder(ctx, s.holders, server, holder.Read, request) // An error means no answer.
+		answer.response, _ = callHolder(ctx, s.holders, server, holder.ReadSegment, request) // An error means no answer.
 		return answer
 	}
-	if isRetry && !waitFor(ctx, readRetryDelay) {
+	if isRetry && !timing.SleepFor(ctx, readRetryDelay) {
 		return answer
 	}
 	record, err := s.lookUpRecord(ctx, request.Stream)
@@ -113,8 +114,8 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *ing
 		s.locateRoute(ctx, request.Stream)
 		return answer
 	}
-	answer.verdict = ownership.ClassifyNumber(record, request.Number)
-	if answer.verdict == nil && isRetry {
+	answer.classification = ownership.ClassifyNumber(record, request.Number)
+	if answer.classification == nil && isRetry {
 		s.inspectStream(request.Stream)
 	}
 	return answer
@@ -184,7 +185,7 @@ func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info
 		if err == nil && (record.Revision == 0 || record.Retired) {
 			return nil, cluster.ErrStreamUnknown
 		}
-		if !waitFor(ctx, readRetryDelay) {
+		if !timing.SleepFor(ctx, readRetryDelay) {
 			return nil, fmt.Errorf("no holder of stream %q is current: %w", stream, errors.Join(err, ctx.Err()))
 		}
 	}

@@ -79,14 +79,14 @@ func (s *Service) findRoute(ctx context.Context, stream string) *ingestpb.Route 
 
 // inspectStream makes this server read the record, and recover the stream if no holder runs.
 func (s *Service) inspectStream(stream string) {
-	s.useNode(func(node *ownership.Node, now time.Time) { node.Inspect(now, stream) })
+	s.useNode(func(node *ownership.Node, now time.Time) { node.InspectStream(now, stream) })
 }
 
 // describeStream asks server id about a stream. It returns nil if the server does not answer.
 func (s *Service) describeStream(ctx context.Context, id string, request *ingestpb.DescribeRequest) *ingestpb.DescribeResponse {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	response, err := callHolder(ctx, s.holders, id, holder.Describe, request)
+	response, err := callHolder(ctx, s.holders, id, holder.DescribeStream, request)
 	if err != nil {
 		return nil
 	}

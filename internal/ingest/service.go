@@ -22,6 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/segmentlog"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Metadata is the part of metadata.Client that ingest uses.
@@ -134,8 +135,8 @@ func (s *Service) Run(ctx context.Context) error {
 		s.recoverAbandonedStreams(ctx)
 		return nil
 	})
-	for waitFor(ctx, ownership.TickInterval) {
-		s.useNode(func(node *ownership.Node, now time.Time) { node.Tick(now) })
+	for timing.SleepFor(ctx, ownership.TickInterval) {
+		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleTick(now) })
 	}
 
 	s.mu.Lock()
@@ -162,17 +163,5 @@ func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
 	defer s.mu.Unlock()
 	if s.lifetime.Err() == nil {
 		use(s.node, time.Now())
-	}
-}
-
-// waitFor returns true after delay, or false once ctx has ended.
-func waitFor(ctx context.Context, delay time.Duration) bool {
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"cmp"
-	"net/http"
 	"strings"
 	"time"
 
@@ -25,7 +24,7 @@ func newSubmitRequest(stream, key, broadcastID string) (*ingestpb.SubmitRequest,
 		return nil, api.NewInvalidRequest("%v", err)
 	}
 	if key == "" {
-		return nil, newUnauthorized(stream)
+		return nil, api.NewInvalidKeyProblem(stream)
 	}
 	if broadcastID == "" || !isPrintable(broadcastID, maxBroadcastIDBytes) {
 		return nil, api.NewInvalidRequest("broadcast ID has %d bytes, expected 1 to %d printable ASCII characters", len(broadcastID), maxBroadcastIDBytes)
@@ -57,8 +56,4 @@ func (s *Service) newUploadRequest(upload Upload) (*ingestpb.SubmitRequest, erro
 
 func isPrintable(text string, maxBytes int) bool {
 	return len(text) <= maxBytes && !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' })
-}
-
-func newTooLarge(maxBytes int) *api.Problem {
-	return api.NewProblem(http.StatusRequestEntityTooLarge, api.ProblemTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
 }

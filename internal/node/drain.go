@@ -76,7 +76,7 @@ func (s *server) runDrain(ctx context.Context) error {
 		}
 		return s.playback.WaitForMovedPlayers(ctx)
 	}, &s.drain.viewersMoved)
-	runPart(s.ingest.Drain, &s.drain.windowCopied)
+	runPart(s.ingest.DrainStreams, &s.drain.windowCopied)
 	if parts.Wait() == nil { // A part fails only when ctx ends.
 		s.Logger.Info("drain finished")
 	}

@@ -7,11 +7,12 @@
 package ingestpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -269,8 +270,8 @@ type Message struct {
 	//	*Message_Prepare
 	//	*Message_Prepared
 	//	*Message_Activate
-	//	*Message_Testify
-	//	*Message_Testimony
+	//	*Message_TailQuery
+	//	*Message_TailReport
 	//	*Message_Fetch
 	//	*Message_Fetched
 	//	*Message_Resolve
@@ -395,19 +396,19 @@ func (x *Message) GetActivate() *Activate {
 	return nil
 }
 
-func (x *Message) GetTestify() *Testify {
+func (x *Message) GetTailQuery() *TailQuery {
 	if x != nil {
-		if x, ok := x.Kind.(*Message_Testify); ok {
-			return x.Testify
+		if x, ok := x.Kind.(*Message_TailQuery); ok {
+			return x.TailQuery
 		}
 	}
 	return nil
 }
 
-func (x *Message) GetTestimony() *Testimony {
+func (x *Message) GetTailReport() *TailReport {
 	if x != nil {
-		if x, ok := x.Kind.(*Message_Testimony); ok {
-			return x.Testimony
+		if x, ok := x.Kind.(*Message_TailReport); ok {
+			return x.TailReport
 		}
 	}
 	return nil
@@ -476,12 +477,12 @@ type Message_Activate struct {
 	Activate *Activate `protobuf:"bytes,9,opt,name=activate,proto3,oneof"`
 }
 
-type Message_Testify struct {
-	Testify *Testify `protobuf:"bytes,10,opt,name=testify,proto3,oneof"`
+type Message_TailQuery struct {
+	TailQuery *TailQuery `protobuf:"bytes,10,opt,name=tail_query,json=tailQuery,proto3,oneof"`
 }
 
-type Message_Testimony struct {
-	Testimony *Testimony `protobuf:"bytes,11,opt,name=testimony,proto3,oneof"`
+type Message_TailReport struct {
+	TailReport *TailReport `protobuf:"bytes,11,opt,name=tail_report,json=tailReport,proto3,oneof"`
 }
 
 type Message_Fetch struct {
@@ -512,9 +513,9 @@ func (*Message_Prepared) isMessage_Kind() {}
 
 func (*Message_Activate) isMessage_Kind() {}
 
-func (*Message_Testify) isMessage_Kind() {}
+func (*Message_TailQuery) isMessage_Kind() {}
 
-func (*Message_Testimony) isMessage_Kind() {}
+func (*Message_TailReport) isMessage_Kind() {}
 
 func (*Message_Fetch) isMessage_Kind() {}
 
@@ -1132,8 +1133,8 @@ func (x *Activate) GetRecordJson() []byte {
 	return nil
 }
 
-// Testify asks a holder of an epoch whether it has restarted, and if so for its newest entry.
-type Testify struct {
+// TailQuery asks a holder of an epoch whether it has restarted, and if so for its newest entry.
+type TailQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	HolderBootId  uint64                 `protobuf:"fixed64,2,opt,name=holder_boot_id,json=holderBootId,proto3" json:"holder_boot_id,omitempty"`
@@ -1141,20 +1142,20 @@ type Testify struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Testify) Reset() {
-	*x = Testify{}
+func (x *TailQuery) Reset() {
+	*x = TailQuery{}
 	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Testify) String() string {
+func (x *TailQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Testify) ProtoMessage() {}
+func (*TailQuery) ProtoMessage() {}
 
-func (x *Testify) ProtoReflect() protoreflect.Message {
+func (x *TailQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1166,26 +1167,26 @@ func (x *Testify) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Testify.ProtoReflect.Descriptor instead.
-func (*Testify) Descriptor() ([]byte, []int) {
+// Deprecated: Use TailQuery.ProtoReflect.Descriptor instead.
+func (*TailQuery) Descriptor() ([]byte, []int) {
 	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Testify) GetEpoch() uint64 {
+func (x *TailQuery) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Testify) GetHolderBootId() uint64 {
+func (x *TailQuery) GetHolderBootId() uint64 {
 	if x != nil {
 		return x.HolderBootId
 	}
 	return 0
 }
 
-type Testimony struct {
+type TailReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Restarted bool                   `protobuf:"varint,2,opt,name=restarted,proto3" json:"restarted,omitempty"`
@@ -1196,20 +1197,20 @@ type Testimony struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Testimony) Reset() {
-	*x = Testimony{}
+func (x *TailReport) Reset() {
+	*x = TailReport{}
 	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Testimony) String() string {
+func (x *TailReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Testimony) ProtoMessage() {}
+func (*TailReport) ProtoMessage() {}
 
-func (x *Testimony) ProtoReflect() protoreflect.Message {
+func (x *TailReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1221,33 +1222,33 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
-func (*Testimony) Descriptor() ([]byte, []int) {
+// Deprecated: Use TailReport.ProtoReflect.Descriptor instead.
+func (*TailReport) Descriptor() ([]byte, []int) {
 	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Testimony) GetEpoch() uint64 {
+func (x *TailReport) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Testimony) GetRestarted() bool {
+func (x *TailReport) GetRestarted() bool {
 	if x != nil {
 		return x.Restarted
 	}
 	return false
 }
 
-func (x *Testimony) GetHasEntries() bool {
+func (x *TailReport) GetHasEntries() bool {
 	if x != nil {
 		return x.HasEntries
 	}
 	return false
 }
 
-func (x *Testimony) GetNewest() *Segment {
+func (x *TailReport) GetNewest() *Segment {
 	if x != nil {
 		return x.Newest
 	}
@@ -1449,7 +1450,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\x04R\x05index\"X\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xcf\x05\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xda\x05\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -1460,10 +1461,12 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x06retain\x18\x06 \x01(\v2\x16.bitlark.ingest.RetainH\x00R\x06retain\x123\n" +
 	"\aprepare\x18\a \x01(\v2\x17.bitlark.ingest.PrepareH\x00R\aprepare\x126\n" +
 	"\bprepared\x18\b \x01(\v2\x18.bitlark.ingest.PreparedH\x00R\bprepared\x126\n" +
-	"\bactivate\x18\t \x01(\v2\x18.bitlark.ingest.ActivateH\x00R\bactivate\x123\n" +
-	"\atestify\x18\n" +
-	" \x01(\v2\x17.bitlark.ingest.TestifyH\x00R\atestify\x129\n" +
-	"\ttestimony\x18\v \x01(\v2\x19.bitlark.ingest.TestimonyH\x00R\ttestimony\x12-\n" +
+	"\bactivate\x18\t \x01(\v2\x18.bitlark.ingest.ActivateH\x00R\bactivate\x12:\n" +
+	"\n" +
+	"tail_query\x18\n" +
+	" \x01(\v2\x19.bitlark.ingest.TailQueryH\x00R\ttailQuery\x12=\n" +
+	"\vtail_report\x18\v \x01(\v2\x1a.bitlark.ingest.TailReportH\x00R\n" +
+	"tailReport\x12-\n" +
 	"\x05fetch\x18\f \x01(\v2\x15.bitlark.ingest.FetchH\x00R\x05fetch\x123\n" +
 	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetched\x123\n" +
 	"\aresolve\x18\x0e \x01(\v2\x17.bitlark.ingest.ResolveH\x00R\aresolveB\x06\n" +
@@ -1512,11 +1515,12 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\bstate_id\x18\x01 \x01(\x06R\astateId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
 	"\vrecord_json\x18\x03 \x01(\fR\n" +
-	"recordJson\"E\n" +
-	"\aTestify\x12\x14\n" +
+	"recordJson\"G\n" +
+	"\tTailQuery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
-	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\"\x91\x01\n" +
-	"\tTestimony\x12\x14\n" +
+	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\"\x92\x01\n" +
+	"\n" +
+	"TailReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\trestarted\x18\x02 \x01(\bR\trestarted\x12\x1f\n" +
 	"\vhas_entries\x18\x03 \x01(\bR\n" +
@@ -1569,8 +1573,8 @@ var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(*Prepare)(nil),       // 11: bitlark.ingest.Prepare
 	(*Prepared)(nil),      // 12: bitlark.ingest.Prepared
 	(*Activate)(nil),      // 13: bitlark.ingest.Activate
-	(*Testify)(nil),       // 14: bitlark.ingest.Testify
-	(*Testimony)(nil),     // 15: bitlark.ingest.Testimony
+	(*TailQuery)(nil),     // 14: bitlark.ingest.TailQuery
+	(*TailReport)(nil),    // 15: bitlark.ingest.TailReport
 	(*Resolve)(nil),       // 16: bitlark.ingest.Resolve
 	(*Fetch)(nil),         // 17: bitlark.ingest.Fetch
 	(*Fetched)(nil),       // 18: bitlark.ingest.Fetched
@@ -1585,8 +1589,8 @@ var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	11, // 6: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
 	12, // 7: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
 	13, // 8: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
-	14, // 9: bitlark.ingest.Message.testify:type_name -> bitlark.ingest.Testify
-	15, // 10: bitlark.ingest.Message.testimony:type_name -> bitlark.ingest.Testimony
+	14, // 9: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
+	15, // 10: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
 	17, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
 	18, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
 	16, // 13: bitlark.ingest.Message.resolve:type_name -> bitlark.ingest.Resolve
@@ -1595,7 +1599,7 @@ var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	0,  // 16: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
 	1,  // 17: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
 	1,  // 18: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 19: bitlark.ingest.Testimony.newest:type_name -> bitlark.ingest.Segment
+	1,  // 19: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
 	1,  // 20: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
@@ -1618,8 +1622,8 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 		(*Message_Prepare)(nil),
 		(*Message_Prepared)(nil),
 		(*Message_Activate)(nil),
-		(*Message_Testify)(nil),
-		(*Message_Testimony)(nil),
+		(*Message_TailQuery)(nil),
+		(*Message_TailReport)(nil),
 		(*Message_Fetch)(nil),
 		(*Message_Fetched)(nil),
 		(*Message_Resolve)(nil),

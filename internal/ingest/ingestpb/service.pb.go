@@ -7,11 +7,12 @@
 package ingestpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -724,11 +725,11 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x13READ_STATUS_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12READ_STATUS_STORED\x10\x01\x12\x17\n" +
 	"\x13READ_STATUS_EXPIRED\x10\x02\x12\x1a\n" +
-	"\x16READ_STATUS_ABOVE_TAIL\x10\x032\xe3\x01\n" +
-	"\x06Holder\x12G\n" +
-	"\x06Submit\x12\x1d.bitlark.ingest.SubmitRequest\x1a\x1e.bitlark.ingest.SubmitResponse\x12M\n" +
-	"\bDescribe\x12\x1f.bitlark.ingest.DescribeRequest\x1a .bitlark.ingest.DescribeResponse\x12A\n" +
-	"\x04Read\x12\x1b.bitlark.ingest.ReadRequest\x1a\x1c.bitlark.ingest.ReadResponseB2Z0bitlark.example/bitlark/internal/ingest/ingestpbb\x06proto3"
+	"\x16READ_STATUS_ABOVE_TAIL\x10\x032\xf6\x01\n" +
+	"\x06Holder\x12M\n" +
+	"\fSubmitUpload\x12\x1d.bitlark.ingest.SubmitRequest\x1a\x1e.bitlark.ingest.SubmitResponse\x12S\n" +
+	"\x0eDescribeStream\x12\x1f.bitlark.ingest.DescribeRequest\x1a .bitlark.ingest.DescribeResponse\x12H\n" +
+	"\vReadSegment\x12\x1b.bitlark.ingest.ReadRequest\x1a\x1c.bitlark.ingest.ReadResponseB2Z0bitlark.example/bitlark/internal/ingest/ingestpbb\x06proto3"
 
 var (
 	file_internal_ingest_ingestpb_service_proto_rawDescOnce sync.Once
@@ -764,12 +765,12 @@ var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
 	1,  // 4: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
 	0,  // 5: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
 	9,  // 6: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	2,  // 7: bitlark.ingest.Holder.Submit:input_type -> bitlark.ingest.SubmitRequest
-	5,  // 8: bitlark.ingest.Holder.Describe:input_type -> bitlark.ingest.DescribeRequest
-	7,  // 9: bitlark.ingest.Holder.Read:input_type -> bitlark.ingest.ReadRequest
-	4,  // 10: bitlark.ingest.Holder.Submit:output_type -> bitlark.ingest.SubmitResponse
-	6,  // 11: bitlark.ingest.Holder.Describe:output_type -> bitlark.ingest.DescribeResponse
-	8,  // 12: bitlark.ingest.Holder.Read:output_type -> bitlark.ingest.ReadResponse
+	2,  // 7: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	5,  // 8: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	7,  // 9: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	4,  // 10: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	6,  // 11: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	8,  // 12: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
 	10, // [10:13] is the sub-list for method output_type
 	7,  // [7:10] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name

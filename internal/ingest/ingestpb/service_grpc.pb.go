@@ -8,6 +8,7 @@ package ingestpb
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -19,9 +20,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Holder_Submit_FullMethodName   = "/bitlark.ingest.Holder/Submit"
-	Holder_Describe_FullMethodName = "/bitlark.ingest.Holder/Describe"
-	Holder_Read_FullMethodName     = "/bitlark.ingest.Holder/Read"
+	Holder_SubmitUpload_FullMethodName   = "/bitlark.ingest.Holder/SubmitUpload"
+	Holder_DescribeStream_FullMethodName = "/bitlark.ingest.Holder/DescribeStream"
+	Holder_ReadSegment_FullMethodName    = "/bitlark.ingest.Holder/ReadSegment"
 )
 
 // HolderClient is the client API for Holder service.
@@ -30,9 +31,9 @@ const (
 //
 // Holder answers from the state of one server. It never forwards.
 type HolderClient interface {
-	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
-	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
-	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	SubmitUpload(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
+	DescribeStream(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
+	ReadSegment(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 }
 
 type holderClient struct {
@@ -43,30 +44,30 @@ func NewHolderClient(cc grpc.ClientConnInterface) HolderClient {
 	return &holderClient{cc}
 }
 
-func (c *holderClient) Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error) {
+func (c *holderClient) SubmitUpload(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SubmitResponse)
-	err := c.cc.Invoke(ctx, Holder_Submit_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Holder_SubmitUpload_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *holderClient) Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error) {
+func (c *holderClient) DescribeStream(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DescribeResponse)
-	err := c.cc.Invoke(ctx, Holder_Describe_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Holder_DescribeStream_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *holderClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error) {
+func (c *holderClient) ReadSegment(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadResponse)
-	err := c.cc.Invoke(ctx, Holder_Read_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Holder_ReadSegment_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -79,9 +80,9 @@ func (c *holderClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.C
 //
 // Holder answers from the state of one server. It never forwards.
 type HolderServer interface {
-	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
-	Describe(context.Context, *DescribeRequest) (*DescribeResponse, error)
-	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	SubmitUpload(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	DescribeStream(context.Context, *DescribeRequest) (*DescribeResponse, error)
+	ReadSegment(context.Context, *ReadRequest) (*ReadResponse, error)
 	mustEmbedUnimplementedHolderServer()
 }
 
@@ -92,14 +93,14 @@ type HolderServer interface {
 // pointer dereference when methods are called.
 type UnimplementedHolderServer struct{}
 
-func (UnimplementedHolderServer) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
+func (UnimplementedHolderServer) SubmitUpload(context.Context, *SubmitRequest) (*SubmitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitUpload not implemented")
 }
-func (UnimplementedHolderServer) Describe(context.Context, *DescribeRequest) (*DescribeResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+func (UnimplementedHolderServer) DescribeStream(context.Context, *DescribeRequest) (*DescribeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeStream not implemented")
 }
-func (UnimplementedHolderServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+func (UnimplementedHolderServer) ReadSegment(context.Context, *ReadRequest) (*ReadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadSegment not implemented")
 }
 func (UnimplementedHolderServer) mustEmbedUnimplementedHolderServer() {}
 func (UnimplementedHolderServer) testEmbeddedByValue()                {}
@@ -122,56 +123,56 @@ func RegisterHolderServer(s grpc.ServiceRegistrar, srv HolderServer) {
 	s.RegisterService(&Holder_ServiceDesc, srv)
 }
 
-func _Holder_Submit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Holder_SubmitUpload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SubmitRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(HolderServer).Submit(ctx, in)
+		return srv.(HolderServer).SubmitUpload(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Holder_Submit_FullMethodName,
+		FullMethod: Holder_SubmitUpload_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(HolderServer).Submit(ctx, req.(*SubmitRequest))
+		return srv.(HolderServer).SubmitUpload(ctx, req.(*SubmitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Holder_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Holder_DescribeStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(HolderServer).Describe(ctx, in)
+		return srv.(HolderServer).DescribeStream(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Holder_Describe_FullMethodName,
+		FullMethod: Holder_DescribeStream_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(HolderServer).Describe(ctx, req.(*DescribeRequest))
+		return srv.(HolderServer).DescribeStream(ctx, req.(*DescribeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Holder_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Holder_ReadSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(HolderServer).Read(ctx, in)
+		return srv.(HolderServer).ReadSegment(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Holder_Read_FullMethodName,
+		FullMethod: Holder_ReadSegment_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(HolderServer).Read(ctx, req.(*ReadRequest))
+		return srv.(HolderServer).ReadSegment(ctx, req.(*ReadRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -184,16 +185,16 @@ var Holder_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*HolderServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Submit",
-			Handler:    _Holder_Submit_Handler,
+			MethodName: "SubmitUpload",
+			Handler:    _Holder_SubmitUpload_Handler,
 		},
 		{
-			MethodName: "Describe",
-			Handler:    _Holder_Describe_Handler,
+			MethodName: "DescribeStream",
+			Handler:    _Holder_DescribeStream_Handler,
 		},
 		{
-			MethodName: "Read",
-			Handler:    _Holder_Read_Handler,
+			MethodName: "ReadSegment",
+			Handler:    _Holder_ReadSegment_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // runScenarios runs scenario for several seeds, on six servers in three regions with one steady
@@ -55,8 +56,8 @@ func TestOverloadStartsNoTakeoverStorm(t *testing.T) {
 	runScenarios(t, func(sim *simulation, _, _ *server) {
 		for range 60 { // Every server stalls for a third of the time, for up to 1.2 s at once.
 			for _, s := range sim.servers {
-				sim.schedule(sim.drawDuration(2*time.Second), func() {
-					s.pausedUntil = getLater(s.pausedUntil, sim.now.Add(sim.drawDuration(1200*time.Millisecond)))
+				sim.scheduleEvent(sim.drawDuration(2*time.Second), func() {
+					s.pausedUntil = timing.GetLater(s.pausedUntil, sim.now.Add(sim.drawDuration(1200*time.Millisecond)))
 				})
 			}
 			sim.runFor(2 * time.Second)

@@ -22,8 +22,8 @@ type Origin interface {
 // Effects starts the I/O of a Node. No method blocks or calls the Node before it returns.
 type Effects interface {
 	Origin
-	// Send sends a message to another server. The message may be lost.
-	Send(to cluster.NodeID, message *ingestpb.Message, payload []byte)
+	// SendMessage sends a message to another server. The message may be lost.
+	SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte)
 	// SendStored sends a message with the body of entry key as its payload, possibly to this
 	// server. If the entry is unreadable, Node.HandleDamage follows instead.
 	SendStored(to cluster.NodeID, message *ingestpb.Message, key segmentlog.Key)

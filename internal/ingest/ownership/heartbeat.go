@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // peer is a server that this server pings: a partner in some stream or a voter. It may also be a
@@ -85,7 +86,7 @@ func (n *Node) sendPings() {
 		n.sendMessage(id, &ingestpb.Message{Kind: &ingestpb.Message_Ping{Ping: pings[id]}}, nil)
 	}
 	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
-		return n.now.Sub(getLater(p.lastPingAt, p.fetchedAt)) > idleStateLifetime
+		return n.now.Sub(timing.GetLater(p.lastPingAt, p.fetchedAt)) > idleStateLifetime
 	})
 }
 
@@ -116,7 +117,7 @@ func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
 	}
 	sentAt := n.startedAt.Add(time.Duration(pong.PingSentNanos))
 	p := n.openPeer(from)
-	p.answeredPingAt, p.disconnected = getLater(p.answeredPingAt, sentAt), false
+	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
 	p.roundTrip.observeDelay(n.now, n.now.Sub(sentAt))
 	for _, status := range pong.Streams {
 		s := n.streamsByName[status.Stream]
@@ -140,9 +141,9 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if now.Sub(sentAt) <= confirmationLifetime {
 			s.silentSince = now
 		}
-		s.confirmedAt = getLater(s.confirmedAt, sentAt)
+		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
 		if status.Verified {
-			s.partnerVerifiedAt = getLater(s.partnerVerifiedAt, sentAt)
+			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)
 		}
 		if s.role == roleBackup {
 			s.expireThrough(status.ExpiredThrough)
@@ -174,9 +175,9 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 		switch {
 		case s.role == roleNone || s.getPartner().ID != id:
 		case isHeartbeat:
-			s.silentSince = getEarlier(s.silentSince, now.Add(reconnectGrace-silenceTimeout))
+			s.silentSince = timing.GetEarlier(s.silentSince, now.Add(reconnectGrace-silenceTimeout))
 		case s.pending != nil:
-			s.pending.retryAt = getEarlier(s.pending.retryAt, now.Add(reconnectGrace))
+			s.pending.retryAt = timing.GetEarlier(s.pending.retryAt, now.Add(reconnectGrace))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -35,7 +36,7 @@ func (n *Node) checkIsolation() {
 	if n.now.Sub(state.contactAt) > isolationTimeout {
 		state.isolatedAt = n.now
 	}
-	state.contactAt = getLater(state.contactAt, getLater(n.membership.GetLastContact(), n.getMajorityContact()))
+	state.contactAt = timing.GetLater(state.contactAt, timing.GetLater(n.membership.GetLastContact(), n.getMajorityContact()))
 }
 
 // getMajorityContact returns the last time at which a majority of voters was reachable.
@@ -45,7 +46,7 @@ func (n *Node) getMajorityContact() time.Time {
 		var contactAt time.Time
 		for _, id := range voter {
 			if p := n.peers[id]; p != nil {
-				contactAt = getLater(contactAt, p.answeredPingAt)
+				contactAt = timing.GetLater(contactAt, p.answeredPingAt)
 			}
 		}
 		contacts = append(contacts, contactAt)

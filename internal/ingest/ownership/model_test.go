@@ -284,7 +284,7 @@ func TestModelDetectsRemovedSafetyRules(t *testing.T) {
 	for name, rule := range map[string]modelRule{
 		"seal before the swap": ruleSealBeforeSwap, "keep the unacknowledged tail": ruleKeepTail,
 		"copy the tail before the swap": ruleCopyBeforeSwap, "write on the owner first": ruleOwnerWritesFirst,
-		"no role after a restart": ruleNoRoleAfterRestart, "never testify alone": ruleReadBothTails, "jump above the ceiling": ruleJump,
+		"no role after a restart": ruleNoRoleAfterRestart, "never trust one restarted holder": ruleReadBothTails, "jump above the ceiling": ruleJump,
 	} {
 		t.Run(name, func(t *testing.T) {
 			stateCount, violation := searchModel(rule, 2)

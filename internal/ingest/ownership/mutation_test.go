@@ -29,12 +29,12 @@ func listMutations() []mutation {
 		{"write on the owner first", "save.go", "!s.window.isDurable(pending.getKey())",
 			"(s.role == roleBackup && !s.window.isDurable(pending.getKey()))", "not saved twice"},
 		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
-		{"never testify alone", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries)",
+		{"never trust one restarted holder", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries)",
 			"owner != nil || backup != nil", anySafetyViolation},
 		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
 		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
 		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
-		{"date a proof before the append", "save.go", "validAt = getEarlier(validAt, s.pending.replicatingAt)", "", "false proof"},
+		{"date a proof before the append", "save.go", "validAt = timing.GetEarlier(validAt, s.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }

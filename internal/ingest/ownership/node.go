@@ -87,8 +87,8 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 	return n, nil
 }
 
-// Tick runs the timers.
-func (n *Node) Tick(now time.Time) {
+// HandleTick runs the timers.
+func (n *Node) HandleTick(now time.Time) {
 	n.beginEvent(now)
 	n.disk.checkWrites(now)
 	for _, s := range n.streams {
@@ -138,10 +138,10 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, p
 		s.handlePrepared(from, kind.Prepared)
 	case *ingestpb.Message_Activate:
 		s.handleActivate(kind.Activate)
-	case *ingestpb.Message_Testify:
-		s.handleTestify(from, kind.Testify)
-	case *ingestpb.Message_Testimony:
-		s.handleTestimony(from, kind.Testimony, payload)
+	case *ingestpb.Message_TailQuery:
+		s.handleTailQuery(from, kind.TailQuery)
+	case *ingestpb.Message_TailReport:
+		s.handleTailReport(from, kind.TailReport, payload)
 	case *ingestpb.Message_Resolve:
 		s.handleResolve(kind.Resolve)
 	case *ingestpb.Message_Fetch:
@@ -187,7 +187,7 @@ func (n *Node) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload
 		n.loopback = append(n.loopback, envelope{message, payload})
 		return
 	}
-	n.effects.Send(to, message, payload)
+	n.effects.SendMessage(to, message, payload)
 }
 
 // openStream returns the state of a stream, and creates it if necessary.

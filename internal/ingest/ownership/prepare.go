@@ -118,8 +118,8 @@ func (s *stream) answerPrepares() {
 }
 
 func (s *stream) handlePrepared(from cluster.NodeID, prepared *ingestpb.Prepared) {
-	if r := s.recovery; r != nil && r.testimonies[from] == nil && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
-		r.silentSince = s.node.now // Its testimony will follow.
+	if r := s.recovery; r != nil && r.tailReports[from] == nil && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
+		r.silentSince = s.node.now // Its tail report will follow.
 	}
 	if s.transition == nil {
 		return
@@ -144,18 +144,18 @@ func (s *stream) announceEpoch(record metadata.StreamRecord, attempt *swapAttemp
 		panic(fmt.Sprintf("encode record of stream %q: %v", s.name, err))
 	}
 	informed := []cluster.NodeID{"", s.node.self.ID}
-	inform := func(id cluster.NodeID, activate *ingestpb.Activate) {
+	sendActivate := func(id cluster.NodeID, activate *ingestpb.Activate) {
 		if !slices.Contains(informed, id) {
 			informed = append(informed, id)
 			s.sendActivate(id, activate)
 		}
 	}
 	for _, c := range attempt.prepared {
-		inform(c.holder.ID, &ingestpb.Activate{StateId: c.stateID, Revision: record.Revision, RecordJson: encoded})
+		sendActivate(c.holder.ID, &ingestpb.Activate{StateId: c.stateID, Revision: record.Revision, RecordJson: encoded})
 	}
 	if !attempt.previous.Retired {
-		inform(attempt.previous.Owner.ID, &ingestpb.Activate{Revision: record.Revision})
-		inform(attempt.previous.Backup.ID, &ingestpb.Activate{Revision: record.Revision})
+		sendActivate(attempt.previous.Owner.ID, &ingestpb.Activate{Revision: record.Revision})
+		sendActivate(attempt.previous.Backup.ID, &ingestpb.Activate{Revision: record.Revision})
 	}
 }
 

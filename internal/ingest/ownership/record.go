@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -123,7 +124,7 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 
 func (s *stream) handleMetadataAnswer(record metadata.StreamRecord, startedAt time.Time) {
 	s.access.answeredAt = s.node.now
-	s.node.isolation.contactAt = getLater(s.node.isolation.contactAt, startedAt)
+	s.node.isolation.contactAt = timing.GetLater(s.node.isolation.contactAt, startedAt)
 	s.adoptRecord(record, startedAt)
 	if s.role != roleNone && record.Epoch == s.record.Epoch {
 		s.proveByRecord(startedAt)

@@ -9,27 +9,27 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// inspectionTime is how long one call of Node.Inspect keeps a recovery going while a holder answers.
+// inspectionTime is how long one call of Node.InspectStream keeps a recovery going while a holder answers.
 const inspectionTime = 3 * time.Second
 
 // recovery is the attempt of a server without a role to close an epoch whose holders have both
 // restarted or gone silent. A holder that has not restarted takes over by itself.
 type recovery struct {
-	// testimonies holds the answers of restarted holders.
-	testimonies map[cluster.NodeID]*testimony
+	// tailReports holds the answers of restarted holders.
+	tailReports map[cluster.NodeID]*tailReport
 	// silentSince is the last sign of a holder that has not restarted.
 	silentSince time.Time
 	nextAskAt   time.Time
 	answered    bool // A holder that has not restarted has answered.
 }
 
-type testimony struct {
+type tailReport struct {
 	hasEntries bool
 	newest     *unsavedSegment // Nil if the holder stores no entry of the epoch.
 }
 
-// Inspect makes this server check that the stream has a running holder, and otherwise recover it.
-func (n *Node) Inspect(now time.Time, name string) {
+// InspectStream makes this server check that the stream has a running holder, and otherwise recover it.
+func (n *Node) InspectStream(now time.Time, name string) {
 	n.beginEvent(now)
 	s := n.openStream(name)
 	if s.role == roleNone {
@@ -59,34 +59,34 @@ func (s *stream) advanceRecovery() {
 		return
 	}
 	if s.recovery == nil {
-		s.recovery = &recovery{testimonies: make(map[cluster.NodeID]*testimony), silentSince: now}
+		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), silentSince: now}
 	}
 	if now.Before(s.recovery.nextAskAt) {
 		return
 	}
-	s.recovery.nextAskAt = now.Add(testifyInterval)
+	s.recovery.nextAskAt = now.Add(tailQueryInterval)
 	if !s.recovery.answered || isRestartedHolder {
 		s.scheduleRead(recordRecheckDelay)
 	}
 	for _, holder := range []metadata.Holder{s.record.Owner, s.record.Backup} {
-		if s.recovery.testimonies[holder.ID] == nil {
-			testify := &ingestpb.Testify{Epoch: s.record.Epoch, HolderBootId: uint64(holder.BootID)}
-			s.sendMessage(holder.ID, &ingestpb.Message{Kind: &ingestpb.Message_Testify{Testify: testify}}, nil)
+		if s.recovery.tailReports[holder.ID] == nil {
+			tailQuery := &ingestpb.TailQuery{Epoch: s.record.Epoch, HolderBootId: uint64(holder.BootID)}
+			s.sendMessage(holder.ID, &ingestpb.Message{Kind: &ingestpb.Message_TailQuery{TailQuery: tailQuery}}, nil)
 		}
 	}
 }
 
-func (s *stream) handleTestify(from cluster.NodeID, testify *ingestpb.Testify) {
-	answer := &ingestpb.Testimony{Epoch: testify.Epoch, Restarted: cluster.BootID(testify.HolderBootId) != s.node.self.BootID}
-	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_Testimony{Testimony: answer}}
-	if testify.Epoch > s.record.Epoch {
+func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQuery) {
+	answer := &ingestpb.TailReport{Epoch: tailQuery.Epoch, Restarted: cluster.BootID(tailQuery.HolderBootId) != s.node.self.BootID}
+	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_TailReport{TailReport: answer}}
+	if tailQuery.Epoch > s.record.Epoch {
 		s.requestRead()
 	}
 	var newest *entry
 	if answer.Restarted {
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
-			if e.durable && e.Epoch == testify.Epoch && (newest == nil || e.Number > newest.Number) {
+			if e.durable && e.Epoch == tailQuery.Epoch && (newest == nil || e.Number > newest.Number) {
 				newest = e
 			}
 		}
@@ -99,7 +99,7 @@ func (s *stream) handleTestify(from cluster.NodeID, testify *ingestpb.Testify) {
 	s.node.effects.SendStored(from, message, s.getLogKey(newest.getKey()))
 }
 
-func (s *stream) handleTestimony(from cluster.NodeID, answer *ingestpb.Testimony, body []byte) {
+func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailReport, body []byte) {
 	r := s.recovery
 	if r == nil || answer.Epoch != s.record.Epoch {
 		return
@@ -108,9 +108,9 @@ func (s *stream) handleTestimony(from cluster.NodeID, answer *ingestpb.Testimony
 		r.silentSince, r.answered = s.node.now, true
 		return
 	}
-	r.testimonies[from] = &testimony{hasEntries: answer.HasEntries}
+	r.tailReports[from] = &tailReport{hasEntries: answer.HasEntries}
 	if answer.Newest != nil {
-		r.testimonies[from].newest = &unsavedSegment{
+		r.tailReports[from].newest = &unsavedSegment{
 			SegmentRecord: ingestpb.DecodeSegment(answer.Newest),
 			body:          body,
 			replicatingAt: s.node.now.Add(-segment.WindowDuration),
@@ -120,7 +120,7 @@ func (s *stream) handleTestimony(from cluster.NodeID, answer *ingestpb.Testimony
 
 // findRecoveryReason returns reasonNone while the epoch must not be closed.
 func (s *stream) findRecoveryReason() Reason {
-	owner, backup := s.recovery.testimonies[s.record.Owner.ID], s.recovery.testimonies[s.record.Backup.ID]
+	owner, backup := s.recovery.tailReports[s.record.Owner.ID], s.recovery.tailReports[s.record.Backup.ID]
 	switch {
 	case owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries):
 		return ReasonRestart
@@ -150,7 +150,7 @@ func isRunning(roster *cluster.Roster, holder metadata.Holder) bool {
 
 func (r *recovery) findLongestTail() *unsavedSegment {
 	var longest *unsavedSegment
-	for _, answer := range r.testimonies {
+	for _, answer := range r.tailReports {
 		if answer.newest != nil && (longest == nil || answer.newest.Number > longest.Number) {
 			longest = answer.newest
 		}

@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -55,8 +56,8 @@ type queuedRequest struct {
 	assigned entryKey
 }
 
-// Submit queues request. Concurrent uploads of one broadcast are saved in the order of Index.
-func (n *Node) Submit(now time.Time, request Request) {
+// SubmitRequest queues request. Concurrent uploads of one broadcast are saved in the order of Index.
+func (n *Node) SubmitRequest(now time.Time, request Request) {
 	n.beginEvent(now)
 	s := n.openStream(request.Stream)
 	if len(s.requests) >= maxQueuedRequests {
@@ -222,7 +223,7 @@ func (s *stream) getBitrate(request *Request) int64 {
 func (s *stream) chargeUpload(request *Request) time.Time {
 	paidUntil := s.node.now
 	if request.BroadcastID == s.record.BroadcastID {
-		paidUntil = getLater(paidUntil, s.paidUntil)
+		paidUntil = timing.GetLater(paidUntil, s.paidUntil)
 	}
 	seconds := float64(8*len(request.Body)) / (rateTolerance * float64(s.getBitrate(request)))
 	return paidUntil.Add(time.Duration(seconds * float64(time.Second)))

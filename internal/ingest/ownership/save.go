@@ -6,6 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // unsavedSegment is a numbered segment that is not known to be durable on two servers.
@@ -128,7 +129,7 @@ func (s *stream) proveByPartner(validAt time.Time) {
 // without this server, so viewers stay served while a takeover is slow or impossible.
 func (s *stream) proveByRecord(validAt time.Time) {
 	if s.role == roleOwner && s.pending != nil && s.pending.replicating {
-		validAt = getEarlier(validAt, s.pending.replicatingAt) // The backup may have exposed it since.
+		validAt = timing.GetEarlier(validAt, s.pending.replicatingAt) // The backup may have exposed it since.
 	}
 	s.publishProof(validAt)
 }

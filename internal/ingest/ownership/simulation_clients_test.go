@@ -41,7 +41,7 @@ func (b *broadcaster) drawDeviation(probability float64) bool {
 func (b *broadcaster) scheduleUpload(delay time.Duration) {
 	b.attempt++
 	attempt := b.attempt
-	b.sim.schedule(delay, func() {
+	b.sim.scheduleEvent(delay, func() {
 		if b.attempt == attempt && !b.sim.stopped {
 			b.sendUpload()
 		}
@@ -80,7 +80,7 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 	switch {
 	case outcome.Redirected:
 		// As a forwarding server does, the redirecting one checks that the holders run.
-		target.scheduleCall(0, func(node *ownership.Node) { node.Inspect(b.sim.now, streamName) })
+		target.scheduleCall(0, func(node *ownership.Node) { node.InspectStream(b.sim.now, streamName) })
 		b.target, delay = b.sim.findServer(outcome.Record.Owner.ID), b.sim.drawDuration(100*time.Millisecond)
 	case outcome.Problem == nil, outcome.Problem.Type == api.ProblemContentConflict, outcome.Problem.Type == api.ProblemIndexPassed:
 		b.target, b.index, b.variant = target, b.index+1, 0
@@ -108,7 +108,7 @@ func (b *broadcaster) submitRequest(target *server, request ownership.Request, r
 	request.Stream, request.BroadcastID, request.Respond = streamName, b.getBroadcastID(), respond
 	target.scheduleCall(b.sim.drawDuration(20*time.Millisecond), func(node *ownership.Node) {
 		request.Deadline = b.sim.now.Add(4 * time.Second)
-		node.Submit(b.sim.now, request)
+		node.SubmitRequest(b.sim.now, request)
 	})
 }
 
@@ -137,5 +137,5 @@ func (sim *simulation) startReader() {
 		}
 	}
 	sim.checkRecord(number)
-	sim.schedule(sim.drawDuration(time.Second), sim.startReader)
+	sim.scheduleEvent(sim.drawDuration(time.Second), sim.startReader)
 }

@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/segmentlog"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // faults is the state of the fault injector.
@@ -45,7 +46,7 @@ func (sim *simulation) injectFaults(duration time.Duration) {
 	maxGap := []time.Duration{1, 4, 15}[sim.random.IntN(3)] * time.Second
 	sim.logEvent("faults begin: loss %v, delay %v, unlimited disk loss %v", sim.lossProbability, sim.maxDelay, sim.isLossUnlimited)
 	for at := sim.drawDuration(maxGap); at < duration; at += sim.drawDuration(maxGap) {
-		sim.schedule(at, func() { sim.injectFault(sim.drawTarget()) })
+		sim.scheduleEvent(at, func() { sim.injectFault(sim.drawTarget()) })
 	}
 	sim.runFor(duration + time.Millisecond)
 	sim.lossProbability, sim.maxDelay = 0, 100*time.Millisecond
@@ -65,7 +66,7 @@ func (sim *simulation) drawTarget() *server {
 // interruptTakeover sometimes fails a server that has just sent a swap.
 func (sim *simulation) interruptTakeover(coordinator *server) {
 	if sim.now.Add(sim.maxDelay).Before(sim.faultsEndAt) && sim.drawChance(0.15) {
-		sim.schedule(sim.drawDuration(sim.maxDelay), func() { sim.injectFault(coordinator) })
+		sim.scheduleEvent(sim.drawDuration(sim.maxDelay), func() { sim.injectFault(coordinator) })
 	}
 }
 
@@ -85,7 +86,7 @@ func (sim *simulation) injectFault(target *server) {
 	case "partition":
 		sim.startPartition(targets, until)
 	case "metadata outage":
-		sim.metadataDownUntil = getLater(sim.metadataDownUntil, until)
+		sim.metadataDownUntil = timing.GetLater(sim.metadataDownUntil, until)
 	}
 	for _, s := range targets {
 		sim.logEvent("%s of %s for %v", kind, s.member.ID, duration)
@@ -93,7 +94,7 @@ func (sim *simulation) injectFault(target *server) {
 		case "crash":
 			s.crashProcess(min(duration+sim.drawDuration(time.Second), sim.faultsEndAt.Sub(sim.now)))
 		case "pause":
-			s.pausedUntil = getLater(s.pausedUntil, until)
+			s.pausedUntil = timing.GetLater(s.pausedUntil, until)
 		case "metadata cut":
 			s.metadataCutUntil = until
 		case "disk error":
@@ -108,7 +109,7 @@ func (sim *simulation) injectFault(target *server) {
 			s.scheduleCall(0, func(node *ownership.Node) {
 				node.StartDrain()
 				s.draining = true
-				sim.schedule(until.Sub(sim.now), func() { s.crashProcess(0) })
+				sim.scheduleEvent(until.Sub(sim.now), func() { s.crashProcess(0) })
 			})
 		}
 	}
@@ -133,7 +134,7 @@ func (sim *simulation) startPartition(targets []*server, until time.Time) {
 		}
 	}
 	if regionCount := len(sim.roster.ListRegions()); 2*len(targets) > len(sim.servers) || (regionCount >= 3 && 2*len(regions) > regionCount) {
-		sim.metadataDownUntil = getLater(sim.metadataDownUntil, until)
+		sim.metadataDownUntil = timing.GetLater(sim.metadataDownUntil, until)
 	}
 }
 
@@ -161,7 +162,7 @@ func (s *server) crashProcess(downtime time.Duration) {
 			other.scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.HandleDisconnect(sim.now, s.member.ID, true) })
 		}
 	}
-	sim.schedule(downtime, s.startProcess)
+	sim.scheduleEvent(downtime, s.startProcess)
 }
 
 // damageEntry makes one entry unreadable. The server notices on its next read of the entry.
@@ -182,11 +183,4 @@ func (s *server) damageEntry() {
 			node.HandleDamage(s.sim.now, segmentlog.Key{Stream: streamName, Epoch: key.Epoch, Number: key.Number})
 		}
 	})
-}
-
-func getLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

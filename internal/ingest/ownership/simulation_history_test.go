@@ -117,10 +117,10 @@ func (sim *simulation) checkNotSaved(witness string, number uint64) {
 }
 
 func (sim *simulation) checkRecord(number uint64) {
-	switch verdict := ownership.ClassifyNumber(sim.record, number); {
-	case errors.Is(verdict, segment.ErrExpired):
+	switch classification := ownership.ClassifyNumber(sim.record, number); {
+	case errors.Is(classification, segment.ErrExpired):
 		sim.checkExpiry("the record", number)
-	case errors.Is(verdict, segment.ErrNotSaved):
+	case errors.Is(classification, segment.ErrNotSaved):
 		sim.checkNotSaved("the record's numbers", number)
 	}
 }
@@ -187,7 +187,7 @@ func (sim *simulation) checkCleanup() {
 	}
 	for deadline := sim.now.Add(3 * segment.WindowDuration); sim.violation == nil && !isClean(); sim.runFor(20 * time.Second) {
 		if ownership.HasLostHolder(sim.roster, sim.record) && !sim.record.Retired {
-			sim.drawServer().node.Inspect(sim.now, streamName) // As the scan for abandoned streams does.
+			sim.drawServer().node.InspectStream(sim.now, streamName) // As the scan for abandoned streams does.
 		}
 		if sim.now.After(deadline) {
 			sim.reportViolation("leak: the stream is not retired, or a server keeps its state")

@@ -86,7 +86,7 @@ func (s *server) startProcess() {
 
 func (s *server) runTick(node *ownership.Node) {
 	s.renewLease()
-	node.Tick(s.sim.now)
+	node.HandleTick(s.sim.now)
 	s.scheduleCall(ownership.TickInterval+s.sim.drawDuration(time.Millisecond), s.runTick)
 }
 
@@ -126,7 +126,7 @@ func (s *server) isRunning() bool { return s.node != nil && !s.sim.now.Before(s.
 // scheduleCall calls the current process after delay, or after its pause, unless it has crashed.
 func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 	node := s.node
-	s.sim.schedule(delay, func() {
+	s.sim.scheduleEvent(delay, func() {
 		switch {
 		case node == nil || s.node != node:
 		case !s.isRunning():
@@ -137,7 +137,7 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 	})
 }
 
-func (s *server) Send(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	sim, target := s.sim, s.sim.findServer(to)
 	// Servers on the cut side of a partition still reach each other.
 	isCut := func(a, b *server) bool { return sim.now.Before(a.sendCutUntil) && !sim.now.Before(b.sendCutUntil) }
@@ -145,7 +145,7 @@ func (s *server) Send(to cluster.NodeID, message *ingestpb.Message, payload []by
 		return
 	}
 	for isSent := false; !isSent || sim.drawChance(sim.lossProbability); isSent = true {
-		sim.schedule(sim.drawDelay(), func() {
+		sim.scheduleEvent(sim.drawDelay(), func() {
 			target.scheduleCall(0, func(node *ownership.Node) { node.HandleMessage(sim.now, s.member.ID, message, payload) })
 		})
 	}
@@ -154,7 +154,7 @@ func (s *server) Send(to cluster.NodeID, message *ingestpb.Message, payload []by
 func (s *server) SendStored(to cluster.NodeID, message *ingestpb.Message, key segmentlog.Key) {
 	s.scheduleCall(s.sim.drawDuration(10*time.Millisecond), func(node *ownership.Node) {
 		if stored, found := s.disk[key]; found {
-			s.Send(to, message, stored.Body)
+			s.SendMessage(to, message, stored.Body)
 		} else {
 			node.HandleDamage(s.sim.now, key)
 		}
@@ -195,7 +195,7 @@ func (s *server) callMetadata(apply func(), complete func(node *ownership.Node, 
 	}
 	s.scheduleCall(metadataTimeout, finish(errInjected))
 	if s.reachesMetadata() {
-		sim.schedule(sim.drawDelay(), func() {
+		sim.scheduleEvent(sim.drawDelay(), func() {
 			apply()
 			if s.reachesMetadata() && !sim.drawChance(sim.lossProbability) {
 				s.scheduleCall(sim.drawDelay(), finish(nil))

@@ -87,7 +87,7 @@ func newSimulation(seed uint64, regionCount, serverCount int) *simulation {
 	return sim
 }
 
-func (sim *simulation) schedule(delay time.Duration, run func()) {
+func (sim *simulation) scheduleEvent(delay time.Duration, run func()) {
 	sim.sequence++
 	heap.Push(&sim.events, event{sim.now.Add(delay), sim.sequence, run})
 }

@@ -6,6 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 type role int
@@ -19,7 +20,7 @@ const (
 // stream is what one server knows about one stream. It is level-triggered: handlers record facts,
 // and advanceState starts whatever the facts require.
 //
-// A stream with a role is never discarded, so its memory is complete testimony about its epoch.
+// A stream with a role is never discarded, so its memory is a complete record of its epoch.
 type stream struct {
 	node *Node
 	name string
@@ -142,7 +143,7 @@ func (s *stream) sendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 // discountStall moves the timeouts that measure the silence of other servers.
 func (s *stream) discountStall(stall time.Duration) {
 	s.silentSince = s.silentSince.Add(stall)
-	s.lastUploadAt = getEarlier(s.lastUploadAt.Add(stall), s.node.now)
+	s.lastUploadAt = timing.GetEarlier(s.lastUploadAt.Add(stall), s.node.now)
 	if s.pending != nil && s.pending.replicating {
 		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
 	}
@@ -157,7 +158,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	if s.access.known && record.Revision < s.record.Revision {
 		return
 	}
-	s.access.verifiedAt = getLater(s.access.verifiedAt, verifiedAt)
+	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
 	previous, wasKnown := s.record, s.access.known
 	s.record, s.access.known = record, true
 	if !wasKnown || record.Epoch != previous.Epoch {
@@ -193,7 +194,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
 		s.lastUploadAt, s.paidUntil = now, now
 	}
-	s.lastUploadAt = getLater(s.lastUploadAt, now.Add(resumeGrace-broadcastTimeout))
+	s.lastUploadAt = timing.GetLater(s.lastUploadAt, now.Add(resumeGrace-broadcastTimeout))
 
 	if s.role == roleNone {
 		if previousRole != roleNone {

@@ -6,7 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// TickInterval is the expected time between calls of Node.Tick.
+// TickInterval is the expected time between calls of Node.HandleTick.
 const TickInterval = 100 * time.Millisecond
 
 // DefaultDuration is the duration of a segment whose upload declares none.
@@ -63,7 +63,7 @@ const (
 	rebalanceDelay   = time.Minute
 	rebalanceTimeout = 3 * time.Second
 
-	testifyInterval = time.Second
+	tailQueryInterval = time.Second
 	// voterPollDelay is the time without the metadata store after which a server pings voters.
 	voterPollDelay = 4 * time.Second
 	// isolationTimeout is the time without the metadata store and without a majority of voters
@@ -101,18 +101,4 @@ func (d *decayingMax) observeDelay(now time.Time, delay time.Duration) {
 	if delay <= 2*maxDamping && delay > d.getValue(now) {
 		d.value, d.observedAt = min(delay, maxDamping), now
 	}
-}
-
-func getLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func getEarlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
 }

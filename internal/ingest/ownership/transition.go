@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -113,7 +114,7 @@ func (s *stream) advanceTransition() {
 // isMetadataSilent reports whether the metadata store has left the current transition waiting.
 func (s *stream) isMetadataSilent() bool {
 	isWaiting := s.access.reading || s.access.answeredAt.IsZero()
-	return isWaiting && s.node.now.Sub(getLater(s.transition.startedAt, s.access.answeredAt)) > cutOffDelay
+	return isWaiting && s.node.now.Sub(timing.GetLater(s.transition.startedAt, s.access.answeredAt)) > cutOffDelay
 }
 
 // getUnsavedTail returns the segment that the old epoch may have exposed but that is not known to
@@ -180,7 +181,7 @@ func (s *stream) listPreferredHolders() []cluster.NodeID {
 	var ids []cluster.NodeID
 	if s.recovery != nil {
 		for _, id := range []cluster.NodeID{s.record.Owner.ID, s.record.Backup.ID} {
-			if s.recovery.testimonies[id] != nil {
+			if s.recovery.tailReports[id] != nil {
 				ids = append(ids, id)
 			}
 		}

@@ -13,7 +13,7 @@ func (s *stream) announceJump() {
 	if s.role != roleOwner || s.node.now.Before(s.nextAnnounceAt) {
 		return
 	}
-	s.nextAnnounceAt = s.node.now.Add(testifyInterval)
+	s.nextAnnounceAt = s.node.now.Add(tailQueryInterval)
 	for _, closed := range s.record.Ranges {
 		if closed.Unresolved && closed.Last > s.window.expiredThrough {
 			for _, id := range s.record.FormerHolders {
@@ -25,13 +25,13 @@ func (s *stream) announceJump() {
 }
 
 // reportResolution tells the owner the newest saved entry that this server has in an unresolved
-// range. It scans at most once in each testifyInterval.
+// range. It scans at most once in each tailQueryInterval.
 func (s *stream) reportResolution() {
 	isUnresolved := func(r metadata.EpochRange) bool { return r.Unresolved }
 	if s.node.now.Before(s.nextResolveAt) || !slices.ContainsFunc(s.record.Ranges, isUnresolved) {
 		return
 	}
-	s.nextResolveAt = s.node.now.Add(testifyInterval)
+	s.nextResolveAt = s.node.now.Add(tailQueryInterval)
 	var newest entryKey
 	for _, e := range s.window.byNumber {
 		if e.Number > newest.number && s.isResolution(e.getKey()) {

@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // entryKey determines the content of an entry, because one process assigns all numbers of an
@@ -108,16 +109,16 @@ func (w *window) removeEntry(e *entry) {
 func (w *window) extendRetention(now time.Time, number uint64) {
 	expiresAt := now.Add(retention)
 	if e := w.byNumber[number]; e != nil {
-		expiresAt = getEarlier(expiresAt, e.savedAt.Add(2*retention))
+		expiresAt = timing.GetEarlier(expiresAt, e.savedAt.Add(2*retention))
 	}
 	for _, e := range w.byNumber {
 		if e.Number >= number {
-			e.expiresAt = getLater(e.expiresAt, expiresAt)
+			e.expiresAt = timing.GetLater(e.expiresAt, expiresAt)
 		}
 	}
 	for index, mark := range w.marks {
 		if mark.number >= number {
-			w.marks[index].expiresAt = getLater(mark.expiresAt, expiresAt)
+			w.marks[index].expiresAt = timing.GetLater(mark.expiresAt, expiresAt)
 		}
 	}
 }
