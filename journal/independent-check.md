@@ -20,8 +20,8 @@ documentation, never the source. [docs/verification.md](../docs/verification.md)
 
 ## Findings
 
-All are measured, on real processes. Nine of the eleven need a full cluster, an unusual but legal
-client, or real network delay. None was a lost segment or two contents under one number.
+All are measured, on real processes. Most need a full cluster, an unusual but legal client, or real
+network delay. None was a lost segment or two contents under one number.
 
 | # | Finding | Evidence | Promise |
 |---|---|---|---|
@@ -32,10 +32,11 @@ client, or real network delay. None was a lost segment or two contents under one
 | 5 | A wrong method got 404, not the documented 405 | Every node | API |
 | 6 | One broadcaster's permitted backlog starved the viewers of other streams, because its deliveries all had earlier deadlines | 79 viewers of other streams got no byte for 2.9 s, with no fault | 5 |
 | 7 | On a full small link, window fetches failed at every node: 1% of 20 Mbit/s moves a segment in 4 s, and each attempt ended after 2.5 s | 2 to 24 fetches in a run without an answer for 15 s | 1 |
-| 8 | ffmpeg's first file was saved twice. A directory node repeated the slow upload at a second server, which took file 0 for a restart of ffmpeg | 1 of 2 attempts with 60 to 100 ms between regions; never on loopback | 2 |
+| 8 | ffmpeg's first file was saved twice. A directory node repeated the slow upload at a second server, which took file 0 for a restart of ffmpeg | 1 of 5 nodes probed, with 60 to 100 ms between regions; never on loopback | 2 |
 | 9 | `EXT-X-MEDIA-SEQUENCE` went backwards while a new replica filled in its history | 12 playlists in 17 runs | HLS |
 | 10 | A cut-off region that had seen a broadcast end answered 404 and `EXT-X-ENDLIST` while the next broadcast was live elsewhere | 3 joins and 4 playlists, up to 10 s stale, on separate machines | 4 |
 | 11 | After a backlog on a full server, viewers stayed 5.7 s behind. A pause of that server then made them late | About 70 viewers, 6.6 to 7 s | 4 |
+| 12 | A broadcaster at a sustained 121% of its declared rate, which gets no 429, overfilled servers that had reserved 100% | In 120 s, 21 skips on other streams and 57 unanswered fetches, with no fault | 1, 3 |
 
 The documentation also claimed that no promise depends on wall clocks. The rank of a displaced viewer
 does, through its token's expiry, and it ends 30 s after the viewer's last response.
@@ -47,6 +48,23 @@ does, through its token's expiry, and it ends 30 s after the viewer's last respo
 | A join with `after` equal to the newest number got 204, not 200 | The probe misread "a new join", which is about admission. A 200 would repeat a segment | The probe uses an older `after` |
 | `order/skipped` for the gap 31-2016, 49 s after a restart of the cluster | The stream was idle, so its viewers met the number jump late. No segment was skipped | Accepted only if the gap holds no number that any client saw and an outage lies between the two saves. Both other cases have planted tests |
 | `overload/displaced-outranked` after 36 s of refusals | The token had expired, as documented | The clause ends with the token, in the promise and in the check |
+| `freshness/late` at the first request after a slow viewer's return from a refusal | The viewer was not being served while that segment was in transit | The rule for a first segment applies whenever a slow viewer becomes served |
 | `api/hold-time` and silent servers, at the same second in several runs | The machine's load average was 100 | None. Time bounds are judged on reserved cores only |
 
-Finding 4 changed the definition of an adequate link, and the check with it.
+Three results were not false alarms, but limits that the 6 s bound forces. The promises page now states
+them, so it promises less than before:
+
+| Limit | In the check |
+|---|---|
+| An adequate link must carry one segment within 2.8 s (finding 4) | Slower links may skip |
+| A full server skips on a stream that sends its backlog at once: 1,384 skips in 240 s with 12 s stalls | Counted as `target/backlog-skipped`. Skips on other streams still fail |
+| A viewer on a slow link is late if its server crashes, because its lag plus the 2.9 s timeout exceeds 6 s | Counted as `target/slow-resume-late` |
+
+## Checked once, with temporary changes
+
+| Claim | Result |
+|---|---|
+| etcd down for 305 s goes unnoticed | Holds |
+| Both holders lose their disks at once: no number is reused | Holds. Fetches of the lost window get 503, never 404 or 410 |
+| Private streams refuse upper-case and escaped names, another stream's signature, and a channel switch or HLS session from a public stream | Holds |
+| Keys, the admin token and signatures stay out of the logs | Holds |
