@@ -33,7 +33,7 @@ func (c peerRaidCommand) Run(ctx context.Context) error {
 		stacks = append(stacks, peerraid.HAProxy{BalanceFactor: factor, CacheLock: c.CacheLock})
 	}
 	fmt.Print("Times in ms. Lag is from the encoder to a viewer's last byte.\n\n",
-		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Deliveries | Late packets |\n|---|---|---|---|---|---|---|---|---|\n")
+		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Deliveries | Late packets | Longest stall |\n|---|---|---|---|---|---|---|---|---|---|\n")
 	for _, seed := range c.Seeds {
 		for index, stack := range stacks {
 			directory, err := os.MkdirTemp("", "bitlark-peer-raid-")
@@ -45,9 +45,10 @@ func (c peerRaidCommand) Run(ctx context.Context) error {
 				return fmt.Errorf("run %s, with logs in %s: %w", names[index], directory, err)
 			}
 			joins, lags := &result.RaidJoins, &result.Lags
-			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %d | %.1f%% |\n", names[index], seed,
+			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %d | %.1f%% | %d |\n", names[index], seed,
 				joins.ComputeQuantile(0.5), joins.ComputeQuantile(0.9), joins.ComputeQuantile(0.99),
-				lags.ComputeQuantile(0.5), lags.ComputeQuantile(0.99), lags.GetCount(), result.Forwarder.ComputeLatePercent())
+				lags.ComputeQuantile(0.5), lags.ComputeQuantile(0.99), lags.GetCount(),
+				result.Forwarder.ComputeLatePercent(), result.Forwarder.MaxLateness.Milliseconds())
 			if err := os.RemoveAll(directory); err != nil {
 				return err
 			}

@@ -41,6 +41,8 @@ type ForwarderStatistics struct {
 	PacketCount int64 `json:"packet_count"`
 	// LatePacketCount counts packets that left more than 2 ms after their time.
 	LatePacketCount int64 `json:"late_packet_count"`
+	// MaxLateness is the longest time by which a packet left late. A stall delays all joins in progress.
+	MaxLateness time.Duration `json:"max_lateness_ns"`
 	// DroppedPacketCount counts overflows of a client's buffer, which are part of the model.
 	DroppedPacketCount int64 `json:"dropped_packet_count"`
 }
@@ -121,9 +123,11 @@ func (f *forwarder) writeDuePackets(now time.Duration, startedAt time.Time) {
 		for _, packet := range *slot {
 			_, _ = syscall.Write(f.descriptors[packet.sideTo], packet.data) // A failure is a lost packet.
 			f.statistics.PacketCount++
-			if time.Since(startedAt)-packet.arriveAt > 2*time.Millisecond {
+			lateness := time.Since(startedAt) - packet.arriveAt
+			if lateness > 2*time.Millisecond {
 				f.statistics.LatePacketCount++
 			}
+			f.statistics.MaxLateness = max(f.statistics.MaxLateness, lateness)
 			f.freeBuffers = append(f.freeBuffers, packet.data)
 		}
 		*slot = (*slot)[:0]

@@ -76,12 +76,13 @@ func sleepPrecisely(duration time.Duration) {
 	_ = unix.Nanosleep(&timespec, nil)
 }
 
-// runWithRealTimePriority keeps the threads that action wakes from preempting it. If the kernel
-// refuses the priority, ForwarderStatistics shows the effect.
-func runWithRealTimePriority(action func()) {
+// runWithHighPriority keeps the threads that action wakes from preempting it. If the kernel refuses
+// the priority, ForwarderStatistics shows the effect. A real-time policy is unsuitable: during garbage
+// collection such a thread can spin while it waits for a thread that it has preempted.
+func runWithHighPriority(action func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: -20, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 	action()
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0)
 }

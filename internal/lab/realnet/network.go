@@ -98,7 +98,7 @@ func (n *Network) connectClients(ctx context.Context) (err error) {
 		return err
 	}
 	for _, forwarder := range n.forwarders {
-		n.goroutines.Go(func() { runWithRealTimePriority(func() { forwarder.forwardPackets(ctx) }) })
+		n.goroutines.Go(func() { runWithHighPriority(func() { forwarder.forwardPackets(ctx) }) })
 	}
 	return n.router.SetParameters(map[string]string{"ipv4/ip_forward": "1"})
 }
@@ -150,6 +150,7 @@ func (n *Network) Close() (total ForwarderStatistics) {
 	for _, forwarder := range n.forwarders {
 		total.PacketCount += forwarder.statistics.PacketCount
 		total.LatePacketCount += forwarder.statistics.LatePacketCount
+		total.MaxLateness = max(total.MaxLateness, forwarder.statistics.MaxLateness)
 		total.DroppedPacketCount += forwarder.statistics.DroppedPacketCount
 	}
 	for _, descriptor := range n.descriptors {
