@@ -38,13 +38,21 @@ func (p *regionPolicy) RemoveServer(_ time.Time, id cluster.NodeID) {
 }
 
 func (s *serverState) applyLoad(now instant, report *ServerReport) {
-	s.newViewerFreeBps.Store(report.Load.NewViewerFreeBps)
+	if report.Load.AdmittedCount < s.load.AdmittedCount && s.load.ViewerCount > 0 {
+		// The server has restarted, and its former viewers have yet to retry.
+		s.displacedOnlyUntil = s.reportedAt + DisplacedPriorityDuration
+	}
+	if now < s.displacedOnlyUntil {
+		s.newViewerFreeBps.Store(0)
+	} else {
+		s.newViewerFreeBps.Store(report.Load.NewViewerFreeBps)
+	}
 	s.displacedFreeBps.Store(report.Load.DisplacedFreeBps)
 	s.settlePending(now - s.reportedAt)
-	if !report.Complete && report.Load.RefusedCount > s.refusedCount {
+	if !report.Complete && report.Load.RefusedCount > s.load.RefusedCount {
 		s.contendedUntil.Store(int64(now + contentionDuration))
 	}
-	s.reportedAt, s.refusedCount = now, report.Load.RefusedCount
+	s.reportedAt, s.load = now, report.Load
 	if report.Load.Draining || s.draining {
 		s.expiresAt.Store(0)
 	} else {

@@ -78,3 +78,18 @@ func TestRepeatedLookupsTryOwnServerOnlyInNearlyFullRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedServerAdmitsItsFormerViewersFirst(t *testing.T) {
+	f := newFixture(t, 1, DefaultSettings())
+	f.policies = f.policies[:1]
+	server := f.servers[0]
+	beforeRestart := f.buildReport(server)
+	beforeRestart.Load.ViewerCount, beforeRestart.Load.AdmittedCount = 10, 10
+	f.policies[0].ApplyReport(f.now, beforeRestart)
+	f.policies[0].RemoveServer(f.now, server.id)
+	f.advanceTime(DisplacedPriorityDuration - PlanInterval)
+	f.checkTarget(RouteRequest{}, "")
+	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: server.id, MayReturn: true}, server.id)
+	f.advanceTime(PlanInterval)
+	f.checkTarget(RouteRequest{}, server.id)
+}

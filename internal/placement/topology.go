@@ -57,11 +57,12 @@ type serverState struct {
 	degraded atomic.Bool
 
 	// Only the serialized methods use these.
-	replicas     map[string]*replicaState // The reported replicas by stream.
-	staleCount   int                      // The replicas of live streams that are not current.
-	reportedAt   instant
-	refusedCount uint64
-	draining     bool // According to the roster.
+	replicas           map[string]*replicaState // The reported replicas by stream.
+	staleCount         int                      // The replicas of live streams that are not current.
+	reportedAt         instant
+	load               ServerLoad // As reported at reportedAt.
+	displacedOnlyUntil instant
+	draining           bool // According to the roster.
 }
 
 // NewPolicy returns the Policy of the directory node self.
