@@ -31,6 +31,11 @@ Two runs of the old code with the first row's seeds had no streak at all, so a s
 Wrong guess: that the rule in the directory nodes would be enough. A last resort is rarely reached while reports show
 a free slot somewhere, and a refusal at a server's hop limit never reaches a directory node.
 
+A retest found one more case. A server that restarted within 0.1 s filled with new viewers in 0.2 s, before any of its
+former viewers had been refused by a directory node, and eight of those then waited for over 6 s. A directory node now
+recognizes the restart by the server's admission count, and offers it to no new viewer until 3 s after its previous
+report.
+
 Not built:
 
 - Sharing the refusal among directory nodes. A waiting viewer asks the nodes in turn, so each sees a refusal when many

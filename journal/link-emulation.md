@@ -58,6 +58,10 @@ adds to the one before it.
 | Real-time priority for the forwarder threads | 17% |
 | `tcp_min_tso_segs=8` | 0.04 to 1.2% |
 
+The real-time priority was later replaced by a nice value of -20, because it stalled the forwarder for up to 0.8 s
+([real-peer-comparison.md](real-peer-comparison.md)). The table of agreement above predates that change, so such a
+stall may explain its two outliers.
+
 Offload alone did little, because TCP sizes bursts by its pacing rate and sent about two packets at a
 time. A third of the CPU time went to thread wake-ups. BBR ignores `tcp_min_tso_segs`, so at 1 Gbit/s
 33 to 38% of its packets stay late. Those runs gave a p90 of 501, 814 and 1,013 ms against an emulated

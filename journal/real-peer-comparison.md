@@ -15,7 +15,7 @@ The setup favors the peer. HAProxy relays every byte over an unlimited link, its
 and its viewers compute the newest number from the clock, so its floor is 225 ms against our 265.
 Bitlark's server links also carry saves and copies.
 
-## Results
+## First results, distorted by the test bed
 
 Times are in ms, for seeds 1, 2 and 3, at commit 3fda14e. Lag is from the encoder to a viewer.
 
@@ -31,7 +31,7 @@ At commit 83241f3, over 10 s, p99 was 372, 304 and 1166 for Bitlark, 857, 998 an
 and 1222, 1211 and 1237 for factor 150. Five more Bitlark runs of seed 3 at d37ffa3 gave 320, 329,
 658, 698 and 961. Up to 4.5% of packets left the forwarder late, most in Bitlark's worst runs.
 
-## Reading
+## First reading, partly wrong
 
 There is no clear winner at this size. Bitlark's good runs are 2 times better than the peer's best
 setting at p99, and its bad runs are 2 to 3 times worse. The peer is steadier, and has the lower median
@@ -48,5 +48,40 @@ were not traced, so they may have another cause.
 A wrong guess was that 100 viewers for each replica is too many for a server of 66. The planner at
 d37ffa3 already scales that limit with capacity, and setting it to 10 gave 535 and 634 ms.
 
-Not tried: counting recent redirects against a server's first-segment rate in the router. It should
-matter only for links below a few Gbit/s.
+## The bad runs were stalls of the forwarder
+
+The router was changed to count first segments ([small-servers.md](small-servers.md)). That helped in the simulator,
+and seemed to make the real runs worse. Join p99 for seeds 1, 2 and 3, alternating:
+
+| Raid over | Old router | New router | HAProxy, factor 102 |
+|---|---|---|---|
+| 10 s | 320, 317, 508 | 543, 326, 1019 | 866, 740, 788 |
+| 3 s | 436, 399, 426 | 383, 372, 658 | 711, 909, 1001 |
+
+The seed that had given 2,018 ms now gave 358 and 436 with the old router, so the variance was not in the routing.
+A trace of each join's phases settled it. In a run with a p99 of 1,266 ms, the ten slowest joins were in progress at the
+same instant on four servers, and three of them took 635 to 828 ms for the TCP handshake with the directory node, whose
+link is not shaped. The share of late packets had hidden this: one stall of 0.8 s is 2% of a run.
+
+The forwarder now records its longest stall: 120, 771, 349 and 46 ms in four runs, of both stacks. A separate process
+on the same cores never overslept by more than 44 ms, which ruled out the machine. `GODEBUG=gctrace=1` showed a mark
+phase of 779 ms and a stop-the-world of 199 ms in the process that holds both the viewers and the forwarder. The likely
+mechanism is priority inversion: the forwarder's `SCHED_FIFO` threads spin in the runtime while they wait for a thread
+that they have preempted. With a nice value of -20 instead, Bitlark's twelve runs had stalls of 5 to 23 ms, and no more
+late packets than before.
+
+## Results on the repaired test bed
+
+At commit e36a481 with that repair, alternating, and with the router's change reverted for the old rows.
+
+| Raid over | Stack | Join p90 | Join p99 | Longest stall |
+|---|---|---|---|---|
+| 10 s | Old router | 292, 286, 292 | 327, 301, 310 | 13, 22, 11 |
+| | New router | 296, 288, 290 | 316, 324, 316 | 10, 5, 23 |
+| | HAProxy, factor 102 | 380, 468, 364 | 724, 661, 662 | 13, 8, 13 |
+| 3 s | Old router | 306, 307, 316 | 370, 368, 402 | 9, 9, 7 |
+| | New router | 292, 293, 287 | 316, 323, 311 | 8, 8, 6 |
+| | HAProxy, factor 102, no cache lock | 490, 623, 739 | 713, 878, 939 | 53, 97, 39 |
+
+The repair removed the runs above 500 ms. The router's change gains nothing measurable over 10 s, and 45 to 91 ms
+over 3 s. Factor 102 was chosen as the peer's best setting before the repair, and 110 and 150 were not run again.
