@@ -50,7 +50,7 @@ newest still fits after it.
 | 28 were left, all of the traced ones at 0.3 times the bitrate | A first sample above 5.75 s counted only from 0.4 times the bitrate, to spare clients that pause | The threshold is 0.25 |
 | After a kill, markers were 0.1 to 0.8 s late | `SavedAt` is a lower bound, so the server took an open deadline for a missed one and waited on | A deadline counts as open for 0.9 s more |
 | After a kill, a slow viewer got a 3 s old segment | It lost its server during its second segment, so no token had a sample | An unmeasured viewer is assumed to have half the bitrate if its next segment is over 1.5 s old |
-| 4 late in 120 s: 13 s for a 4 s segment was taken for a pause | It implied just under 0.25 times the bitrate | A pause that implies 0.2 or more is refused once. Only unit tests cover this |
+| 4 late in 120 s: 13 s for a 4 s segment was taken for a pause | It implied just under 0.25 times the bitrate | A pause that implies 0.2 or more is refused once. The same seed then had none |
 | 1,159 slow-link refusals on a congested cluster with no slow viewer | One slow sample was believed | A slow sample after a fast one is a pause |
 
 With 20% slow viewers, mixed bitrates and a kill (7 servers at a tenth of their capacity, seed 9), late
