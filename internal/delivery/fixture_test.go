@@ -22,6 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -76,7 +77,7 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 		network, server := fabric.StartNetwork(t, member.ID), &testServer{mux: http.NewServeMux()}
 		scheduler := egress.New(egress.Options{CapacityBps: testCapacityBps})
 		hub := replica.New(replica.Options{
-			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.Charge, Logger: logger,
+			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,
@@ -89,7 +90,7 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 		f.servers[member.ID] = server
 	}
 	peertest.StartService(t, func(ctx context.Context) error {
-		for sleepFor(ctx, 500*time.Millisecond) {
+		for timing.SleepFor(ctx, 500*time.Millisecond) {
 			f.publishProofs()
 		}
 		return nil
@@ -174,7 +175,7 @@ func (f *fixture) publishProofs() {
 // startBroadcast saves a segment of testStream in each segmentDuration, until stop is called.
 func (f *fixture) startBroadcast() (stop func()) {
 	return peertest.StartService(f.t, func(ctx context.Context) error {
-		for sleepFor(ctx, segmentDuration) {
+		for timing.SleepFor(ctx, segmentDuration) {
 			f.saveSegment(testStream, testBitrateBps)
 		}
 		return nil

@@ -14,8 +14,6 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
-const maxSignatureLength = 128
-
 // liveQuery is the validated URL of a request to api.RouteLive.
 type liveQuery struct {
 	SessionRequest
@@ -36,7 +34,7 @@ func parseLiveQuery(request *http.Request) (liveQuery, error) {
 	query := liveQuery{SessionRequest: SessionRequest{
 		Stream: stream, Token: values.Get(api.QueryToken), Region: values.Get(api.QueryRegion),
 	}}
-	if signature := values.Get(api.QuerySignature); len(signature) <= maxSignatureLength {
+	if signature := values.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		query.signature = signature
 	}
 	if len(query.Region) > api.MaxNameLength {

@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -23,7 +24,7 @@ const (
 // reservation is a Reserve request from another server.
 type reservation struct {
 	from   cluster.NodeID
-	viewer applicant
+	viewer admissionRequest
 }
 
 // requestMoves asks other servers to reserve slots for the viewers that should move. Each viewer
@@ -76,9 +77,9 @@ func (s *Service) reserveSlot(ctx context.Context, request reservation) {
 	if source.IsDraining() && request.viewer.kind == placement.ViewerMoving {
 		return
 	}
-	giveUpAt := time.Now().Add(startupTimeout)
+	waitDeadline := time.Now().Add(startupTimeout)
 	for time.Since(source.GetCurrentAt()) > maxJoinProofAge {
-		if time.Now().After(giveUpAt) || !sleepFor(ctx, pollInterval) {
+		if time.Now().After(waitDeadline) || !timing.SleepFor(ctx, pollInterval) {
 			return
 		}
 	}
@@ -137,7 +138,7 @@ func (h slotMessageHandler) HandleMessage(from cluster.NodeID, header, _ []byte)
 }
 
 func (s *Service) queueReservation(from cluster.NodeID, viewerID uint64, reserve *deliverypb.Reserve) {
-	viewer := applicant{
+	viewer := admissionRequest{
 		claims: token.Claims{ViewerID: viewerID}, kind: placement.ViewerMoving,
 		stream: reserve.Stream, isReservation: true,
 	}

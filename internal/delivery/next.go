@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -51,8 +52,8 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 			} else if queueTime == 0 && chosen.segment != getNewest(snapshot) && now.Before(s.withinRateAt) {
 				// The viewer catches up faster than its reservation, which it may do only on spare
 				// link time. Otherwise one stream's backlog would starve the other streams.
-				deadline := getEarlier(getEarlier(s.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
-				if s.service.options.Scheduler.Acquire(ctx, egress.ClassCatchUp, len(chosen.segment.Body), deadline) != nil {
+				deadline := timing.GetEarlier(timing.GetEarlier(s.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
+				if s.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(chosen.segment.Body), deadline) != nil {
 					queueTime = busyQueueTime
 					continue
 				}
@@ -67,11 +68,11 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 		if !now.Before(holdUntil) {
 			return nil, egress.Transfer{}, nil
 		}
-		wakeAt := getEarlier(holdUntil, proofExpiresAt)
+		wakeAt := timing.GetEarlier(holdUntil, proofExpiresAt)
 		if !chosen.waitUntil.IsZero() {
-			wakeAt = getEarlier(wakeAt, chosen.waitUntil)
+			wakeAt = timing.GetEarlier(wakeAt, chosen.waitUntil)
 		}
-		if err := waitForChange(ctx, snapshot.Changed, wakeAt); err != nil {
+		if err := timing.WaitForChange(ctx, snapshot.Changed, time.Until(wakeAt)); err != nil {
 			return nil, egress.Transfer{}, err
 		}
 	}
@@ -85,7 +86,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 		if waitUntil := s.receivedAt.Add(restartGrace); time.Now().Before(waitUntil) {
 			return selection{waitUntil: waitUntil}, nil
 		}
-		return selection{}, newOfflineProblem(s.request.Stream)
+		return selection{}, api.NewOfflineProblem(s.request.Stream)
 	case newest == nil || newest.Number <= after:
 		if snapshot.Ended {
 			return selection{}, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded,

@@ -91,7 +91,7 @@ func (s *Session) hasSpentResumeTime() bool {
 }
 
 // routeViewer returns a target with an empty ID if the Router refuses or fails.
-func (s *Service) routeViewer(ctx context.Context, viewer applicant) (cluster.Member, time.Duration) {
+func (s *Service) routeViewer(ctx context.Context, viewer admissionRequest) (cluster.Member, time.Duration) {
 	request := placement.RouteRequest{
 		Stream:         viewer.stream,
 		Region:         cmp.Or(viewer.region, s.options.Self.Region),

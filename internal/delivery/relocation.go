@@ -19,7 +19,7 @@ const (
 
 // listMoves marks and returns the viewers that should move: all on a draining server, those of
 // draining replicas, and enough others to end an excess of reservations.
-func (t *slotTable) listMoves(now time.Time) []applicant {
+func (t *slotTable) listMoves(now time.Time) []admissionRequest {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	isServerDraining, excessBps := t.budget.GetLoad().Draining, t.budget.GetExcessBps()
@@ -37,7 +37,7 @@ func (t *slotTable) listMoves(now time.Time) []applicant {
 			excessBps -= candidate.bitrateBps
 		}
 	}
-	var moves []applicant
+	var moves []admissionRequest
 	for _, candidate := range t.slots {
 		if len(moves) == maxMovesPerRound {
 			break
@@ -53,7 +53,7 @@ func (t *slotTable) listMoves(now time.Time) []applicant {
 		}
 		excessBps -= candidate.bitrateBps
 		candidate.moveRequestedAt, candidate.moveTarget = now, ""
-		moves = append(moves, applicant{
+		moves = append(moves, admissionRequest{
 			claims: token.Claims{ViewerID: candidate.viewerID}, kind: kind,
 			stream: candidate.audience.stream, region: candidate.region,
 		})

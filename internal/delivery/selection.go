@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -56,7 +57,7 @@ func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstim
 		}
 		waitUntil := markerDeadline.Add(-defaultTransferTime)
 		if !link.isSlow {
-			waitUntil = getEarlier(waitUntil, newest.SavedAt.Add(newest.Duration+uploadJitter))
+			waitUntil = timing.GetEarlier(waitUntil, newest.SavedAt.Add(newest.Duration+uploadJitter))
 		}
 		if now.Before(waitUntil) {
 			return selection{waitUntil: waitUntil}
@@ -74,7 +75,7 @@ func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstim
 func computeLatestStart(candidate, newest *segment.Segment, link *linkEstimate) time.Time {
 	latestFinish := candidate.SavedAt.Add(deliveryBudget)
 	if candidate != newest {
-		latestFinish = getEarlier(latestFinish, computeLatestStart(newest, newest, link))
+		latestFinish = timing.GetEarlier(latestFinish, computeLatestStart(newest, newest, link))
 	}
 	return latestFinish.Add(-link.predictTransferTime(len(candidate.Body)))
 }

@@ -18,6 +18,7 @@ import (
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -91,7 +92,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { return s.messenger.Run(ctx) })
 	group.Go(func() error { return s.serveReservations(ctx) })
 	group.Go(func() error {
-		for sleepFor(ctx, maintenanceInterval) {
+		for timing.SleepFor(ctx, maintenanceInterval) {
 			s.slots.setCopyBps(s.options.GetCopyBps())
 			s.metrics.expiredSlots.Add(float64(s.slots.expireIdle(time.Now())))
 			s.requestMoves(ctx)
@@ -110,38 +111,14 @@ func (s *Service) GetLoad() placement.ServerLoad {
 // ListStreamLoads returns the audience of each stream that has one.
 func (s *Service) ListStreamLoads() map[string]StreamLoad { return s.slots.listStreamLoads() }
 
-// Drain stops admission for the rest of the process's life, and returns once every viewer has
+// DrainViewers stops admission for the rest of the process's life, and returns once every viewer has
 // moved or left. Viewers for which no other server has room stay, and are served.
-func (s *Service) Drain(ctx context.Context) error {
+func (s *Service) DrainViewers(ctx context.Context) error {
 	s.slots.startDraining()
 	for s.slots.getLoad().ViewerCount > 0 {
-		if !sleepFor(ctx, pollInterval) {
+		if !timing.SleepFor(ctx, pollInterval) {
 			return fmt.Errorf("drain with %d viewers left: %w", s.slots.getLoad().ViewerCount, ctx.Err())
 		}
 	}
 	return nil
-}
-
-// sleepFor returns false if ctx ends before duration has elapsed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	return waitForChange(ctx, nil, time.Now().Add(duration)) == nil
-}
-
-// waitForChange returns nil when changed is closed or at wakeAt, and ctx.Err() when ctx ends.
-func waitForChange(ctx context.Context, changed <-chan struct{}, wakeAt time.Time) error {
-	timer := time.NewTimer(time.Until(wakeAt))
-	defer timer.Stop()
-	select {
-	case <-changed:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-func getEarlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
 }

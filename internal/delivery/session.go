@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -48,7 +49,7 @@ type SessionRequest struct {
 type Session struct {
 	service    *Service
 	request    SessionRequest
-	viewer     applicant
+	viewer     admissionRequest
 	receivedAt time.Time
 	// hasSlot is true if the viewer had a slot on this server before this request.
 	hasSlot bool
@@ -92,7 +93,7 @@ func (s *Session) openSlot(httpRequest *http.Request) error {
 }
 
 func (s *Session) identifyViewer() {
-	s.viewer = applicant{kind: placement.ViewerNew, stream: s.request.Stream, region: s.request.Region}
+	s.viewer = admissionRequest{kind: placement.ViewerNew, stream: s.request.Stream, region: s.request.Region}
 	claims, err := s.service.options.Signer.VerifyToken(s.request.Token, s.receivedAt)
 	switch {
 	case err == nil:
@@ -118,7 +119,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 		s.service.metrics.countAdmission(s.viewer.kind, s.hasSlot)
 		return nil
 	case errors.Is(err, cluster.ErrStreamUnknown):
-		return newOfflineProblem(s.request.Stream)
+		return api.NewOfflineProblem(s.request.Stream)
 	case errors.Is(err, errAddressLimit):
 		s.service.metrics.refusals.WithLabelValues("address_limit").Inc()
 		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
@@ -132,7 +133,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 }
 
 // acquireSlot starts the replica if necessary, and attaches to a slot for it.
-func (s *Service) acquireSlot(ctx context.Context, viewer applicant) (attachment, error) {
+func (s *Service) acquireSlot(ctx context.Context, viewer admissionRequest) (attachment, error) {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
 	source, err := s.options.Hub.AcquireReplica(ctx, viewer.stream)
@@ -187,14 +188,14 @@ func (s *Session) waitForProof(ctx context.Context, isFirstSegment bool) (*repli
 		if now.Before(expiresAt) && (len(snapshot.Segments) > 0 || snapshot.Ended) {
 			return snapshot, expiresAt, s.followBitrate(ctx, snapshot)
 		}
-		giveUpAt := s.receivedAt.Add(startupTimeout)
+		waitDeadline := s.receivedAt.Add(startupTimeout)
 		if !currentAt.IsZero() {
-			giveUpAt = getEarlier(giveUpAt, currentAt.Add(maxProofAge))
+			waitDeadline = timing.GetEarlier(waitDeadline, currentAt.Add(maxProofAge))
 		}
-		if !now.Before(giveUpAt) {
+		if !now.Before(waitDeadline) {
 			return nil, now, s.redirectOrRefuse(ctx, causeStale)
 		}
-		if err := waitForChange(ctx, snapshot.Changed, getEarlier(giveUpAt, now.Add(pollInterval))); err != nil {
+		if err := timing.WaitForChange(ctx, snapshot.Changed, time.Until(timing.GetEarlier(waitDeadline, now.Add(pollInterval)))); err != nil {
 			return nil, now, err
 		}
 	}
@@ -208,8 +209,4 @@ func (s *Session) followBitrate(ctx context.Context, snapshot *replica.Snapshot)
 	}
 	s.bitrateBps = bitrateBps
 	return nil
-}
-
-func newOfflineProblem(stream string) *api.Problem {
-	return api.NewProblem(http.StatusNotFound, api.ProblemStreamOffline, "stream %s is offline or unknown", stream)
 }

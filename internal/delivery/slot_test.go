@@ -40,7 +40,7 @@ func TestFullServerSkipsNothingAndJoinerDoesNotWait(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.startBroadcast()
 		var viewers sync.WaitGroup
-		watch := func(link string, lastNumber uint64) {
+		watchLink := func(link string, lastNumber uint64) {
 			for lastNumber < 20 {
 				current := f.sendRequest(http.MethodGet, link)
 				if link = current.next; current.Code == http.StatusNoContent {
@@ -53,7 +53,7 @@ func TestFullServerSkipsNothingAndJoinerDoesNotWait(t *testing.T) {
 			}
 		}
 		for range 80 {
-			viewers.Go(func() { watch(formatJoinURL("a"), 0) })
+			viewers.Go(func() { watchLink(formatJoinURL("a"), 0) })
 		}
 		time.Sleep(10 * time.Second)
 		for range 8 {
@@ -62,7 +62,7 @@ func TestFullServerSkipsNothingAndJoinerDoesNotWait(t *testing.T) {
 			if joined.elapsed != 0 {
 				t.Errorf("a join waited %v behind the live burst", joined.elapsed)
 			}
-			viewers.Go(func() { watch(joined.next, joined.number) })
+			viewers.Go(func() { watchLink(joined.next, joined.number) })
 		}
 		viewers.Wait()
 	})
@@ -124,7 +124,7 @@ func TestReplayedTokenDoesNotMultiplyBandwidth(t *testing.T) {
 			f.expectViewerCounts(1, 0, 0)
 			// 11 segments are saved. The credit adds 4 repeats or 21 switches.
 			if limit := map[string]int64{testStream: 15, "other": 32}[otherStream]; deliveryCount.Load() > limit {
-				t.Errorf("replays with stream %s got %d segments, expected at most %d", otherStream, deliveryCount.Load(), limit)
+				t.Errorf("replays with stream %s: received %d segments, expected at most %d", otherStream, deliveryCount.Load(), limit)
 			}
 		})
 	}
@@ -167,7 +167,7 @@ func TestPlannedMoveReservesTargetSlotFirst(t *testing.T) {
 		"copy growth":   func(f *fixture) { f.servers["a"].copyBps.Store(testCapacityBps) },
 		"server drain": func(f *fixture) {
 			go func() {
-				if err := f.servers["a"].Drain(f.t.Context()); err != nil {
+				if err := f.servers["a"].DrainViewers(f.t.Context()); err != nil {
 					f.t.Error(err)
 				}
 			}()

@@ -42,8 +42,8 @@ type forward struct {
 	expiresAt time.Time
 }
 
-// applicant is a viewer that asks for a slot, or for another stream in its slot.
-type applicant struct {
+// admissionRequest is a viewer that asks for a slot, or for another stream in its slot.
+type admissionRequest struct {
 	// claims has only ViewerID if the viewer has no authentic token.
 	claims  token.Claims
 	kind    placement.ViewerKind
@@ -68,7 +68,7 @@ func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
 
 // resumeSlot attaches a session to the viewer's slot if that watches viewer.stream. It also
 // reports whether the viewer has a slot for any stream.
-func (t *slotTable) resumeSlot(now time.Time, viewer applicant) (attached attachment, hasSlot bool) {
+func (t *slotTable) resumeSlot(now time.Time, viewer admissionRequest) (attached attachment, hasSlot bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	existing := t.slots[viewer.claims.ViewerID]
@@ -85,7 +85,7 @@ func (t *slotTable) resumeSlot(now time.Time, viewer applicant) (attached attach
 
 // admitViewer attaches a session to the viewer's slot, after creating it or switching its
 // stream. It takes over the reference to source, also when it fails.
-func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica.Replica) (attachment, error) {
+func (t *slotTable) admitViewer(now time.Time, viewer admissionRequest, source *replica.Replica) (attachment, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	joined := t.audiences[viewer.stream]
@@ -123,7 +123,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer applicant, source *replica
 	return admitted.attachSession(now), nil
 }
 
-func (t *slotTable) createSlot(now time.Time, viewer applicant, bitrateBps int64) (*slot, error) {
+func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBps int64) (*slot, error) {
 	created := &slot{
 		viewerID:   viewer.claims.ViewerID,
 		bitrateBps: bitrateBps,

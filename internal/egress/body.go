@@ -23,12 +23,12 @@ const (
 // Transfer describes how a response body is scheduled.
 type Transfer struct {
 	Class Class
-	// Deadline is the latest start, as in Acquire.
+	// Deadline is the latest start, as in AcquireGrant.
 	Deadline time.Time
 	// FlushAt, unless zero, is when the headers are sent if the body still waits.
 	// The client then never waits more than maxSilence for a byte.
 	FlushAt time.Time
-	// IsGranted is true if Acquire has already granted the whole body.
+	// IsGranted is true if AcquireGrant has already granted the whole body.
 	IsGranted bool
 }
 

@@ -5,7 +5,7 @@ import "time"
 // Class is the priority of a transfer.
 type Class uint8
 
-// Classes. Saves and copies have none: they never wait, and are accounted for with Charge.
+// Classes. Saves and copies have none: they never wait, and are accounted for with ChargeBytes.
 const (
 	// ClassFirst is the first segment of a viewer.
 	ClassFirst Class = iota

@@ -74,15 +74,15 @@ func (q *Queue[T]) Push(now time.Duration, item *Item[T]) {
 	heap.Push(&q.heaps[item.Class], item)
 }
 
-// Remove withdraws a waiting item and sets its Count to 0.
-func (q *Queue[T]) Remove(item *Item[T]) {
+// RemoveItem withdraws a waiting item and sets its Count to 0.
+func (q *Queue[T]) RemoveItem(item *Item[T]) {
 	heap.Remove(&q.heaps[item.Class], item.heapIndex)
 	q.itemCount--
 	item.Count = 0
 }
 
-// Charge accounts for bytes that are sent without waiting.
-func (q *Queue[T]) Charge(now time.Duration, bytes int) {
+// ChargeBytes accounts for bytes that are sent without waiting.
+func (q *Queue[T]) ChargeBytes(now time.Duration, bytes int) {
 	q.limitCredit(now)
 	q.debitLink(now, q.computeLinkTime(bytes))
 }
@@ -160,7 +160,7 @@ func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[
 		q.debitLink(now, q.computeLinkTime(item.Bytes)*time.Duration(count))
 	}
 	if item.Count -= count; item.Count == 0 {
-		q.Remove(item)
+		q.RemoveItem(item)
 	}
 	return grant
 }

@@ -57,7 +57,7 @@ func TestFirstSegmentDoesNotWaitBehindBurst(t *testing.T) {
 	queue := NewQueue[string](capacityBps)
 	pushBatch(queue, 0, ClassLive, fullViewerCount, 5*time.Second)
 	popAll(queue, 0)
-	queue.Charge(0, 50*segmentBytes)
+	queue.ChargeBytes(0, 50*segmentBytes)
 	first := pushBatch(queue, 0, ClassFirst, 100, 2*time.Second)
 	if grants := popAll(queue, 0); len(grants) != 1 || grants[0].Item != first || grants[0].Count != 100 {
 		t.Errorf("grants = %+v, expected exactly the 100 first segments", grants)
@@ -88,12 +88,12 @@ func TestFirstSegmentFloodDoesNotStarveFullServer(t *testing.T) {
 
 func TestClassesAndDeadlinesOrderGrants(t *testing.T) {
 	queue := NewQueue[string](capacityBps)
-	queue.Charge(0, 100*segmentBytes)
+	queue.ChargeBytes(0, 100*segmentBytes)
 	repair := pushBatch(queue, 0, ClassRepair, 1, farDeadline)
 	window := pushBatch(queue, 0, ClassWindow, 4, farDeadline)
 	late := pushBatch(queue, 0, ClassLive, 1, 5*time.Second)
 	early := pushBatch(queue, 0, ClassLive, 1, 4*time.Second)
-	queue.Remove(pushBatch(queue, 0, ClassLive, 1, 3*time.Second))
+	queue.RemoveItem(pushBatch(queue, 0, ClassLive, 1, 3*time.Second))
 	_, grants := drainQueue(queue, 0, 0)
 	var actual []*Item[string]
 	for _, grant := range grants {
@@ -106,7 +106,7 @@ func TestClassesAndDeadlinesOrderGrants(t *testing.T) {
 
 func TestDeadlineStartsLiveAndExpiresWindow(t *testing.T) {
 	queue := NewQueue[string](capacityBps)
-	queue.Charge(0, 10_000*segmentBytes)
+	queue.ChargeBytes(0, 10_000*segmentBytes)
 	pushBatch(queue, 0, ClassLive, 1, time.Second)
 	pushBatch(queue, 0, ClassWindow, 1, time.Second)
 	end, grants := drainQueue(queue, 0, 0)

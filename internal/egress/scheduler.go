@@ -66,21 +66,21 @@ func New(options Options) *Scheduler {
 	return scheduler
 }
 
-// Charge accounts for a save or a copy of bytes, which the caller sends without waiting.
-func (s *Scheduler) Charge(bytes int) {
+// ChargeBytes accounts for a save or a copy of bytes, which the caller sends without waiting.
+func (s *Scheduler) ChargeBytes(bytes int) {
 	s.metrics.chargedBytes.Add(float64(bytes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.Charge(time.Since(s.origin), bytes)
+	s.queue.ChargeBytes(time.Since(s.origin), bytes)
 }
 
-// Acquire blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
+// AcquireGrant blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
 // transfer starts whatever the load, and another fails with ErrLinkBusy.
-func (s *Scheduler) Acquire(ctx context.Context, class Class, bytes int, deadline time.Time) error {
+func (s *Scheduler) AcquireGrant(ctx context.Context, class Class, bytes int, deadline time.Time) error {
 	return s.waitForGrant(ctx, Transfer{Class: class, Deadline: deadline}, bytes, nil)
 }
 
-// waitForGrant implements Acquire. If flush is not nil, it calls flush when the transfer still
+// waitForGrant implements AcquireGrant. If flush is not nil, it calls flush when the transfer still
 // waits at transfer.FlushAt, and ends the wait maxSilence later.
 func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes int, flush func()) error {
 	classMetrics := &s.metrics.classes[transfer.Class]
@@ -148,7 +148,7 @@ func (s *Scheduler) expediteWaiter(item *waiter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if item.Count > 0 {
-		s.queue.Remove(item)
+		s.queue.RemoveItem(item)
 		now := time.Since(s.origin)
 		item.Count, item.Deadline = 1, now
 		s.queue.Push(now, item)
@@ -160,7 +160,7 @@ func (s *Scheduler) cancelWaiter(item *waiter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if item.Count > 0 {
-		s.queue.Remove(item)
+		s.queue.RemoveItem(item)
 	} else {
 		_ = <-item.Value //nolint:staticcheck // The outcome is discarded so that item can be reused.
 	}

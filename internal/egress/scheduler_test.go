@@ -35,7 +35,7 @@ func TestWriteBodyPacesChunks(t *testing.T) {
 func TestHeadersAreFlushedWhileBodyWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, recorder := New(Options{CapacityBps: slowLinkBps}), httptest.NewRecorder()
-		scheduler.Charge(2_000_000)
+		scheduler.ChargeBytes(2_000_000)
 		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 		defer cancel()
 		transfer := Transfer{Class: ClassLive, Deadline: time.Now().Add(time.Minute), FlushAt: time.Now().Add(time.Second)}
@@ -52,10 +52,10 @@ func TestHeadersAreFlushedWhileBodyWaits(t *testing.T) {
 func TestBusyLinkRefusesWindowFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, startedAt := New(Options{CapacityBps: slowLinkBps}), time.Now()
-		scheduler.Charge(2_000_000)
+		scheduler.ChargeBytes(2_000_000)
 		results := make(chan error)
 		for range maxBackgroundItems + 1 {
-			go func() { results <- scheduler.Acquire(t.Context(), ClassWindow, 1, startedAt.Add(time.Second)) }()
+			go func() { results <- scheduler.AcquireGrant(t.Context(), ClassWindow, 1, startedAt.Add(time.Second)) }()
 		}
 		for index := range maxBackgroundItems + 1 {
 			expected := time.Duration(min(index, 1)) * time.Second // The queue's overflow is refused at once.
@@ -69,8 +69,8 @@ func TestBusyLinkRefusesWindowFetches(t *testing.T) {
 func TestFlushedResponseIsNeverSilentForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, startedAt := New(Options{CapacityBps: slowLinkBps}), time.Now()
-		scheduler.Charge(2_000_000)
-		time.AfterFunc(time.Second, func() { scheduler.Charge(2_000_000) })
+		scheduler.ChargeBytes(2_000_000)
+		time.AfterFunc(time.Second, func() { scheduler.ChargeBytes(2_000_000) })
 		transfer := Transfer{Class: ClassLive, Deadline: startedAt.Add(time.Minute), FlushAt: startedAt}
 		_, err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, []byte("body"))
 		if actual := time.Since(startedAt); err != nil || actual != maxSilence {

@@ -56,7 +56,7 @@ func TestConcurrentResponsesShareOneFile(t *testing.T) {
 		transfers.Go(func() {
 			defer client.Close()
 			if actual, err := io.ReadAll(client); !bytes.Equal(actual, body[offset:]) {
-				t.Errorf("offset %d: got %d bytes or other bytes: %v", offset, len(actual), err)
+				t.Errorf("offset %d: received %d bytes or other bytes: %v", offset, len(actual), err)
 			}
 		})
 	}

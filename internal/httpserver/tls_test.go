@@ -33,7 +33,7 @@ func TestTLSBodiesArriveIntact(t *testing.T) {
 				server.listener.writeCount.Store(0)
 				response, actual := server.fetchBody(t, "/"+strconv.Itoa(size))
 				if !bytes.Equal(actual, content[:size]) || response.TLS.DidResume != expectsResume {
-					t.Fatalf("%s: got %d of %d bytes or other bytes; resumed = %v", name, len(actual), size, response.TLS.DidResume)
+					t.Fatalf("%s: received %d of %d bytes or other bytes; resumed = %v", name, len(actual), size, response.TLS.DidResume)
 				}
 			}
 			if actual := server.listener.writeCount.Load(); actual > 10 {

@@ -81,13 +81,13 @@ func (b *linkBudget) getReservedBps() (reservedBps int64) {
 // acquireRepair reports whether a repair transfer of bytes may start. It blocks for a bounded time.
 func (b *linkBudget) acquireRepair(ctx context.Context, bytes int) bool {
 	b.repairedAt.Store(new(time.Now()))
-	if b.egress.Acquire(ctx, egress.ClassRepair, bytes, time.Now().Add(spareCapacityTimeout)) == nil {
+	if b.egress.AcquireGrant(ctx, egress.ClassRepair, bytes, time.Now().Add(spareCapacityTimeout)) == nil {
 		return true
 	}
 	if delay, isReserved := b.repair.reserveBytes(bytes, guaranteeTimeout); !isReserved || !timing.SleepFor(ctx, delay) {
 		return false
 	}
-	b.egress.Charge(bytes)
+	b.egress.ChargeBytes(bytes)
 	return true
 }
 

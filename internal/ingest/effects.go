@@ -30,7 +30,7 @@ type effects struct {
 
 func (e effects) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	if len(payload) > 0 {
-		e.service.options.Egress.Charge(len(payload))
+		e.service.options.Egress.ChargeBytes(len(payload))
 	}
 	e.service.sendMessage(to, message, payload)
 }

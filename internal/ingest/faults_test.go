@@ -250,7 +250,7 @@ func TestRepairAndFetchesProceedOnASaturatedLink(t *testing.T) {
 		successor := c.getBystander()
 		peertest.StartService(t, func(ctx context.Context) error {
 			for timing.SleepFor(ctx, 10*time.Millisecond) {
-				backup.options.Egress.Charge(2 * testCapacityBps / 8 / 100) // Twice the capacity.
+				backup.options.Egress.ChargeBytes(2 * testCapacityBps / 8 / 100) // Twice the capacity.
 			}
 			return nil
 		})

@@ -119,7 +119,7 @@ func (s *Service) submitToOwner(ctx context.Context, route *ingestpb.Route, requ
 		})
 	}
 	if owner != self {
-		s.options.Egress.Charge(len(request.Body))
+		s.options.Egress.ChargeBytes(len(request.Body))
 	}
 	response, err := callHolder(ctx, s.holders, owner, holder.SubmitUpload, request)
 	for err != nil && timing.SleepFor(ctx, submitRetryDelay) {

@@ -122,11 +122,11 @@ func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadReq
 	case size == 0:
 	case request.LowPriority:
 		class, deadline := s.budget.classifyFetch(size, time.Now().Add(readTimeout))
-		if err := s.options.Egress.Acquire(ctx, class, size, deadline); err != nil {
+		if err := s.options.Egress.AcquireGrant(ctx, class, size, deadline); err != nil {
 			return nil, err
 		}
 	default:
-		s.options.Egress.Charge(size)
+		s.options.Egress.ChargeBytes(size)
 	}
 	return s.attachBody(request, response), nil
 }

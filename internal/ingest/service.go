@@ -41,8 +41,8 @@ type Locator interface {
 
 // Egress schedules the outgoing payload of the server.
 type Egress interface {
-	Charge(bytes int)
-	Acquire(ctx context.Context, class egress.Class, bytes int, deadline time.Time) error
+	ChargeBytes(bytes int)
+	AcquireGrant(ctx context.Context, class egress.Class, bytes int, deadline time.Time) error
 	WriteBody(ctx context.Context, writer http.ResponseWriter, class egress.Class, body []byte, deadline time.Time) error
 }
 

@@ -71,7 +71,7 @@ func (s *server) runDrain(ctx context.Context) error {
 		})
 	}
 	runPart(func(ctx context.Context) error {
-		if err := s.delivery.Drain(ctx); err != nil {
+		if err := s.delivery.DrainViewers(ctx); err != nil {
 			return err
 		}
 		return s.playback.WaitForMovedPlayers(ctx)

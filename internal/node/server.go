@@ -73,7 +73,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	directoryAgent := agent.New(agent.Options{Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
-		ChargeEgress: scheduler.Charge, Logger: s.Logger, Metrics: s.Metrics,
+		ChargeEgress: scheduler.ChargeBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
 	s.ingest, err = ingest.New(ingest.Options{

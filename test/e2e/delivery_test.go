@@ -49,7 +49,7 @@ func TestOverloadRefusesOnlyNewViewers(t *testing.T) {
 		}
 		problem, isProblem := errors.AsType[*client.Problem](viewer.Retries.waitForMore(t, max(0, 1-len(viewer.Retries.listEvents()))))
 		if !isProblem || problem.Status != http.StatusServiceUnavailable || problem.RetryAfter < time.Second {
-			t.Errorf("a waiting viewer got %v, expected 503 with a retry hint", viewer.Retries.listEvents())
+			t.Errorf("a waiting viewer received %v, expected 503 with a retry hint", viewer.Retries.listEvents())
 		}
 	}
 	for _, viewer := range admitted[:len(admitted)/2] {

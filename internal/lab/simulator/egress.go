@@ -71,7 +71,7 @@ func (s *server) startCopy(at time.Duration, t transfer) {
 	segmentBytes := t.segmentBytes
 	s.link.startFlow(&s.link.copies, at, segmentBytes, t)
 	if s.queue != nil {
-		s.queue.Charge(s.advanceQueueTime(at), int(segmentBytes)*int(t.count))
+		s.queue.ChargeBytes(s.advanceQueueTime(at), int(segmentBytes)*int(t.count))
 	}
 	if s.region.simulation.isMeasured(at) {
 		s.region.measurements.CopyBytes += segmentBytes * int64(t.count)
