@@ -50,3 +50,29 @@ second for each further host instead of 2,000.
 | Viewers of small streams were 7 to 13 s late | Read from the code, and reproduced in a unit test only: a displaced viewer could wait 2 s for a stale replica at each of three servers | It is refused after one such wait |
 | With a third of a small fleet cut off, new viewers were admitted while displaced ones were refused (2,247 times) | Capacity that became free between two retries went to whoever asked first | New viewers are refused for 3 s after a displaced one did not fit |
 | After a restart of every node, two directory nodes exited | 54,000 viewers reconnected to the first nodes that were up and took every file descriptor, and the lab's telemetry treated that as fatal | Public connections are capped below the limit, and the telemetry carries on |
+
+After these changes `partition-region.yaml` at scale 0.02 went from 8,635 violations on 5 hosts, through 36 on 7 hosts
+with coalesced responses, to 1 on 8 hosts. The hosts changed with the code, so the gains cannot be told apart.
+
+## Full scale: the wrong host was the limit
+
+We had sized the run by the average host, from scale 0.1 at the same density. But a region has three directory nodes at
+every scale, so their hosts carry ten times the joins and the reports at full scale, on top of a normal share of servers
+and viewers. A join is a new connection, and so about six packets in each direction. The run collapsed during the ramp,
+at 1.25 million viewers, while the hosts that were sampled still had 16 to 53% of their CPU idle. Of the first 7,626 logged
+timeouts, 7,412 were requests to the 42 hosts with a directory node. A rehearsal of the ramp's join rate against one
+region would have shown this for a few core-hours.
+
+`--directory-hosts` gives each directory node a host. That leaves 214 for everything else, too few for full scale, and the
+budget allowed one more run, so it used scale 0.5. Its ramp, both raids and the hot key passed.
+
+It collapsed after the region's partition. The 48 servers of that region displace about 120,000 viewers and over 3,600 streams
+within a few seconds. Fleet-wide, directory nodes then logged that servers had stopped reporting, and 505 lease renewals failed
+within 10 s. That pattern fits saturated tunnels at the directory and etcd hosts, but no host-level counters were saved, so
+it is not established.
+
+Whatever starts it, **the product does not recover from this state by itself within a minute**. It happened three times: at scale 0.1
+on 26 hosts, at full scale, and here. An admitted viewer that hears nothing for 2.9 s reconnects through a directory node,
+which costs several times a delivery, and so keeps the load above the limit. New viewers back off, but displaced ones
+must hurry to meet the 6 s bound. Not tried: a retry budget that returns a displaced viewer to its own server first, and
+directory nodes that shed lookups before they miss reports.
