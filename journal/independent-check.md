@@ -47,18 +47,17 @@ does, through its token's expiry, and it ends 30 s after the viewer's last respo
 |---|---|---|
 | A join with `after` equal to the newest number got 204, not 200 | The probe misread "a new join", which is about admission. A 200 would repeat a segment | The probe uses an older `after` |
 | `order/skipped` for the gap 31-2016, 49 s after a restart of the cluster | The stream was idle, so its viewers met the number jump late. No segment was skipped | Accepted only if the gap holds no number that any client saw and an outage lies between the two saves. Both other cases have planted tests |
-| `overload/displaced-outranked` after 36 s of refusals | The token had expired, as documented | The clause ends with the token, in the promise and in the check |
 | `freshness/late` at the first request after a slow viewer's return from a refusal | The viewer was not being served while that segment was in transit | The rule for a first segment applies whenever a slow viewer becomes served |
 | `api/hold-time` and silent servers, at the same second in several runs | The machine's load average was 100 | None. Time bounds are judged on reserved cores only |
 
-Three results were not false alarms, but limits that the 6 s bound forces. The promises page now states
-them, so it promises less than before:
+Finding 4 changed the definition of an adequate link, and the check with it.
 
-| Limit | In the check |
-|---|---|
-| An adequate link must carry one segment within 2.8 s (finding 4) | Slower links may skip |
-| A full server skips on a stream that sends its backlog at once: 1,384 skips in 240 s with 12 s stalls | Counted as `target/backlog-skipped`. Skips on other streams still fail |
-| A viewer on a slow link is late if its server crashes, because its lag plus the 2.9 s timeout exceeds 6 s | Counted as `target/slow-resume-late` |
+**A wrong turn.** Three results that the product could not fix were for a while written into the
+promises as exceptions and dropped from the verdict: skips after a stream's own backlog (1,384 in 240 s
+with 12 s stalls), a slow viewer that is late after a crash, and the loss of rank when a token expires.
+A review rejected the first two, because a fault check may only be replaced by one as strict, and the
+same holds for the third. All three are violations again, under their own names, and
+[docs/promises.md](../docs/promises.md#known-violations) lists them.
 
 ## Checked once, with temporary changes
 

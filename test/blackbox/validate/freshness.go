@@ -24,7 +24,7 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
 		check := "freshness/late"
 		if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
-			check = "target/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
+			check = "freshness/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
 		}
 		v.require(lag <= freshnessBound, check, e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
 	}

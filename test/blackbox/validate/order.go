@@ -48,7 +48,7 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 	if !e.HasSlowLink && !isNumberJump && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
 		check := "order/skipped"
 		if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
-			check = "target/backlog-skipped"
+			check = "order/backlog-skipped"
 		}
 		v.require(expectedGap == "", check, e, "skipped %s, and no server is failing", expectedGap)
 	}

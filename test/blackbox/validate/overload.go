@@ -11,7 +11,7 @@ import (
 const (
 	// outrankTime is how long a displaced viewer may be refused while new viewers are admitted.
 	outrankTime = 6 * time.Second
-	// tokenLifetime is how long after its last 200 or 204 a viewer ranks as displaced.
+	// tokenLifetime is how long after its last 200 or 204 a viewer's token is valid.
 	tokenLifetime = 30 * time.Second
 )
 
@@ -38,11 +38,11 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 		switch {
 		case e.HasStatus(http.StatusOK) || (renewal != nil && e.HasStatus(http.StatusNoContent)):
 			served, renewal, firstRefusal = e, e, nil
-		case renewal != nil && e.Problem == "no-capacity" && e.StartedAt < renewal.StartedAt+tokenLifetime:
+		case renewal != nil && e.Problem == "no-capacity":
 			if firstRefusal == nil {
 				firstRefusal = e
 			} else if e.StartedAt-firstRefusal.FinishedAt >= outrankTime {
-				v.validateRank(firstRefusal, e)
+				v.validateRank(renewal, firstRefusal, e)
 				firstRefusal = e
 			}
 			served = nil
@@ -53,7 +53,7 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 }
 
 // validateRank checks that no new viewer of the region was admitted between two refusals of a displaced one.
-func (v *validator) validateRank(firstRefusal, lastRefusal *history.Exchange) {
+func (v *validator) validateRank(renewal, firstRefusal, lastRefusal *history.Exchange) {
 	index := slices.IndexFunc(v.admissions, func(admission *history.Exchange) bool {
 		return admission.Region == lastRefusal.Region && admission.StartedAt > firstRefusal.FinishedAt && admission.HeadersAt < lastRefusal.StartedAt
 	})
@@ -61,6 +61,10 @@ func (v *validator) validateRank(firstRefusal, lastRefusal *history.Exchange) {
 	if index >= 0 {
 		admission = v.admissions[index]
 	}
-	v.require(index < 0, "overload/displaced-outranked", lastRefusal, "refused since %v, and %s admitted %s at %v",
+	check := "overload/displaced-outranked"
+	if lastRefusal.StartedAt >= renewal.StartedAt+tokenLifetime {
+		check = "overload/expired-token-outranked"
+	}
+	v.require(index < 0, check, lastRefusal, "refused since %v, and %s admitted %s at %v",
 		firstRefusal.FinishedAt, admission.Node, admission.Client, admission.HeadersAt)
 }

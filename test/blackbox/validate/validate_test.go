@@ -62,6 +62,13 @@ func listPlantedViolations() []plantedViolation {
 			f.addResponse(503, "no-capacity", 9.1)
 			f.addExchange(history.KindLive, "joiner", 200, 3, 6.1)
 		}},
+		{"overload/expired-token-outranked", func(f *fixture) {
+			f.addResponse(503, "stale-replica", 3)
+			f.addResponse(503, "no-capacity", 27)
+			f.addResponse(503, "no-capacity", 33.1)
+			f.addExchange(history.KindLive, "joiner", 200, 15, 30.1)
+			f.addFault(history.ScopeServer, "server-1", 2, 3)
+		}},
 		{"hls/dropped", func(f *fixture) { f.playlists[3].Status = 503 }},
 		{"hls/listed-segment-missing", func(f *fixture) { f.addExchange(history.KindHLSSegment, "player", 404, 3, 7) }},
 		{"hls/wrong-sequence", func(f *fixture) { f.playlists[20].Playlist.MediaSequence = 2 }},
@@ -77,9 +84,9 @@ func listPlantedViolations() []plantedViolation {
 		{"api/rate-refused", func(f *fixture) { f.addUpload("retry", 429, 21, 41) }},
 		{"api/saved-after-end", func(f *fixture) { f.addExchange(history.KindEnd, "end", 204, 0, 9).Broadcast = "run" }},
 		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
-		{"target/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
+		{"order/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
 		{"order/skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(8) }},
-		{"target/slow-resume-late", func(f *fixture) {
+		{"freshness/slow-resume-late", func(f *fixture) {
 			f.addResponse(503, "", 10.1).HasSlowLink = true
 			f.addFault(history.ScopeServer, "server-1", 5, 20)
 		}},
@@ -126,17 +133,10 @@ func TestEachCheckHasAPlantedViolation(t *testing.T) {
 
 func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 	for name, modifyHistory := range map[string]func(*fixture){
-		"unchanged":            func(*fixture) {},
-		"skip in a fault":      func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
-		"skip on a slow link":  func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
-		"jump after an outage": func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
-		"refusals after the token's lifetime": func(f *fixture) {
-			f.addResponse(503, "stale-replica", 3)
-			f.addResponse(503, "no-capacity", 27)
-			f.addResponse(503, "no-capacity", 33.1)
-			f.addExchange(history.KindLive, "joiner", 200, 15, 30.1)
-			f.addFault(history.ScopeServer, "server-1", 2, 3)
-		},
+		"unchanged":              func(*fixture) {},
+		"skip in a fault":        func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
+		"skip on a slow link":    func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
+		"jump after an outage":   func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
 		"410 after the window":   func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
 		"404 before the save":    func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
 		"410 after the last one": func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
