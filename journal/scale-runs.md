@@ -21,7 +21,7 @@ Scale 0.1 on 26 hosts has the density of full scale. The nodes and workers used 
 expected ample headroom. The run passed both raids and the paused owner, and collapsed 15 s into the
 region's partition, at only 4.3 cores: 2.5 million stall retries, and a fifth of the deliveries.
 Measured from outside, the hosts were 86% busy before the fault. The tunnel is one thread, needs about
-1.7 cores with its other threads, and drops packets under load. A drop delays a long poll past the client's
+1.7 cores with the work around it, and drops packets under load. A drop delays a long poll past the client's
 timeout, the client reconnects, and a reconnect costs several times a delivery.
 
 The link emulator delivers a response's headers 120 ms before its body, so each delivery took two data
