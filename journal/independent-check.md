@@ -67,3 +67,40 @@ same holds for the third. All three are violations again, under their own names,
 | Both holders lose their disks at once: no number is reused | Holds. Fetches of the lost window get 503, never 404 or 410 |
 | Private streams refuse upper-case and escaped names, another stream's signature, and a channel switch or HLS session from a public stream | Holds |
 | Keys, the admin token and signatures stay out of the logs | Holds |
+
+## The final check, on 802aff9
+
+Measured. Each cluster had nine servers of 20 Mbit/s and up to 550 viewers.
+
+- **Separate machines:** nine 1-core hosts in three regions, 60 to 100 ms apart, configured from
+  `deploy/*.yaml` without systemd, for 500 s. Power loss of one, six and all hosts; two-way and both
+  one-way partitions of a host and of a region; clock steps of 7 minutes in both directions; a pause;
+  two hosts destroyed 61 s apart.
+- **One machine:** 12 seeds of 420 s, three of them without faults.
+
+In 1,252,822 exchanges, no saved segment got 404 or 410 (41,307 fetches), no number had two contents
+(607,394 comparisons), no gap or discontinuity was wrong, and no admitted viewer was dropped to make
+room (332,244 responses). Every `hls/*` and `api/*` check passed. Findings 5 and 8 to 10 did not recur,
+nor did the dropped viewers of finding 6. The run is not clean:
+
+| Check | Failed | Where |
+|---|---|---|
+| `order/backlog-skipped` | 2,029 | 2,027 in the run with `--upload-stall 12s` |
+| `freshness/slow-resume-late` | 134 | Slow links on failing servers. A late viewer counts once for each request |
+| `overload/expired-token-outranked` | 121 | Two runs in which streams were down for more than 30 s |
+| `freshness/late` | 89 | 48 on slow links. 41 on unlimited links, up to about 10 s, when two regions lost power; this viewer tries directory nodes one by one, which is slower than the `client` package |
+| `order/skipped` | 53 | 34 within 20 s of a restart of both holders or the cluster; 11 on another stream during a backlog; 8 on a stream above its declared rate, on links that it exceeded |
+| `saved/fetch-unanswered` | 4 | One in a region partition, one during a backlog, two while a holder stayed down |
+| `one-content/retry-unrecognized` | 3 | 409 while both holders were away |
+| `overload/displaced-outranked` | 3 | 7 s after the power loss of all hosts |
+
+`blackbox contract` passed all 1,646 comparisons on one machine. On separate machines five failed, all
+first uploads in the opening burst: four got 200 instead of 201 from a directory node's own repeat, and
+one got 503.
+
+**Unexplained.** In 7 of the 12 one-machine runs, a killed node never listened again, which ended that
+run's faults early and left it short of a node. Those runs shared virtual machines whose ephemeral
+port range probably includes the ports that `bitlark dev` picks, but the logs were not kept, so this is
+a guess. Four more runs of 150 s on the usual machine, with the same binary and the scenarios that had
+failed, restarted every node in 14 faults. They had 7 late responses on slow links, and one skip on a
+link of 1.2 times the bitrate.
