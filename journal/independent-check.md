@@ -104,3 +104,9 @@ port range probably includes the ports that `bitlark dev` picks, but the logs we
 a guess. Four more runs of 150 s on the usual machine, with the same binary and the scenarios that had
 failed, restarted every node in 14 faults. They had 7 late responses on slow links, and one skip on a
 link of 1.2 times the bitrate.
+
+## Review of the number-jump change
+
+bada055 was reviewed separately from its author and accepted. It excuses a gap only if no client saw any number inside it and an
+outage lies between the two saves, so no segment was skipped. Planted tests cover a jump without an outage, and a jump over a
+saved number.
