@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/realnet/validation"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 type validateLinksCommand struct {
@@ -45,7 +46,7 @@ func (c validateLinksCommand) Run(ctx context.Context) error {
 
 func formatJoinCells(joins, emulated validation.Joins) (cells string) {
 	listStatistics := func(joins validation.Joins) []time.Duration {
-		return []time.Duration{joins.GetQuantile(0.5), joins.ComputeMean(), joins.GetQuantile(0.9), joins.GetQuantile(1)}
+		return []time.Duration{timing.GetQuantile(joins, 0.5), joins.ComputeMean(), timing.GetQuantile(joins, 0.9), timing.GetQuantile(joins, 1)}
 	}
 	for index, duration := range listStatistics(joins) {
 		cells += fmt.Sprintf(" %d", duration.Milliseconds())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -121,6 +120,6 @@ func (p *raidProgress) describeProgress() string {
 	servers := slices.Compact(slices.Sorted(slices.Values(p.servers)))
 	servers = slices.DeleteFunc(servers, func(server string) bool { return server == "" })
 	slices.Sort(p.joinTimes)
-	p99 := p.joinTimes[int(math.Ceil(0.99*float64(len(p.joinTimes))))-1]
+	p99 := timing.GetQuantile(p.joinTimes, 0.99)
 	return fmt.Sprintf("%d viewers on %d servers, %d retries, p99 of their join times %d ms", len(p.joinTimes), len(servers), p.retryCount, p99.Milliseconds())
 }

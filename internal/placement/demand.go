@@ -38,8 +38,8 @@ type demand struct {
 	growthSum   float32 // Moving sum of the changes to viewerCount.
 }
 
-// advance closes one PlanInterval and returns the forecast viewer count.
-func (d *demand) advance(settings *Settings, directoryCount int) int {
+// updateForecast closes one PlanInterval and returns the forecast viewer count.
+func (d *demand) updateForecast(settings *Settings, directoryCount int) int {
 	d.redirectSum += float32(d.previousRedirectCount.Swap(d.redirectCount.Swap(0)))
 	weight := (d.admittedSum + priorRedirectCount) / (d.redirectSum + priorRedirectCount)
 	d.weight.Store(int32(min(weight, float32(directoryCount)) * shareScale))

@@ -104,7 +104,7 @@ func (r *planningRound) planStream(stream *streamState) bool {
 		}
 		return unfinished
 	}
-	forecast := stream.demand.advance(&r.policy.settings, len(r.topology.directories))
+	forecast := stream.demand.updateForecast(&r.policy.settings, len(r.topology.directories))
 	stream.demand.replicaTarget.Store(int32(r.computeReplicaCount(float64(forecast), location)))
 	unfinished = !stream.demand.resetIfIdle() || unfinished
 	if len(stream.replicas) < 2 && !unfinished || !r.isPlanner(stream) {

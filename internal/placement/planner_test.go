@@ -107,11 +107,11 @@ func TestIdleStreamsCostNoPlanningAndRemovedStreamsNoMemory(t *testing.T) {
 
 func TestValidateNamesTheSetting(t *testing.T) {
 	settings := DefaultSettings()
-	if err := settings.Validate(); err != nil {
+	if err := settings.ValidateValues(); err != nil {
 		t.Fatal(err)
 	}
 	settings.RedirectsPerReplica = 0
-	if err := settings.Validate(); err == nil || !strings.Contains(err.Error(), "RedirectsPerReplica") {
+	if err := settings.ValidateValues(); err == nil || !strings.Contains(err.Error(), "RedirectsPerReplica") {
 		t.Errorf("error = %v, expected one that names RedirectsPerReplica", err)
 	}
 }

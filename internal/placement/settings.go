@@ -68,8 +68,8 @@ const (
 	startTimeout = 2 * time.Second
 )
 
-// Validate returns an error that names the first setting outside its range.
-func (s Settings) Validate() error {
+// ValidateValues returns an error that names the first setting outside its range.
+func (s Settings) ValidateValues() error {
 	for _, setting := range []struct {
 		name           string
 		value, minimum int64

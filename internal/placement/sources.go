@@ -51,11 +51,11 @@ func (p *regionPolicy) assignSources(now instant, topology *topology, location *
 	}
 	source := candidates[0].server
 	source.backlog.addLinkTime(now, source.computeLinkTime(location.BitrateBps))
-	return replica.attach(candidates)
+	return replica.attachSources(candidates)
 }
 
-// attach records candidates[0] as the source of r and returns the source list.
-func (r *replicaState) attach(candidates []*replicaState) []cluster.NodeID {
+// attachSources records candidates[0] as the source of r and returns the source list.
+func (r *replicaState) attachSources(candidates []*replicaState) []cluster.NodeID {
 	r.source, r.depth = candidates[0].server.id, candidates[0].depth+1
 	sources := make([]cluster.NodeID, min(len(candidates), sourceCount))
 	for index := range sources {
@@ -102,9 +102,9 @@ func (t sourceTree) findRoot(replica, excluded *replicaState) *replicaState {
 	return nil
 }
 
-// precedes is a total order of a stream's replicas on which all directory nodes agree. Edges that
+// isOrderedBefore is a total order of a stream's replicas on which all directory nodes agree. Edges that
 // follow it cannot form a cycle, even if different nodes choose them at the same time.
-func (r *replicaState) precedes(other *replicaState) bool {
+func (r *replicaState) isOrderedBefore(other *replicaState) bool {
 	return mixHashes(r.stream.hash, r.server.hash) > mixHashes(r.stream.hash, other.server.hash)
 }
 
@@ -122,7 +122,7 @@ func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replic
 	for _, candidate := range replica.stream.replicas {
 		root := tree.findRoot(candidate, replica)
 		if root == nil || candidate.draining || candidate.isStale(now) || !candidate.server.isAvailable(now) ||
-			!candidate.current && candidate != root && !candidate.precedes(replica) {
+			!candidate.current && candidate != root && !candidate.isOrderedBefore(replica) {
 			continue
 		}
 		source := rankedSource{replica: candidate, subscriberCount: tree.childCounts[candidate]}
@@ -161,7 +161,7 @@ func (p *regionPolicy) planSourceChange(now instant, topology *topology, locatio
 		switch {
 		case !replica.current || replica.draining || !replica.server.isAvailable(now):
 		case replica.isOrigin(location) || topology.serversByID[replica.source] == nil:
-			if firstRoot == nil || replica.isOrigin(location) || !firstRoot.isOrigin(location) && replica.precedes(firstRoot) {
+			if firstRoot == nil || replica.isOrigin(location) || !firstRoot.isOrigin(location) && replica.isOrderedBefore(firstRoot) {
 				firstRoot, replica = replica, firstRoot
 			}
 			if replica != nil && !replica.isOrigin(location) {
@@ -186,5 +186,5 @@ func (p *regionPolicy) planSourceChange(now instant, topology *topology, locatio
 		return nil, false
 	}
 	replica.changedAt = now
-	return []Command{{Kind: CommandSetSources, Server: replica.server.id, Stream: stream.name, Sources: replica.attach(candidates)}}, true
+	return []Command{{Kind: CommandSetSources, Server: replica.server.id, Stream: stream.name, Sources: replica.attachSources(candidates)}}, true
 }

@@ -1,4 +1,5 @@
-// Package timing provides delays that a context can interrupt, and comparisons of instants.
+// Package timing provides delays that a context can interrupt, comparisons of instants, and
+// quantiles of durations.
 package timing
 
 import (

@@ -16,7 +16,7 @@ type boundedLoadSettings struct {
 	Sources       SourceMode
 }
 
-func (s boundedLoadSettings) Validate() error {
+func (s boundedLoadSettings) ValidateValues() error {
 	if s.BalanceFactor <= 100 {
 		return fmt.Errorf("balance_factor is %d, expected more than 100", s.BalanceFactor)
 	}

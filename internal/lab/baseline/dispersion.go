@@ -20,7 +20,7 @@ type dispersionSettings struct {
 	Sources SourceMode
 }
 
-func (s dispersionSettings) Validate() error {
+func (s dispersionSettings) ValidateValues() error {
 	if s.Dispersion < 0 {
 		return fmt.Errorf("dispersion is %d, expected 0 (the whole group) or more", s.Dispersion)
 	}

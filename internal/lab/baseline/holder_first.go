@@ -19,7 +19,7 @@ type holderFirstSettings struct {
 	Sources  SourceMode
 }
 
-func (s holderFirstSettings) Validate() error {
+func (s holderFirstSettings) ValidateValues() error {
 	return errors.Join(validatePollInterval(s.PollInterval), validateShare("low_load", s.LowLoad),
 		validateShare("high_load", s.HighLoad), s.Sources.validateMode())
 }

@@ -18,7 +18,7 @@ type scoreSettings struct {
 	Sources SourceMode
 }
 
-func (s scoreSettings) Validate() error {
+func (s scoreSettings) ValidateValues() error {
 	return errors.Join(validatePollInterval(s.PollInterval), validateShare("max_load", s.MaxLoad), s.Sources.validateMode())
 }
 

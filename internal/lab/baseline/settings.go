@@ -13,7 +13,7 @@ import (
 )
 
 // applySettings sets the exported fields of the struct that settings points to, by their
-// snake_case names, and then calls its Validate method if it has one. It returns every value.
+// snake_case names, and then calls its ValidateValues method if it has one. It returns every value.
 func applySettings(settings any, overrides map[string]string) (map[string]string, error) {
 	wordStart := regexp.MustCompile(`([a-z0-9])([A-Z])`)
 	fields := make(map[string]reflect.Value)
@@ -32,8 +32,8 @@ func applySettings(settings any, overrides map[string]string) (map[string]string
 			return nil, fmt.Errorf("setting %s is %q, expected type %s", name, overrides[name], field.Type())
 		}
 	}
-	if validator, canValidate := settings.(interface{ Validate() error }); canValidate {
-		if err := validator.Validate(); err != nil {
+	if validator, canValidate := settings.(interface{ ValidateValues() error }); canValidate {
+		if err := validator.ValidateValues(); err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -61,7 +63,7 @@ func (h *Histogram) GetCount() int64 {
 
 // ComputeQuantile returns the nearest-rank quantile, or 0 without samples.
 func (h *Histogram) ComputeQuantile(quantile float64) Milliseconds {
-	rank := max(1, math.Ceil(quantile*float64(h.GetCount())-1e-9))
+	rank := float64(timing.ComputeRank(quantile, h.GetCount()))
 	finiteCount := float64(h.GetCount() - h.infiniteCount)
 	switch {
 	case h.GetCount() == 0:

@@ -67,9 +67,9 @@ func (f *fleet) SetPaused(id cluster.NodeID, isPaused bool) error {
 	case child == nil:
 		return nil
 	case isPaused:
-		return child.Pause()
+		return child.PauseProcess()
 	default:
-		return child.Resume()
+		return child.ResumeProcess()
 	}
 }
 
@@ -103,7 +103,7 @@ func (n *fleetNode) updateLinks(update func(*labnode.LinkState)) error {
 
 func (n *fleetNode) sendCommand(command labnode.Command) error {
 	if child := n.getRunningChild(); child != nil {
-		return child.Send(command)
+		return child.SendMessage(command)
 	}
 	return nil
 }

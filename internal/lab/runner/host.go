@@ -192,8 +192,8 @@ func (h *host) runLoad(ctx context.Context) *result.Part {
 	defer cancel()
 	for _, worker := range h.workers {
 		if child := worker.getRunningChild(); child != nil {
-			stopKill := context.AfterFunc(waitContext, child.Kill)
-			_ = child.Wait() // mergeResults reports a failed worker.
+			stopKill := context.AfterFunc(waitContext, child.KillProcess)
+			_ = child.WaitForExit() // mergeResults reports a failed worker.
 			stopKill()
 		}
 	}

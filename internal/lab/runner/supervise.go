@@ -70,10 +70,10 @@ func (s *supervisedProcess) startProcess(config any) error {
 		return fmt.Errorf("start %s: %w", s.name, err)
 	}
 	var err error
-	if s.child, err = process.Start(s.options); err != nil {
+	if s.child, err = process.StartChild(s.options); err != nil {
 		return err
 	}
-	return s.child.Send(config)
+	return s.child.SendMessage(config)
 }
 
 // getRunningChild returns nil if the process is not running.
@@ -88,7 +88,7 @@ func (s *supervisedProcess) getRunningChild() *process.Child {
 
 func (s *supervisedProcess) killProcess() {
 	if child := s.getRunningChild(); child != nil {
-		child.Kill()
+		child.KillProcess()
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *supervisedProcess) listCrashes() []string {
 }
 
 func (s *supervisedProcess) listCrashesLocked() []string {
-	if s.child == nil || !s.child.HasExitedByItself() || (s.role == result.RoleWorker && s.child.Wait() == nil) {
+	if s.child == nil || !s.child.HasExitedByItself() || (s.role == result.RoleWorker && s.child.WaitForExit() == nil) {
 		return s.crashes
 	}
 	log := strings.TrimSpace(s.log.String())
@@ -110,7 +110,7 @@ func (s *supervisedProcess) listCrashesLocked() []string {
 		lines = strings.Split(log[start:], "\n")
 		lines = lines[:min(len(lines), quotedLogLines)]
 	}
-	crash := fmt.Sprintf("%s exited by itself (%v): %s", s.name, s.child.Wait(), strings.Join(lines, "\n"))
+	crash := fmt.Sprintf("%s exited by itself (%v): %s", s.name, s.child.WaitForExit(), strings.Join(lines, "\n"))
 	return append(s.crashes[:len(s.crashes):len(s.crashes)], crash)
 }
 

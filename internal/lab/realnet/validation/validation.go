@@ -40,11 +40,6 @@ type Scenario struct {
 // Joins holds the ascending durations from a dial to the last byte of the first segment.
 type Joins []time.Duration
 
-// GetQuantile returns the duration below which a share of quantile lies.
-func (j Joins) GetQuantile(quantile float64) time.Duration {
-	return j[min(int(quantile*float64(len(j))), len(j)-1)]
-}
-
 // ComputeMean returns the mean duration.
 func (j Joins) ComputeMean() time.Duration {
 	var sum time.Duration

@@ -36,9 +36,9 @@ type Child struct {
 	killed  atomic.Bool
 }
 
-// Start starts a child that the kernel kills when this process dies. The child has its own
+// StartChild starts a child that the kernel kills when this process dies. The child has its own
 // process group, so that an interrupt from the terminal reaches only the parent.
-func Start(options Options) (*Child, error) {
+func StartChild(options Options) (*Child, error) {
 	inputReader, inputWriter, err := os.Pipe()
 	if err != nil {
 		return nil, fmt.Errorf("create input pipe: %w", err)
@@ -60,22 +60,22 @@ func Start(options Options) (*Child, error) {
 	return &Child{process: started, input: inputWriter}, nil
 }
 
-// Send writes message to the child's standard input as one line of JSON.
-func (c *Child) Send(message any) error {
+// SendMessage writes message to the child's standard input as one line of JSON.
+func (c *Child) SendMessage(message any) error {
 	if err := c.input.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return fmt.Errorf("send to process %d: %w", c.process.Pid, err)
 	}
 	return json.NewEncoder(c.input).Encode(message)
 }
 
-// Pause stops the child with SIGSTOP.
-func (c *Child) Pause() error { return c.process.Signal(syscall.SIGSTOP) }
+// PauseProcess stops the child with SIGSTOP.
+func (c *Child) PauseProcess() error { return c.process.Signal(syscall.SIGSTOP) }
 
-// Resume continues a paused child.
-func (c *Child) Resume() error { return c.process.Signal(syscall.SIGCONT) }
+// ResumeProcess continues a paused child.
+func (c *Child) ResumeProcess() error { return c.process.Signal(syscall.SIGCONT) }
 
-// Kill sends SIGKILL and returns after the child has exited.
-func (c *Child) Kill() {
+// KillProcess sends SIGKILL and returns after the child has exited.
+func (c *Child) KillProcess() {
 	if !c.HasExited() {
 		c.killed.Store(true)
 		_ = c.process.Kill() // It fails only if the child has exited meanwhile.
@@ -96,8 +96,8 @@ func (c *Child) HasExited() bool {
 // HasExitedByItself reports whether the child has exited without a call of Kill.
 func (c *Child) HasExitedByItself() bool { return c.HasExited() && !c.killed.Load() }
 
-// Wait returns the exit error after the child has exited.
-func (c *Child) Wait() error {
+// WaitForExit returns the exit error after the child has exited.
+func (c *Child) WaitForExit() error {
 	<-c.process.Exited
 	return c.process.ExitErr
 }

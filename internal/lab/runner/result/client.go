@@ -46,8 +46,8 @@ func (f *ClientFigures) GetRecovery(event int) *Recovery {
 	return f.Recoveries[event]
 }
 
-// Merge adds other, which must belong to the same scenario.
-func (f *ClientFigures) Merge(other *ClientFigures) {
+// MergeFigures adds other, which must belong to the same scenario.
+func (f *ClientFigures) MergeFigures(other *ClientFigures) {
 	f.Measurements.MergeMeasurements(other.Measurements)
 	f.ScheduleLag.MergeSamples(&other.ScheduleLag)
 	for event, recovery := range other.Recoveries {

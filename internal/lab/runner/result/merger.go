@@ -66,10 +66,10 @@ func (m *Merger) AddPart(part *Part) error {
 		}
 	}
 	if part.Client != nil {
-		m.sum.Client.Merge(part.Client)
+		m.sum.Client.MergeFigures(part.Client)
 	}
 	for second, load := range part.Seconds {
-		m.sum.Seconds[second].Add(load)
+		m.sum.Seconds[second].AddLoad(load)
 	}
 	for _, fault := range part.Faults {
 		m.addFault(fault)

@@ -19,12 +19,12 @@ type Profile struct {
 // RecordOrLog profiles the CPU from Start to End, and the heap at End. It stops early if ctx ends.
 // A failure is only logged, because it does not affect the run.
 func (p Profile) RecordOrLog(ctx context.Context, logger *slog.Logger) {
-	if err := p.record(ctx); err != nil {
+	if err := p.writeProfiles(ctx); err != nil {
 		logger.Error("record profile", "error", err)
 	}
 }
 
-func (p Profile) record(ctx context.Context) error {
+func (p Profile) writeProfiles(ctx context.Context) error {
 	waitUntil := func(instant time.Time) {
 		waitContext, cancel := context.WithDeadline(ctx, instant)
 		defer cancel()

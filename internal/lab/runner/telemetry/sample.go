@@ -43,8 +43,8 @@ type Load struct {
 	RetryCount         int64 `json:",omitempty"`
 }
 
-// Add accumulates other.
-func (l *Load) Add(other Load) {
+// AddLoad accumulates other.
+func (l *Load) AddLoad(other Load) {
 	l.ControlBytes += other.ControlBytes
 	l.CopyBytes += other.CopyBytes
 	l.ViewerCount += other.ViewerCount
