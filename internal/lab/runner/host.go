@@ -215,7 +215,7 @@ func (h *host) mergeResults(part *result.Part) (*result.Merger, error) {
 	for _, supervised := range h.processes {
 		samples := supervised.series.ListSamples(from, from.Add(time.Duration(secondCount)*time.Second))
 		for _, sample := range samples {
-			part.Seconds[sample.At.Sub(from)/time.Second].Add(sample.Load)
+			part.Seconds[sample.At.Sub(from)/time.Second].AddLoad(sample.Load)
 		}
 		part.Processes = append(part.Processes, supervised.summarizeUsage(h.options.HostIndex, samples))
 		part.Failures = append(part.Failures, supervised.listCrashes()...)

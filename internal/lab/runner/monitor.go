@@ -69,9 +69,9 @@ func (m *monitor) printProgress(ctx context.Context) {
 		to := h.clock.ConvertToTime(at + time.Second)
 		for _, supervised := range h.processes {
 			for _, sample := range supervised.series.ListSamples(to.Add(-progressInterval), to) {
-				total.Add(sample.Load)
+				total.AddLoad(sample.Load)
 				if to.Sub(sample.At) <= time.Second {
-					latest.Add(sample.Load)
+					latest.AddLoad(sample.Load)
 				}
 				if supervised.role == result.RoleWorker {
 					workerCPUTime += sample.CPUTime
