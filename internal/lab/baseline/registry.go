@@ -63,7 +63,7 @@ func definePolicy[Settings any](settings Settings, build func(cluster.Member, Se
 	}
 }
 
-// listPolicies gives each baseline the best settings of its sweep in docs/performance-raid.md.
+// listPolicies gives each baseline the best settings of its sweep in docs/performance.md.
 func listPolicies() map[string]configureFunc {
 	return map[string]configureFunc{
 		ProductPolicy: definePolicy(placement.DefaultSettings(), placement.NewPolicy),

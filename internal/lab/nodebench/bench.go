@@ -1,5 +1,5 @@
 // Package nodebench measures one Bitlark node beside other servers, on the same cores and over a
-// veth pair. docs/performance-node.md describes the method.
+// veth pair. docs/performance.md describes the method.
 package nodebench
 
 import (
