@@ -96,7 +96,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, e
 		case <-ctx.Done():
 			return api.UploadResult{}, errors.Join(context.Cause(ctx), lastErr)
 		case result := <-results:
-			if result.err == nil || !isTransient(result.err) {
+			if result.err == nil || !isTransient(result.err) || isInterruption(result.err) {
 				return result.upload, result.err
 			}
 			if ctx.Err() != nil {

@@ -21,8 +21,9 @@ const DefaultMaxBacklog = 15 * time.Second
 // closeTimeout bounds Publisher.Close.
 const closeTimeout = 5 * time.Second
 
-// ErrSegmentDropped indicates that a segment was not acknowledged within MaxBacklog. It may or may
-// not be saved. The broadcast continues, with a discontinuity if the segment is lost.
+// ErrSegmentDropped indicates that a segment was not acknowledged within MaxBacklog, or before an
+// outage ended its broadcast. It may or may not be saved. The stream continues with the next
+// segment, and with a discontinuity if this one is lost.
 var ErrSegmentDropped = errors.New("segment was not acknowledged within the backlog limit")
 
 // PublisherOptions configures a Publisher.
@@ -63,7 +64,9 @@ type Publisher struct {
 	baseURLs    []string // The latest upload_urls, then options.URLs.
 	broadcastID string
 	nextIndex   uint64
-	isClosed    bool
+	// isInterrupted is true if the next segment must start a new broadcast.
+	isInterrupted bool
+	isClosed      bool
 }
 
 // NewPublisher validates options. It sends no request; the first PublishSegment starts the broadcast.
@@ -112,6 +115,9 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	}
 	ctx, cancel := context.WithDeadlineCause(ctx, segment.CompletedAt.Add(p.options.MaxBacklog), ErrSegmentDropped)
 	defer cancel()
+	if p.isInterrupted {
+		p.startBroadcast()
+	}
 	if segment.Discontinuity && p.nextIndex > 0 {
 		p.nextIndex++ // The cluster marks an unused index as a discontinuity.
 	}
@@ -124,7 +130,10 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 			p.setUploadURLs(result.UploadURLs)
 			return result.Number, nil
 		}
-		if ctx.Err() == nil && p.resolveRejection(err) {
+		if p.isInterrupted = isInterruption(err); p.isInterrupted {
+			// A new broadcast could give this segment a second number, and a retry can wait for minutes.
+			err = errors.Join(ErrSegmentDropped, err)
+		} else if ctx.Err() == nil && p.resolveRejection(err) {
 			p.options.OnRetry(err)
 			if timing.SleepFor(ctx, max(getRetryAfter(err), computeBackoff(rejectionCount))) {
 				continue
@@ -171,7 +180,13 @@ func (p *Publisher) resolveRejection(err error) bool {
 }
 
 func (p *Publisher) startBroadcast() {
-	p.broadcastID, p.nextIndex = strings.ToLower(rand.Text()), 0
+	p.broadcastID, p.nextIndex, p.isInterrupted = strings.ToLower(rand.Text()), 0, false
+}
+
+// isInterruption reports whether the broadcast has ended while the outcome of an upload is unknown.
+func isInterruption(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return isProblem && problem.Type == api.ProblemBroadcastInterrupted
 }
 
 func (p *Publisher) setUploadURLs(uploadURLs []string) {

@@ -123,6 +123,21 @@ func TestPublisherHandlesResponses(t *testing.T) {
 	}
 }
 
+func TestPublisherNeverRepeatsASegmentOfAnInterruptedBroadcast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, newRejectingNode(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted, time.Second))
+		broadcastID := publisher.GetBroadcastID()
+		if elapsed, err := publishSegment(t, publisher); !errors.Is(err, ErrSegmentDropped) || elapsed != 0 {
+			t.Fatalf("PublishSegment = %v after %v, expected ErrSegmentDropped at once", err, elapsed)
+		}
+		transport.setNode("owner", acknowledgeUpload)
+		_, err := publishSegment(t, publisher)
+		if expected := []string{"owner 1", "owner 0"}; err != nil || !slices.Equal(listAttempts(transport), expected) || publisher.GetBroadcastID() == broadcastID {
+			t.Errorf("PublishSegment = %v with attempts %q, expected success with %q in a new broadcast", err, listAttempts(transport), expected)
+		}
+	})
+}
+
 func TestPublisherReturnsPermanentRejection(t *testing.T) {
 	publisher, transport := startPublisher(t, newRejectingNode(http.StatusUnauthorized, api.ProblemUnauthorized, 0))
 	_, err := publishSegment(t, publisher)

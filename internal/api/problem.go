@@ -30,6 +30,8 @@ const (
 	ProblemStaleReplica    ProblemType = "urn:bitlark:stale-replica"
 	ProblemSlowLink        ProblemType = "urn:bitlark:slow-link"
 	ProblemUnavailable     ProblemType = "urn:bitlark:unavailable"
+	// ProblemBroadcastInterrupted is the 503 of an upload that may be saved in a broadcast that has ended.
+	ProblemBroadcastInterrupted ProblemType = "urn:bitlark:broadcast-interrupted"
 )
 
 // Problem is an RFC 9457 error response.

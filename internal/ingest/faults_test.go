@@ -136,20 +136,32 @@ func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 	})
 }
 
+// stopBothHolders stops the holders at one instant, and returns once another server has closed their
+// epoch although no client has asked for the stream.
+func (c *testCluster) stopBothHolders() (owner, backup, bystander *testServer) {
+	owner, backup = c.getHolders()
+	bystander = c.getBystander()
+	c.metadata.setDownSince(time.Now())
+	owner.stop()
+	backup.stop()
+	c.metadata.setDownSince(time.Time{})
+	time.Sleep(abandonedScanInterval + 12*time.Second)
+	return owner, backup, bystander
+}
+
+func (s *testServer) expectRejected(t *testing.T, index, expectedStatus int, expectedType api.ProblemType) {
+	t.Helper()
+	expectProblem(t, s.serveRequest(newUpload("a", index, makeBody("a", index))), expectedStatus, expectedType)
+}
+
 func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		ceiling := c.metadata.getRecord(testStream).Ceiling
-		owner, backup := c.getHolders()
-		server := c.getBystander()
-		c.metadata.setDownSince(time.Now())
-		owner.stop()
-		backup.stop()
-		c.metadata.setDownSince(time.Time{})
-		time.Sleep(abandonedScanInterval + 12*time.Second) // No client asks for the stream.
+		owner, backup, server := c.stopBothHolders()
 
-		expectProblem(t, server.serveRequest(newUpload("a", 5, makeBody("a", 5))), http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 		expectProblem(t, server.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
 		returned := c.startServer(backup.index, backup.disk.SimulateRestart())
@@ -158,6 +170,39 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 		returned.stop()
 		server.expectSaved(t, "a", 1, http.StatusOK, 2)
 		server.expectWindow(t, 4)
+
+		// The backup's disk may have been rolled back, so only the owner's return excludes index 5.
+		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		c.startServer(owner.index, memfs.New())
+		time.Sleep(5 * time.Second)
+		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
+		expectProblem(t, server.fetchSegment(6), http.StatusGone, api.ProblemSegmentExpired)
+	})
+}
+
+func TestOwnerAloneRestoresItsLastSegmentAfterAJump(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, _, server := c.stopBothHolders()
+		c.startServer(owner.index, owner.disk.SimulateRestart())
+		time.Sleep(5 * time.Second)
+		server.expectWindow(t, 4)
+		server.expectSaved(t, "a", 4, http.StatusOK, 5)
+	})
+}
+
+func TestRetryIsUnknownUntilExpiryAfterTheLossOfBothDisks(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, backup, server := c.stopBothHolders()
+		c.startServer(owner.index, memfs.New())
+		c.startServer(backup.index, memfs.New())
+		time.Sleep(4 * time.Minute)
+		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		time.Sleep(2 * time.Minute)
+		server.expectRejected(t, 4, http.StatusConflict, api.ProblemBroadcastEnded)
 	})
 }
 
@@ -166,16 +211,11 @@ func TestRetryOfAnEndedBroadcastWaitsForRepair(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		c.servers[0].endBroadcast(t, "a")
-		owner, backup := c.getHolders()
-		server := c.getBystander()
-		c.metadata.setDownSince(time.Now())
-		owner.stop()
-		backup.stop()
-		c.metadata.setDownSince(time.Time{})
-		time.Sleep(abandonedScanInterval + 5*time.Second)
+		_, backup, server := c.stopBothHolders()
+		time.Sleep(time.Minute)
 
-		expectProblem(t, server.serveRequest(newUpload("a", 1, makeBody("a", 1))), http.StatusServiceUnavailable, api.ProblemUnavailable)
-		expectProblem(t, server.serveRequest(newUpload("a", 5, makeBody("a", 5))), http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectRejected(t, 1, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
 		c.startServer(backup.index, backup.disk.SimulateRestart())
 		time.Sleep(10 * time.Second)
 		server.expectSaved(t, "a", 1, http.StatusOK, 2)

@@ -55,6 +55,10 @@ type EpochRange struct {
 	// Unresolved is true if Epoch was closed without knowledge of its tail. Each number of the
 	// range may be saved or unused.
 	Unresolved bool `json:"unresolved,omitempty"`
+	// BroadcastID names the broadcast of an unresolved range.
+	BroadcastID string `json:"broadcast_id,omitempty"`
+	// Witnesses are the holders of Epoch that have not reported their tail of an unresolved range.
+	Witnesses []Holder `json:"witnesses,omitempty"`
 }
 
 // Holder is one process incarnation of a server.

@@ -36,7 +36,7 @@ func (e *encoder) submitUpload(ctx context.Context, upload ingest.Upload, isRest
 		}
 		upload.BroadcastID = e.broadcastID
 		result, err = e.service.options.Ingest.UploadSegment(ctx, upload)
-		if hasProblemType(err, api.ProblemBroadcastEnded) || hasProblemType(err, api.ProblemStreamBusy) {
+		if hasProblemType(err, api.ProblemBroadcastEnded) || hasProblemType(err, api.ProblemBroadcastInterrupted) || hasProblemType(err, api.ProblemStreamBusy) {
 			e.broadcastID = ""
 		}
 		result.Created = result.Created || hasUnknownOutcome
@@ -102,6 +102,8 @@ func retryOperation(ctx context.Context, operation func() error) error {
 		switch {
 		case err == nil:
 			return nil
+		case isProblem && problem.Type == api.ProblemBroadcastInterrupted:
+			return err // The file may be saved, so only the next one starts a new broadcast.
 		case !isProblem, problem.Status == http.StatusServiceUnavailable, problem.Type == api.ProblemBroadcastEnded:
 		case problem.Status == http.StatusTooManyRequests, problem.Type == api.ProblemStreamBusy:
 			delay = max(delay, problem.RetryAfter)

@@ -26,6 +26,7 @@ type fakeCluster struct {
 	nextIndex         uint64
 	busyUntil         time.Time
 	endedIDs          []string
+	interruptedID     string
 	lostResponseCount int
 	epoch             uint64
 	// recordDelay is how long the result of GetStream is in transit.
@@ -35,6 +36,9 @@ type fakeCluster struct {
 func (f *fakeCluster) UploadSegment(_ context.Context, upload ingest.Upload) (ingest.Result, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if upload.BroadcastID == f.interruptedID {
+		return ingest.Result{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted, "outcome unknown")
+	}
 	result, problemType := f.saveUpload(upload)
 	if problemType != "" {
 		return result, api.NewProblem(http.StatusConflict, problemType, "rejected")

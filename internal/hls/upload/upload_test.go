@@ -131,6 +131,11 @@ func TestUploadSequences(t *testing.T) {
 			cluster.lostResponseCount = 3
 			s.putSegments("a0 a1")
 		}, "a0 a1"},
+		"interrupted broadcast": {func(s, _ testServer, cluster *fakeCluster) {
+			s.putSegments("a0")
+			cluster.interruptedID, cluster.broadcastID, cluster.epoch = cluster.broadcastID, "", cluster.epoch+1
+			s.putSegments("a1 a2 a3")
+		}, "a0 | a2 a3"},
 		"end before the last file": {func(s, _ testServer, cluster *fakeCluster) {
 			s.putSegments("a0")
 			runLater(time.Second, func() { s.putSegments("a1") })

@@ -7,12 +7,11 @@
 package ingestpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -274,7 +273,6 @@ type Message struct {
 	//	*Message_TailReport
 	//	*Message_Fetch
 	//	*Message_Fetched
-	//	*Message_Resolve
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -432,15 +430,6 @@ func (x *Message) GetFetched() *Fetched {
 	return nil
 }
 
-func (x *Message) GetResolve() *Resolve {
-	if x != nil {
-		if x, ok := x.Kind.(*Message_Resolve); ok {
-			return x.Resolve
-		}
-	}
-	return nil
-}
-
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -493,10 +482,6 @@ type Message_Fetched struct {
 	Fetched *Fetched `protobuf:"bytes,13,opt,name=fetched,proto3,oneof"`
 }
 
-type Message_Resolve struct {
-	Resolve *Resolve `protobuf:"bytes,14,opt,name=resolve,proto3,oneof"`
-}
-
 func (*Message_Ping) isMessage_Kind() {}
 
 func (*Message_Pong) isMessage_Kind() {}
@@ -520,8 +505,6 @@ func (*Message_TailReport) isMessage_Kind() {}
 func (*Message_Fetch) isMessage_Kind() {}
 
 func (*Message_Fetched) isMessage_Kind() {}
-
-func (*Message_Resolve) isMessage_Kind() {}
 
 type Ping struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1133,11 +1116,13 @@ func (x *Activate) GetRecordJson() []byte {
 	return nil
 }
 
-// TailQuery asks a holder of an epoch whether it has restarted, and if so for its newest entry.
+// TailQuery asks a holder of an epoch for its newest entry, if it can no longer save in that epoch.
 type TailQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	HolderBootId  uint64                 `protobuf:"fixed64,2,opt,name=holder_boot_id,json=holderBootId,proto3" json:"holder_boot_id,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	HolderBootId uint64                 `protobuf:"fixed64,2,opt,name=holder_boot_id,json=holderBootId,proto3" json:"holder_boot_id,omitempty"`
+	// True if a jump has closed the epoch.
+	Closed        bool `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,11 +1171,20 @@ func (x *TailQuery) GetHolderBootId() uint64 {
 	return 0
 }
 
+func (x *TailQuery) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 type TailReport struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Restarted bool                   `protobuf:"varint,2,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	// True if the sender stores any segment of the stream.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// True if the sender has restarted, or has learned that the epoch is closed. Otherwise the
+	// fields below are unset.
+	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	// False if the sender has restarted without any segment of the stream.
 	HasEntries    bool     `protobuf:"varint,3,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
 	Newest        *Segment `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1234,9 +1228,9 @@ func (x *TailReport) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *TailReport) GetRestarted() bool {
+func (x *TailReport) GetFinal() bool {
 	if x != nil {
-		return x.Restarted
+		return x.Final
 	}
 	return false
 }
@@ -1255,59 +1249,6 @@ func (x *TailReport) GetNewest() *Segment {
 	return nil
 }
 
-// Resolve tells the owner that an epoch with an unresolved range saved all its numbers up to number.
-type Resolve struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Resolve) Reset() {
-	*x = Resolve{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Resolve) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Resolve) ProtoMessage() {}
-
-func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
-func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Resolve) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Resolve) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 // Fetch asks for a copy of one entry, for repair.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1260,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1272,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1285,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -1374,7 +1315,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1327,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1340,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetched) GetNumber() uint64 {
@@ -1450,7 +1391,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\x04R\x05index\"X\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xda\x05\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xab\x05\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -1468,9 +1409,8 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\vtail_report\x18\v \x01(\v2\x1a.bitlark.ingest.TailReportH\x00R\n" +
 	"tailReport\x12-\n" +
 	"\x05fetch\x18\f \x01(\v2\x15.bitlark.ingest.FetchH\x00R\x05fetch\x123\n" +
-	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetched\x123\n" +
-	"\aresolve\x18\x0e \x01(\v2\x17.bitlark.ingest.ResolveH\x00R\aresolveB\x06\n" +
-	"\x04kind\"u\n" +
+	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetchedB\x06\n" +
+	"\x04kindJ\x04\b\x0e\x10\x0f\"u\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -1515,20 +1455,18 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\bstate_id\x18\x01 \x01(\x06R\astateId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
 	"\vrecord_json\x18\x03 \x01(\fR\n" +
-	"recordJson\"G\n" +
+	"recordJson\"_\n" +
 	"\tTailQuery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
-	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\"\x92\x01\n" +
+	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +
+	"\x06closed\x18\x03 \x01(\bR\x06closed\"\x8a\x01\n" +
 	"\n" +
 	"TailReport\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\trestarted\x18\x02 \x01(\bR\trestarted\x12\x1f\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1f\n" +
 	"\vhas_entries\x18\x03 \x01(\bR\n" +
 	"hasEntries\x12/\n" +
-	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"7\n" +
-	"\aResolve\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"5\n" +
+	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"5\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\x9a\x01\n" +
@@ -1557,7 +1495,7 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(EpochState)(0),       // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),       // 1: bitlark.ingest.Segment
@@ -1575,9 +1513,8 @@ var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(*Activate)(nil),      // 13: bitlark.ingest.Activate
 	(*TailQuery)(nil),     // 14: bitlark.ingest.TailQuery
 	(*TailReport)(nil),    // 15: bitlark.ingest.TailReport
-	(*Resolve)(nil),       // 16: bitlark.ingest.Resolve
-	(*Fetch)(nil),         // 17: bitlark.ingest.Fetch
-	(*Fetched)(nil),       // 18: bitlark.ingest.Fetched
+	(*Fetch)(nil),         // 16: bitlark.ingest.Fetch
+	(*Fetched)(nil),       // 17: bitlark.ingest.Fetched
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
@@ -1591,21 +1528,20 @@ var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	13, // 8: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
 	14, // 9: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
 	15, // 10: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	17, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	18, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	16, // 13: bitlark.ingest.Message.resolve:type_name -> bitlark.ingest.Resolve
-	5,  // 14: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	7,  // 15: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	0,  // 16: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 17: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 18: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 19: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 20: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	17, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	5,  // 13: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	7,  // 14: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	0,  // 15: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 16: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 17: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 18: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 19: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }
@@ -1626,7 +1562,6 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 		(*Message_TailReport)(nil),
 		(*Message_Fetch)(nil),
 		(*Message_Fetched)(nil),
-		(*Message_Resolve)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1634,7 +1569,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_messages_proto_rawDesc), len(file_internal_ingest_ingestpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,6 @@ const (
 	ReasonRestart Reason = "restart"
 	// ReasonJump is the loss of both holders' memory, with the tail unknown.
 	ReasonJump Reason = "jump"
-	// ReasonResolve is the return of a server that knows saved numbers of an unresolved range.
+	// ReasonResolve is the return of a holder whose epoch a jump has closed.
 	ReasonResolve Reason = "resolve"
 )

@@ -31,10 +31,14 @@ func listMutations() []mutation {
 		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
 		{"never trust one restarted holder", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries)",
 			"owner != nil || backup != nil", anySafetyViolation},
-		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
+		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
+			"if reason == ReasonJump { next.FirstNumber = previous.Ceiling + 1 }", anySafetyViolation},
 		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
 		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
 		{"date a proof before the append", "save.go", "validAt = timing.GetEarlier(validAt, s.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
+		{"no 409 for an unresolved range", "requests.go", "case isUnresolved || (", "case (isUnresolved && false) || (", "false rejection"},
+		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation + "|false rejection"},
+		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }
@@ -72,7 +76,7 @@ func simulateMutant(t *testing.T, file, source string) []byte {
 			t.Fatal(err)
 		}
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".", "-schedules=5000")
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".", "-schedules=20000")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output
 }

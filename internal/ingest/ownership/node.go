@@ -142,8 +142,6 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, p
 		s.handleTailQuery(from, kind.TailQuery)
 	case *ingestpb.Message_TailReport:
 		s.handleTailReport(from, kind.TailReport, payload)
-	case *ingestpb.Message_Resolve:
-		s.handleResolve(kind.Resolve)
 	case *ingestpb.Message_Fetch:
 		s.handleFetch(from, kind.Fetch)
 	case *ingestpb.Message_Fetched:

@@ -70,51 +70,54 @@ func (s *stream) advanceRecovery() {
 	}
 	for _, holder := range []metadata.Holder{s.record.Owner, s.record.Backup} {
 		if s.recovery.tailReports[holder.ID] == nil {
-			tailQuery := &ingestpb.TailQuery{Epoch: s.record.Epoch, HolderBootId: uint64(holder.BootID)}
-			s.sendMessage(holder.ID, &ingestpb.Message{Kind: &ingestpb.Message_TailQuery{TailQuery: tailQuery}}, nil)
+			s.sendTailQuery(holder, s.record.Epoch)
 		}
 	}
 }
 
 func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQuery) {
-	answer := &ingestpb.TailReport{Epoch: tailQuery.Epoch, Restarted: cluster.BootID(tailQuery.HolderBootId) != s.node.self.BootID}
+	isRestarted := cluster.BootID(tailQuery.HolderBootId) != s.node.self.BootID
+	answer := &ingestpb.TailReport{Epoch: tailQuery.Epoch, Final: isRestarted || (tailQuery.Closed && s.record.Epoch > tailQuery.Epoch)}
 	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_TailReport{TailReport: answer}}
-	if tailQuery.Epoch > s.record.Epoch {
+	if tailQuery.Epoch > s.record.Epoch || (tailQuery.Closed && tailQuery.Epoch == s.record.Epoch) {
 		s.requestRead()
 	}
 	var newest *entry
-	if answer.Restarted {
+	if answer.Final {
+		answer.HasEntries = !isRestarted
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
-			if e.durable && e.Epoch == tailQuery.Epoch && (newest == nil || e.Number > newest.Number) {
+			if e.Epoch == tailQuery.Epoch && (newest == nil || e.Number > newest.Number) {
 				newest = e
 			}
 		}
 	}
-	if newest == nil {
+	switch {
+	case newest == nil:
 		s.sendMessage(from, message, nil)
-		return
+	case newest.durable: // Otherwise the next query finds the write completed.
+		answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord)
+		s.node.effects.SendStored(from, message, s.getLogKey(newest.getKey()))
 	}
-	answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord)
-	s.node.effects.SendStored(from, message, s.getLogKey(newest.getKey()))
 }
 
 func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailReport, body []byte) {
-	r := s.recovery
-	if r == nil || answer.Epoch != s.record.Epoch {
-		return
-	}
-	if !answer.Restarted {
-		r.silentSince, r.answered = s.node.now, true
-		return
-	}
-	r.tailReports[from] = &tailReport{hasEntries: answer.HasEntries}
+	report := &tailReport{hasEntries: answer.HasEntries}
 	if answer.Newest != nil {
-		r.tailReports[from].newest = &unsavedSegment{
+		report.newest = &unsavedSegment{
 			SegmentRecord: ingestpb.DecodeSegment(answer.Newest),
 			body:          body,
 			replicatingAt: s.node.now.Add(-segment.WindowDuration),
 		}
+	}
+	isRecovering := s.recovery != nil && answer.Epoch == s.record.Epoch
+	switch {
+	case isRecovering && answer.Final:
+		s.recovery.tailReports[from] = report
+	case isRecovering:
+		s.recovery.silentSince, s.recovery.answered = s.node.now, true
+	case answer.Final:
+		s.handleWitnessReport(from, answer.Epoch, report)
 	}
 }
 

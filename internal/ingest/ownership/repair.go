@@ -22,8 +22,7 @@ type repair struct {
 	fetches  []fetch
 	// sourceIndex selects the partner or a former holder. It advances when the source fails.
 	sourceIndex  int
-	failureCount int       // Consecutive failures.
-	progressAt   time.Time // The start of the repair, or its last success.
+	failureCount int // Consecutive failures.
 	pausedUntil  time.Time
 }
 
@@ -65,7 +64,6 @@ func (s *stream) advanceRepair() {
 	}
 	if r.outdated {
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
-		r.progressAt = n.now
 		slices.Reverse(r.queue)
 	}
 	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && n.fetchCount < maxFetchesPerNode &&
@@ -99,7 +97,7 @@ func (s *stream) finishFetch(index int, succeeded bool) {
 	r.fetches = slices.Delete(r.fetches, index, index+1)
 	s.node.fetchCount--
 	if succeeded {
-		r.failureCount, r.progressAt = 0, s.node.now
+		r.failureCount = 0
 		return
 	}
 	r.queue = append(r.queue, finished.key)

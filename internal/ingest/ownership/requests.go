@@ -158,13 +158,13 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
 func (s *stream) checkUpload(request *Request) *api.Problem {
-	now := s.node.now
+	now, isEnded := s.node.now, hasEnded(s.record, request.BroadcastID)
+	_, isUnresolved := s.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.BroadcastID == request.BroadcastID })
 	switch {
-	case hasEnded(s.record, request.BroadcastID):
-		// A repair that cannot finish must not keep the publisher from starting a new broadcast.
-		if now.Sub(s.repair.progressAt) <= maxFetchTime && s.mayBeMissing(request) {
-			return newUnavailable("the window of stream %q is being repaired", s.name)
-		}
+	case isUnresolved || (isEnded && s.mayBeMissing(request)):
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted,
+			"broadcast %q has ended, and index %d may be saved on servers that have not answered yet", request.BroadcastID, request.Index)
+	case isEnded:
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
 		duration := DefaultDuration

@@ -84,7 +84,8 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 		b.target, delay = b.sim.findServer(outcome.Record.Owner.ID), b.sim.drawDuration(100*time.Millisecond)
 	case outcome.Problem == nil, outcome.Problem.Type == api.ProblemContentConflict, outcome.Problem.Type == api.ProblemIndexPassed:
 		b.target, b.index, b.variant = target, b.index+1, 0
-	case outcome.Problem.Type == api.ProblemBroadcastEnded:
+	case outcome.Problem.Type == api.ProblemBroadcastEnded,
+		outcome.Problem.Type == api.ProblemBroadcastInterrupted && b.sim.drawChance(0.2):
 		b.startNewBroadcast()
 	}
 	b.scheduleUpload(delay)
@@ -97,8 +98,12 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 	body := fmt.Appendf(nil, "%s:%d", upload, variant)
 	request := ownership.Request{Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
 	b.submitRequest(target, request, func(outcome ownership.Outcome) {
-		if outcome.Problem == nil && !outcome.Redirected {
+		switch {
+		case outcome.Redirected:
+		case outcome.Problem == nil:
 			b.sim.checkAcknowledgement(target, outcome.Number, string(body))
+		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
+			b.sim.checkRejection(target, upload)
 		}
 		respond(outcome)
 	})

@@ -31,6 +31,7 @@ type history struct {
 	exposures        []*exposure
 	byNumber         map[uint64]*exposure
 	byUpload         map[string]uint64
+	rejectedUploads  map[string]bool
 	writers          map[content][]cluster.NodeID
 	newestNumber     uint64
 	acknowledgedAt   time.Time             // The last acknowledgement of the newest number.
@@ -39,7 +40,10 @@ type history struct {
 }
 
 func newHistory() history {
-	return history{byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), writers: make(map[content][]cluster.NodeID)}
+	return history{
+		byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
+		writers: make(map[content][]cluster.NodeID),
+	}
 }
 
 func (h *history) recordWrite(s *server, entry segmentlog.Entry) {
@@ -66,7 +70,18 @@ func (sim *simulation) checkExposure(s *server, number uint64, body string) {
 	if earlier := sim.byUpload[upload]; earlier != 0 && !sim.isLossUnlimited {
 		sim.reportViolation("two numbers: upload %s has numbers %d and %d", upload, earlier, number)
 	}
+	if sim.rejectedUploads[upload] && !sim.isLossUnlimited {
+		sim.reportViolation("false rejection: upload %s has number %d after a 409", upload, number)
+	}
 	sim.byUpload[upload] = number
+}
+
+// checkRejection checks a 409 that allows the broadcaster to send the same bytes as another upload.
+func (sim *simulation) checkRejection(s *server, upload string) {
+	sim.rejectedUploads[upload] = true
+	if exposed := sim.byNumber[sim.byUpload[upload]]; exposed != nil && sim.now.Sub(exposed.at) <= segment.WindowDuration && !sim.isLossUnlimited {
+		sim.reportViolation("false rejection: %s rejects upload %s, which has number %d", s.member.ID, upload, exposed.number)
+	}
 }
 
 func (sim *simulation) checkAcknowledgement(s *server, number uint64, body string) {
@@ -135,13 +150,6 @@ func (sim *simulation) findUnrepaired() *exposure {
 	for _, exposed := range sim.exposures {
 		if sim.isLossUnlimited || sim.now.Sub(exposed.at) > segment.WindowDuration {
 			continue
-		}
-		if closed, _ := sim.record.FindRange(exposed.number); closed.Unresolved {
-			isServed := func(s *server) bool { return s.node.LookUpSegment(sim.now, streamName, exposed.number).Segment != nil }
-			if slices.ContainsFunc(sim.servers, isServed) {
-				return exposed
-			}
-			continue // The backup's copy is lost, and the restarted owner cannot know that its own was saved.
 		}
 		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {
 			s := sim.findServer(id)

@@ -50,8 +50,6 @@ type stream struct {
 	awaitEpochUntil time.Time
 	inspectUntil    time.Time
 	nextInspectAt   time.Time
-	nextResolveAt   time.Time
-	nextAnnounceAt  time.Time
 }
 
 // epochState is reset by each new epoch.
@@ -73,8 +71,8 @@ type epochState struct {
 	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
 	partnerVerifiedAt time.Time
 
-	// resolution is the newest saved entry that is known in an unresolved range, or the zero key.
-	resolution entryKey
+	resolution         *resolution // Nil until a witness of an unresolved range reports.
+	nextWitnessQueryAt time.Time
 
 	rebalanceAt time.Time // Zero until it is drawn.
 	transition  *transition
@@ -101,8 +99,7 @@ func (s *stream) advanceState() {
 	s.advanceRecovery()
 	s.advanceTransition()
 	s.extendCeiling()
-	s.announceJump()
-	s.reportResolution()
+	s.queryWitnesses()
 	s.advanceRepair()
 	s.advanceRead()
 }

@@ -49,7 +49,7 @@ func (s *stream) findReason() Reason {
 		return ReasonHandover
 	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil:
 		return ReasonBroadcast
-	case s.resolution != entryKey{} && s.pending == nil:
+	case s.resolution != nil && s.pending == nil:
 		return ReasonResolve
 	case s.isRebalanceDue():
 		return ReasonRebalance
@@ -122,6 +122,9 @@ func (s *stream) isMetadataSilent() bool {
 func (s *stream) getUnsavedTail() *unsavedSegment {
 	if s.recovery != nil {
 		return s.recovery.findLongestTail()
+	}
+	if s.sealReason == ReasonResolve {
+		return s.resolution.tail
 	}
 	if s.pending != nil && s.pending.replicating {
 		return s.pending
@@ -200,19 +203,22 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next := previous
 	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
-	if unsaved != nil {
+	if unsaved != nil && reason != ReasonResolve {
 		next.Tail = unsaved.SegmentRecord
 	}
 	next.FirstNumber = max(previous.FirstNumber, next.Tail.Number+1)
-	next.Ranges = s.applyResolution(slices.Clone(previous.Ranges))
+	next.Ranges = slices.Clone(previous.Ranges)
 	if next.Tail.Number > previous.Tail.Number {
 		next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: previous.FirstNumber, Last: next.Tail.Number})
+	}
+	if reason == ReasonResolve {
+		s.resolution.applyTo(&next)
 	}
 	// Disks may be rolled back, so only a seal in memory proves that higher numbers are unused.
 	if s.recovery != nil && previous.BroadcastID != "" {
 		if reason == ReasonJump {
-			next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: next.FirstNumber, Last: previous.Ceiling, Unresolved: true})
-			endBroadcast(&next) // Its retries can no longer be recognized.
+			next.Ranges = append(next.Ranges, s.buildUnresolvedRange(next.FirstNumber))
+			endBroadcast(&next) // Its new uploads cannot be told from retries.
 		}
 		next.FirstNumber = previous.Ceiling + 1
 	}

@@ -3,67 +3,94 @@ package ownership
 import (
 	"slices"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// announceJump tells the former holders of an unresolved range to read the record. They may
-// still be running, and no seal has stopped them.
-func (s *stream) announceJump() {
-	if s.role != roleOwner || s.node.now.Before(s.nextAnnounceAt) {
+// resolution is the tail report of one witness of an unresolved range.
+type resolution struct {
+	epoch   uint64
+	witness cluster.NodeID
+	// tail is nil unless the witness stores an entry of the range.
+	tail *unsavedSegment
+}
+
+// buildUnresolvedRange returns the numbers from first that the current epoch may have assigned.
+func (s *stream) buildUnresolvedRange(first uint64) metadata.EpochRange {
+	hasReported := func(holder metadata.Holder) bool {
+		report := s.recovery.tailReports[holder.ID]
+		return report != nil && report.hasEntries
+	}
+	return metadata.EpochRange{
+		Epoch: s.record.Epoch, First: first, Last: s.record.Ceiling, Unresolved: true, BroadcastID: s.record.BroadcastID,
+		Witnesses: slices.DeleteFunc([]metadata.Holder{s.record.Owner, s.record.Backup}, hasReported),
+	}
+}
+
+// findUnresolvedRange returns the first unresolved range of the window that isMatch accepts.
+func (s *stream) findUnresolvedRange(isMatch func(metadata.EpochRange) bool) (metadata.EpochRange, bool) {
+	for _, r := range s.record.Ranges {
+		if r.Unresolved && r.Last > s.window.expiredThrough && isMatch(r) {
+			return r, true
+		}
+	}
+	return metadata.EpochRange{}, false
+}
+
+// queryWitnesses asks for the tails of the unresolved ranges. A witness may still be running,
+// and no seal has stopped it, so the query also makes it read the record.
+func (s *stream) queryWitnesses() {
+	if s.role != roleOwner || s.resolution != nil || s.node.now.Before(s.nextWitnessQueryAt) {
 		return
 	}
-	s.nextAnnounceAt = s.node.now.Add(tailQueryInterval)
-	for _, closed := range s.record.Ranges {
-		if closed.Unresolved && closed.Last > s.window.expiredThrough {
-			for _, id := range s.record.FormerHolders {
-				s.sendActivate(id, &ingestpb.Activate{Revision: s.record.Revision})
+	s.nextWitnessQueryAt = s.node.now.Add(tailQueryInterval)
+	for _, r := range s.record.Ranges {
+		if r.Last > s.window.expiredThrough {
+			for _, witness := range r.Witnesses {
+				s.sendTailQuery(witness, r.Epoch)
 			}
-			return
 		}
 	}
 }
 
-// reportResolution tells the owner the newest saved entry that this server has in an unresolved
-// range. It scans at most once in each tailQueryInterval.
-func (s *stream) reportResolution() {
-	isUnresolved := func(r metadata.EpochRange) bool { return r.Unresolved }
-	if s.node.now.Before(s.nextResolveAt) || !slices.ContainsFunc(s.record.Ranges, isUnresolved) {
+// handleWitnessReport accepts an empty disk only as the last witness. Two empty disks prove nothing.
+func (s *stream) handleWitnessReport(from cluster.NodeID, epoch uint64, report *tailReport) {
+	r, found := s.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.Epoch == epoch })
+	isWitness := slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == from })
+	if !found || !isWitness || s.role != roleOwner || s.resolution != nil || (!report.hasEntries && len(r.Witnesses) > 1) {
 		return
 	}
-	s.nextResolveAt = s.node.now.Add(tailQueryInterval)
-	var newest entryKey
-	for _, e := range s.window.byNumber {
-		if e.Number > newest.number && s.isResolution(e.getKey()) {
-			newest = e.getKey()
+	s.resolution = &resolution{epoch: epoch, witness: from}
+	if report.newest != nil && report.newest.Number >= r.First {
+		s.resolution.tail = report.newest
+	}
+}
+
+// applyTo closes the numbers up to the witness's tail, so that the holders repair them. After the
+// last witness, the other numbers of the range are known to be unused.
+func (r *resolution) applyTo(record *metadata.StreamRecord) {
+	var ranges []metadata.EpochRange
+	for _, current := range record.Ranges {
+		if current.Unresolved && current.Epoch == r.epoch {
+			if r.tail != nil {
+				ranges = append(ranges, metadata.EpochRange{Epoch: r.epoch, First: current.First, Last: r.tail.Number})
+				current.First = r.tail.Number + 1
+			}
+			current.Witnesses = slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness metadata.Holder) bool { return witness.ID == r.witness })
+			if len(current.Witnesses) == 0 {
+				continue
+			}
 		}
+		ranges = append(ranges, current)
 	}
-	if newest != (entryKey{}) {
-		resolve := &ingestpb.Resolve{Epoch: newest.epoch, Number: newest.number}
-		s.sendMessage(s.record.Owner.ID, &ingestpb.Message{Kind: &ingestpb.Message_Resolve{Resolve: resolve}}, nil)
-	}
-}
-
-// isResolution reports whether a saved entry splits an unresolved range. The last number of the
-// range stays unresolved, which marks the jump.
-func (s *stream) isResolution(saved entryKey) bool {
-	r, _ := s.record.FindRange(saved.number)
-	return r.Unresolved && r.Epoch == saved.epoch && saved.number < r.Last
-}
-
-func (s *stream) handleResolve(resolve *ingestpb.Resolve) {
-	if saved := (entryKey{resolve.Epoch, resolve.Number}); s.role == roleOwner && s.isResolution(saved) && saved.number > s.resolution.number {
-		s.resolution = saved
+	record.Ranges = ranges
+	if r.tail != nil && r.tail.Number > record.Tail.Number {
+		record.Tail = r.tail.SegmentRecord
 	}
 }
 
-// applyResolution closes the numbers up to s.resolution, so that the holders repair them.
-func (s *stream) applyResolution(ranges []metadata.EpochRange) []metadata.EpochRange {
-	for index, r := range ranges {
-		if r.Unresolved && r.Epoch == s.resolution.epoch {
-			ranges[index].First = s.resolution.number + 1
-			return slices.Insert(ranges, index, metadata.EpochRange{Epoch: r.Epoch, First: r.First, Last: s.resolution.number})
-		}
-	}
-	return ranges
+func (s *stream) sendTailQuery(holder metadata.Holder, epoch uint64) {
+	tailQuery := &ingestpb.TailQuery{Epoch: epoch, HolderBootId: uint64(holder.BootID), Closed: epoch < s.record.Epoch}
+	s.sendMessage(holder.ID, &ingestpb.Message{Kind: &ingestpb.Message_TailQuery{TailQuery: tailQuery}}, nil)
 }
