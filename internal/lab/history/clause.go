@@ -51,4 +51,6 @@ type Violation struct {
 	// ViewerID is 0 if no viewer is involved or the summary kept no witness.
 	ViewerID uint64 `json:"viewer_id,omitzero"`
 	Detail   string `json:"detail"`
+	// Exchanges are the last ones of the viewer, up to the one that showed the violation.
+	Exchanges []TracedExchange `json:"exchanges,omitzero"`
 }

@@ -45,6 +45,8 @@ type Gap struct {
 type Exchange struct {
 	Timing
 	Stream string `json:"stream"`
+	// Host is the host and port that the request went to.
+	Host string `json:"host,omitzero"`
 	// IsLeave is true for a DELETE request.
 	IsLeave bool `json:"is_leave,omitzero"`
 	// HasAfter is true if the request had an after parameter.

@@ -20,6 +20,7 @@ func parseExchange(request *http.Request, response *http.Response, body []byte, 
 	exchange := Exchange{
 		Timing:   timing,
 		Stream:   strings.ToLower(stream),
+		Host:     request.URL.Host,
 		IsLeave:  request.Method == http.MethodDelete,
 		HasAfter: hasQueryParameter(request.URL.RawQuery, api.QueryAfter),
 	}

@@ -52,6 +52,8 @@ type segmentRecord struct {
 	// newestUntil is the latest instant at which a served viewer knew of no higher number.
 	newestUntil instant
 	witnessID   uint64 // That viewer.
+	// witnessExchanges is its trace, if it stayed at this number for long enough to be late.
+	witnessExchanges []TracedExchange
 	// offlineAt is the earliest 404 for a viewer whose last segment was this one.
 	offlineAt instant
 }
@@ -164,7 +166,8 @@ func (s *state) ensureStream(name string) *streamRecord {
 	return stream
 }
 
-func (s *state) mergeSegment(name string, number uint64, added segmentRecord) {
+// mergeSegment returns the merged record.
+func (s *state) mergeSegment(name string, number uint64, added segmentRecord) *segmentRecord {
 	stream := s.ensureStream(name)
 	record := stream.segments[number]
 	if record == nil {
@@ -182,6 +185,7 @@ func (s *state) mergeSegment(name string, number uint64, added segmentRecord) {
 	record.availableAt = selectEarliest(record.availableAt, added.availableAt)
 	record.offlineAt = selectEarliest(record.offlineAt, added.offlineAt)
 	if added.newestUntil > record.newestUntil {
-		record.newestUntil, record.witnessID = added.newestUntil, added.witnessID
+		record.newestUntil, record.witnessID, record.witnessExchanges = added.newestUntil, added.witnessID, added.witnessExchanges
 	}
+	return record
 }

@@ -31,6 +31,13 @@ type summary struct {
 	RowCounts     []int
 	Columns       [len(summaryRow{})][]byte
 	FailedFetches []Fetch
+	// WitnessExchanges holds the traces of the few rows that have one.
+	WitnessExchanges map[segmentKey][]TracedExchange
+}
+
+type segmentKey struct {
+	Stream string
+	Number uint64
 }
 
 func newSummaryRow(number uint64, record *segmentRecord) summaryRow {
@@ -58,9 +65,9 @@ func (row summaryRow) toRecord() (number uint64, record segmentRecord) {
 	}
 }
 
-// buildSummary returns a summary that shares no memory with s.
+// buildSummary returns a summary that shares no mutable memory with s.
 func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
-	built := &summary{Aggregates: newAggregates()}
+	built := &summary{Aggregates: newAggregates(), WitnessExchanges: make(map[segmentKey][]TracedExchange)}
 	built.Aggregates.mergeAggregates(s.aggregates)
 	var previous summaryRow
 	for _, name := range slices.Sorted(maps.Keys(s.streams)) {
@@ -73,7 +80,11 @@ func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
 		built.RowCounts = append(built.RowCounts, len(stream.segments))
 		built.FailedFetches = append(built.FailedFetches, stream.failedFetches...)
 		for _, number := range stream.listNumbers() {
-			row := newSummaryRow(number, stream.segments[number])
+			record := stream.segments[number]
+			if record.witnessExchanges != nil {
+				built.WitnessExchanges[segmentKey{name, number}] = record.witnessExchanges
+			}
+			row := newSummaryRow(number, record)
 			for column := range row {
 				built.Columns[column] = binary.AppendVarint(built.Columns[column], row[column]-previous[column])
 			}
@@ -129,6 +140,7 @@ func (s *state) mergeSummary(added *summary) error {
 				added.Columns[column] = data[length:]
 			}
 			number, record := row.toRecord()
+			record.witnessExchanges = added.WitnessExchanges[segmentKey{name, number}]
 			s.mergeSegment(name, number, record)
 		}
 	}

@@ -151,7 +151,7 @@ func (v streamValidator) validateFreshness() {
 			v.Totals.MaxLag = max(v.Totals.MaxLag, lag)
 			if lag > FreshnessBound+v.clockError {
 				violation := v.newViolation(ClauseLate, nextNumber, nextAvailableAt+instant(FreshnessBound.Milliseconds()))
-				violation.ViewerID = record.witnessID
+				violation.ViewerID, violation.Exchanges = record.witnessID, record.witnessExchanges
 				v.reportViolation(violation, "viewer was still at number %d %v after the segment was available, expected at most %v",
 					number, lag, FreshnessBound)
 			}

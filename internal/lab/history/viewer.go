@@ -18,6 +18,7 @@ type Viewer struct {
 	isClosed        bool
 	hasBeenAdmitted bool // On any stream, so a channel switch is not a new join.
 	session         session
+	trace           trace
 }
 
 // session is the state of a viewer on one stream.
@@ -72,6 +73,7 @@ func (v *Viewer) RecordExchange(exchange Exchange) {
 	if v.isClosed {
 		return
 	}
+	v.trace.addExchange(&exchange)
 	session := &v.session
 	if exchange.IsMarker {
 		v.recordMarker(exchange)
@@ -119,7 +121,9 @@ func (v *Viewer) resetSession(stream string) {
 }
 
 func (v *Viewer) newViolation(clause Clause, number uint64, at time.Time) Violation {
-	return Violation{Clause: clause, At: at.UTC(), Stream: v.session.stream, Number: number, ViewerID: v.info.ID}
+	return Violation{
+		Clause: clause, At: at.UTC(), Stream: v.session.stream, Number: number, ViewerID: v.info.ID, Exchanges: v.trace.listExchanges(),
+	}
 }
 
 // observeWaiting notes that the viewer knew of nothing above coveredNumber until at.
@@ -132,8 +136,13 @@ func (v *Viewer) observeWaiting(at time.Time) {
 }
 
 func (v *Viewer) observeNewest(at time.Time) {
-	if number := v.session.coveredNumber; number != 0 {
-		v.recorder.state.mergeSegment(v.session.stream, number, segmentRecord{newestUntil: newInstant(at), witnessID: v.info.ID})
+	if v.session.coveredNumber == 0 {
+		return
+	}
+	until := newInstant(at)
+	record := v.recorder.state.mergeSegment(v.session.stream, v.session.coveredNumber, segmentRecord{newestUntil: until, witnessID: v.info.ID})
+	if record.witnessID == v.info.ID && until.measureSince(record.availableAt) > FreshnessBound {
+		record.witnessExchanges = v.trace.listExchanges()
 	}
 }
 

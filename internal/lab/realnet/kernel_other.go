@@ -12,4 +12,4 @@ func createNamespace() (*os.File, error)            { return nil, errors.ErrUnsu
 func runInNamespace(*os.File, func() error) error   { return errors.ErrUnsupported }
 func openTunnelQueue(*os.File, string) (int, error) { return 0, errors.ErrUnsupported }
 func sleepPrecisely(time.Duration)                  {}
-func runWithHighPriority(action func())         { action() }
+func runWithHighPriority(action func())             { action() }

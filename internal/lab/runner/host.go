@@ -182,12 +182,13 @@ func (h *host) runLoad(ctx context.Context) *result.Part {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { monitor.printProgress(loadContext) })
 	tasks.Go(func() { part.RaidSamples = monitor.sampleRaidStream(loadContext) })
+	usage := result.HostUsage{Host: h.options.HostIndex}
+	var faultErr, counterErr, clockErr error
+	tasks.Go(func() { part.Faults, faultErr = injector.Run(loadContext) })
 	tasks.Go(func() {
-		var err error
-		if part.Faults, err = injector.Run(loadContext); err != nil {
-			part.Failures = append(part.Failures, err.Error())
-		}
+		usage.Seconds, counterErr = telemetry.SampleHost(loadContext, h.clock, h.plan.Scenario.Duration)
 	})
+	tasks.Go(func() { usage.ClockOffset, clockErr = h.measureClockOffset(loadContext) })
 	waitContext, cancel := context.WithDeadline(ctx, h.clock.ConvertToTime(h.plan.GetEndTime()+workerStopTimeout))
 	defer cancel()
 	for _, worker := range h.workers {
@@ -203,7 +204,24 @@ func (h *host) runLoad(ctx context.Context) *result.Part {
 	}
 	stopLoad()
 	tasks.Wait()
+	part.HostUsages = []result.HostUsage{usage}
+	if err := errors.Join(faultErr, counterErr, clockErr); err != nil {
+		part.Failures = append(part.Failures, err.Error())
+	}
 	return part
+}
+
+// measureClockOffset compares the clock of this host with that of the first host, until ctx ends.
+func (h *host) measureClockOffset(ctx context.Context) (telemetry.ClockOffset, error) {
+	first := plan.Node{HostName: h.plan.Hosts[0], BasePort: plan.ClockPort}
+	switch {
+	case len(h.plan.Hosts) == 1:
+		return telemetry.ClockOffset{}, nil
+	case h.options.HostIndex == 0:
+		return telemetry.ClockOffset{}, telemetry.ServeClock(ctx, first.GetListenAddress(0), h.clock.GetTime)
+	default:
+		return telemetry.MeasureClockOffset(ctx, first.GetAddress(0), h.clock.GetTime)
+	}
 }
 
 func (h *host) mergeResults(part *result.Part) (*result.Merger, error) {

@@ -15,6 +15,8 @@ const (
 	firstPort    = 10000
 	portLimit    = 16384
 	portsPerNode = 4
+	// ClockPort is the UDP port on which the first host answers clock probes.
+	ClockPort = firstPort
 
 	directoriesPerRegion = 3
 	smallMetadataCount   = 3

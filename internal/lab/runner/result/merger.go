@@ -76,6 +76,7 @@ func (m *Merger) AddPart(part *Part) error {
 	}
 	m.sum.Hosts = append(m.sum.Hosts, part.Hosts...)
 	m.sum.Processes = append(m.sum.Processes, part.Processes...)
+	m.sum.HostUsages = append(m.sum.HostUsages, part.HostUsages...)
 	m.sum.RaidSamples = append(m.sum.RaidSamples, part.RaidSamples...)
 	m.sum.Failures = append(m.sum.Failures, part.Failures...)
 	return nil

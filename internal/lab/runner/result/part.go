@@ -24,9 +24,10 @@ type Part struct {
 	// History is a summary in the format of package history.
 	History []byte
 	// Seconds holds the load of the nodes in each second of the measured period.
-	Seconds   []telemetry.Load
-	Processes []ProcessUsage
-	Faults    []Fault
+	Seconds    []telemetry.Load
+	Processes  []ProcessUsage
+	HostUsages []HostUsage
+	Faults     []Fault
 	// RaidSamples come from the first host.
 	RaidSamples []RaidSample
 	// Failures lists what went wrong apart from the promises, such as the crash of a node.

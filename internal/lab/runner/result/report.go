@@ -36,8 +36,10 @@ type Details struct {
 	// MeasuredFrom is the instant of time 0.
 	MeasuredFrom time.Time           `json:"measured_from"`
 	ClockError   report.Milliseconds `json:"clock_error_ms"`
-	ScheduleLag  report.Percentiles  `json:"schedule_lag_ms"`
-	Failures     []string            `json:"failures,omitempty"`
+	// MeasuredClockError bounds the difference between any two hosts' clocks, according to their probes.
+	MeasuredClockError report.Milliseconds `json:"measured_clock_error_ms"`
+	ScheduleLag        report.Percentiles  `json:"schedule_lag_ms"`
+	Failures           []string            `json:"failures,omitempty"`
 
 	History        history.Result     `json:"history"`
 	FaultIntervals []history.Interval `json:"fault_intervals,omitempty"`
@@ -50,6 +52,7 @@ type Details struct {
 	Faults    []FaultFigures             `json:"faults,omitempty"`
 	Roles     map[cluster.Role]RoleUsage `json:"usage_by_role"`
 	Processes []ProcessUsage             `json:"processes"`
+	Hosts     []HostUsage                `json:"hosts"`
 }
 
 // detailsKey is the key of Details in report.Run.Details.
@@ -87,6 +90,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		History: m.checker.CheckPromises(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
 		Phases: m.listPhases(), Faults: m.listFaultFigures(), Roles: summarizeRoles(m.sum.Processes), Processes: m.sum.Processes,
+		Hosts: m.sum.HostUsages, MeasuredClockError: report.ConvertDuration(computeClockError(m.sum.HostUsages)),
 	}
 
 	m.describeViewers(details.History.Violations)

@@ -28,10 +28,13 @@ func (o *Outcome) FormatSummary() string {
 	if o.Report.Lookup.Count > 0 {
 		printLine("lookups", "%s", formatPercentiles(o.Report.Lookup))
 	}
-	printLine("checked", "%d deliveries, %d acknowledgements, %d fetches; longest lag %v; clock error %v ms",
+	printLine("checked", "%d deliveries, %d acknowledgements, %d fetches; longest lag %v; clock error taken as %v ms, measured at most %v ms",
 		details.History.DeliveryCount, details.History.AcknowledgementCount, details.History.FetchCount,
-		details.History.MaxLag.Round(time.Millisecond), details.ClockError)
+		details.History.MaxLag.Round(time.Millisecond), details.ClockError, details.MeasuredClockError)
 	printLine("schedule lag", "%s", formatPercentiles(details.ScheduleLag))
+	if len(details.Hosts) > 0 {
+		printLine("hosts", "%s", formatHosts(details.Hosts))
+	}
 	for _, role := range slices.Sorted(maps.Keys(details.Roles)) {
 		usage := details.Roles[role]
 		printLine(fmt.Sprintf("%d x %s", usage.ProcessCount, role), "%.2f cores (busiest %.2f, peak %.2f), %.0f MB, %.0f kB/s of control traffic",
@@ -77,6 +80,9 @@ func FormatViolations(verdict history.Result, origin time.Time) string {
 				printedCount++
 				fmt.Fprintf(&text, "    at %.3f s, %s segment %d, viewer %d: %s\n",
 					violation.At.Sub(origin).Seconds(), violation.Stream, violation.Number, violation.ViewerID, violation.Detail)
+				for _, exchange := range violation.Exchanges {
+					fmt.Fprintf(&text, "      %s\n", exchange.Format(origin))
+				}
 			}
 		}
 	}
