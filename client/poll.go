@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,22 +16,10 @@ import (
 
 const (
 	maxRedirectCount = 10
-	// handshakeAllowance extends the stall timeout of a request that probably opens a connection.
-	handshakeAllowance = 300 * time.Millisecond
 	// minHoldTime separates a 204 that the server held from one that it sent at once.
 	minHoldTime = 100 * time.Millisecond
 	// rejoinDelay follows an error of ReceiveSegment, and a refusal without a retry hint.
 	rejoinDelay = time.Second
-
-	// A directory answers from memory. A viewer that resumes has a deadline and allows only for a
-	// handshake and a round trip; a new viewer also allows for a queue.
-	resumeLookupTimeout = 700 * time.Millisecond
-	joinLookupTimeout   = 2 * time.Second
-	// urgentStallCount is the stalls of a resume in a paused region: a server and two directories.
-	urgentStallCount    = 3
-	maxTimeoutDoublings = 2
-	// stallBackoff is the longest delay after the first overload stall. It doubles like a timeout.
-	stallBackoff = 500 * time.Millisecond
 )
 
 // runStep performs one delay and one HTTP exchange. It returns only errors that end ReceiveSegment.
@@ -44,9 +31,7 @@ func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (D
 		return Delivery{}, false, nil // ReceiveSegment examines the cause of the interruption.
 	}
 	isLookup := v.target == nil
-	target, timeout := v.selectTarget()
-	v.watchdog.startTimer(timeout, cancel)
-	delivery, isDelivered, err := v.exchangeRequest(ctx, target)
+	target, delivery, isDelivered, err := v.exchangeRequest(ctx, cancel)
 	v.watchdog.stopTimer()
 	if err == nil {
 		return delivery, isDelivered, nil
@@ -56,41 +41,11 @@ func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (D
 	} else if cause != nil {
 		return Delivery{}, false, nil //nolint:nilerr // The node has not failed, so the request is repeated.
 	}
-	return Delivery{}, false, v.handleFailure(fmt.Errorf("watch %s at %s: %w", v.stream, target.Host, stripURL(err)), isLookup)
+	return Delivery{}, false, v.handleFailure(v.wrapError(target, err), isLookup)
 }
 
-// selectTarget returns the next request and the timeout for its response headers.
-func (v *Viewer) selectTarget() (*url.URL, time.Duration) {
-	coldTimeout := v.scaleTimeout(v.options.StallTimeout + handshakeAllowance)
-	switch {
-	case v.target != nil && v.isRedirected:
-		return v.target, coldTimeout
-	case v.target != nil:
-		return v.target, v.options.StallTimeout
-	}
-	v.redirectCount = 0
-	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[v.rotation.index], ""), "://")
-	timeout := v.scaleTimeout(resumeLookupTimeout)
-	if len(v.options.DirectoryURLs) == 1 {
-		timeout = coldTimeout
-	} else if v.slotURL == nil {
-		timeout = v.scaleTimeout(joinLookupTimeout)
-	}
-	return v.buildLiveURL(scheme, host), timeout
-}
-
-// countOverloadStalls returns the stalls that suggest an overloaded cluster rather than a failed
-// region. Abandoning requests at a fixed timeout would keep such a cluster overloaded.
-func (v *Viewer) countOverloadStalls() int {
-	if v.slotURL == nil {
-		return v.stallCount
-	}
-	return max(v.stallCount-urgentStallCount, 0)
-}
-
-// scaleTimeout doubles timeout for each overload stall, up to maxTimeoutDoublings times.
-func (v *Viewer) scaleTimeout(timeout time.Duration) time.Duration {
-	return timeout << min(v.countOverloadStalls(), maxTimeoutDoublings)
+func (v *Viewer) wrapError(target *url.URL, err error) error {
+	return fmt.Errorf("watch %s at %s: %w", v.stream, target.Host, stripURL(err))
 }
 
 // buildLiveURL returns the request that joins, resumes or switches to v.stream at host.
@@ -113,50 +68,100 @@ func (v *Viewer) buildLiveURL(scheme, host string) *url.URL {
 	return &url.URL{Scheme: scheme, Host: host, Path: "/v1/streams/" + v.stream + "/live", RawQuery: query.Encode()}
 }
 
-func (v *Viewer) exchangeRequest(ctx context.Context, target *url.URL) (delivery Delivery, isDelivered bool, err error) {
-	startedAt := time.Now()
-	response, err := v.options.Transport.RoundTrip(newRequest(ctx, http.MethodGet, target))
+// newPollRequest returns a request whose response headers are due after wait.
+func (v *Viewer) newPollRequest(ctx context.Context, target *url.URL, wait time.Duration) *http.Request {
+	request := newRequest(ctx, http.MethodGet, target)
+	if wait < api.MaxHoldTime {
+		request.Header[api.HeaderWait] = []string{strconv.FormatInt(wait.Milliseconds(), 10)}
+	}
+	if v.lastTransfer.Size > 0 {
+		request.Header[api.HeaderTransfer] = []string{api.FormatTransferReport(v.lastTransfer)}
+	}
+	return request
+}
+
+// exchangeRequest starts the watchdog, and sends v.target or a lookup. It returns the URL that it used.
+func (v *Viewer) exchangeRequest(ctx context.Context, cancel context.CancelCauseFunc) (target *url.URL, delivery Delivery, isDelivered bool, err error) {
+	sentAt := time.Now()
+	var response *http.Response
+	if target = v.target; target == nil {
+		v.redirectCount = 0
+		v.watchdog.startTimer(v.timeouts.getSilenceTimeout(sentAt, handshakeAllowance), cancel)
+		target, response, err = v.sendLookup(ctx)
+	} else {
+		wait, timeout := v.timeouts.planPoll(sentAt, v.isRedirected)
+		v.watchdog.startTimer(timeout, cancel)
+		response, err = v.options.Transport.RoundTrip(v.newPollRequest(ctx, target, wait))
+	}
 	if err != nil {
-		return Delivery{}, false, err
+		return target, Delivery{}, false, err
 	}
 	defer response.Body.Close()
+	delivery, isDelivered, err = v.handleResponse(target, response, sentAt)
+	return target, delivery, isDelivered, err
+}
+
+func (v *Viewer) handleResponse(target *url.URL, response *http.Response, sentAt time.Time) (delivery Delivery, isDelivered bool, err error) {
+	now, deadline := time.Now(), api.ParseDeadline(response.Header.Get(api.HeaderDeadline), sentAt)
 	switch response.StatusCode {
 	case http.StatusOK:
-		v.watchdog.watchBody(response.Body, v.options.StallTimeout)
-		if delivery, err = readDelivery(response, &v.watchdog); err != nil {
+		abortAt := v.timeouts.beginBody(now, deadline)
+		v.watchdog.watchBody(response.Body, v.timeouts.getSilenceTimeout(now, 0), abortAt)
+		delivery, err = readDelivery(response, &v.watchdog)
+		if report, isMeasured := v.watchdog.measureTransfer(response.ContentLength); isMeasured {
+			v.lastTransfer = report
+		}
+		if err != nil {
 			return Delivery{}, false, err
 		}
-		if err := v.followLink(target, response.Header); err != nil {
+		if err := v.followLink(target, response.Header, deadline); err != nil {
 			return Delivery{}, false, err
 		}
 		delivery.Stream, v.lastNumber, v.quickReplyCount = v.stream, delivery.Number, 0
 		return delivery, true, nil
 	case http.StatusNoContent:
-		if time.Since(startedAt) < minHoldTime {
+		if now.Sub(sentAt) < minHoldTime {
 			v.quickReplyCount++
-			v.retryAt = time.Now().Add(computeBackoff(v.quickReplyCount))
+			v.retryAt = now.Add(computeBackoff(v.quickReplyCount))
 		} else {
 			v.quickReplyCount = 0
 		}
-		return Delivery{}, false, v.followLink(target, response.Header)
+		return Delivery{}, false, v.followLink(target, response.Header, deadline)
 	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect, http.StatusFound, http.StatusMovedPermanently:
 		discardBody(response)
+		if isOwnServer := v.target != nil && !v.isRedirected; isOwnServer && !v.timeouts.dueAt.IsZero() {
+			v.timeouts.dueAt = now.Add(api.FreshnessBound)
+		}
 		return Delivery{}, false, v.followRedirect(target, response.Header.Get("Location"))
 	default:
+		if link, err := parseNextLink(target, response.Header); err == nil && v.slotURL != nil {
+			v.renewToken(link.Query().Get(api.QueryToken))
+		}
 		return Delivery{}, false, readProblem(response)
 	}
 }
 
 // followLink records that the server of target serves the viewer.
-func (v *Viewer) followLink(target *url.URL, header http.Header) error {
+func (v *Viewer) followLink(target *url.URL, header http.Header, deadline api.Deadline) error {
 	link, err := parseNextLink(target, header)
 	if err != nil {
 		return err
 	}
 	v.setSlotURL(link)
 	v.target, v.isRedirected = link, false
-	v.retryState = retryState{}
+	v.retryState, v.timeouts.dueAt = retryState{}, deadline.Next
 	return nil
+}
+
+// renewToken replaces the token of v.slotURL, which still names the server that Close must tell.
+func (v *Viewer) renewToken(token string) {
+	if token == "" {
+		return
+	}
+	renewed, query := *v.slotURL, v.slotURL.Query()
+	query.Set(api.QueryToken, token)
+	renewed.RawQuery = query.Encode()
+	v.setSlotURL(&renewed)
 }
 
 func (v *Viewer) followRedirect(target *url.URL, location string) error {
@@ -188,12 +193,12 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	isRefusal := isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests)
 	switch {
 	case isRefusal:
-		delay = max(problem.RetryAfter, rejoinDelay)
-	case errors.Is(err, ErrStalled):
-		v.stallCount++
-		if overloadCount := v.countOverloadStalls(); overloadCount > 0 {
-			delay += rand.N(stallBackoff << min(overloadCount-1, maxTimeoutDoublings+1))
+		delay, v.timeouts.dueAt = max(problem.RetryAfter, rejoinDelay), time.Time{}
+		if problem.Type == api.ProblemSlowLink {
+			v.lastTransfer = api.TransferReport{} // The next segment measures the link again.
 		}
+	case errors.Is(err, ErrStalled):
+		delay += v.timeouts.recordStall(time.Now())
 	case isTransient(err):
 	case problem.Status == http.StatusNotFound:
 		return v.endSession(fmt.Errorf("%w: %w", ErrStreamOffline, err))
@@ -220,16 +225,20 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 		}
 	}
 	v.retryAt = time.Now().Add(delay)
-	if v.options.OnRetry != nil {
-		v.options.OnRetry(err, delay)
-	}
+	v.reportRetry(err, delay)
 	return nil
+}
+
+func (v *Viewer) reportRetry(cause error, delay time.Duration) {
+	if v.options.OnRetry != nil {
+		v.options.OnRetry(cause, delay)
+	}
 }
 
 // endSession makes the next request a new join, and returns err.
 func (v *Viewer) endSession(err error) error {
 	v.setSlotURL(nil)
-	v.retryState = retryState{}
+	v.retryState, v.timeouts.dueAt = retryState{}, time.Time{}
 	v.retryAt = time.Now().Add(rejoinDelay)
 	return err
 }

@@ -23,7 +23,8 @@ var (
 	ErrBroadcastEnded = errors.New("broadcast has ended")
 )
 
-// ErrStalled indicates that a node sent no byte within the timeout. It is reported to OnRetry.
+// ErrStalled indicates that a node sent no byte within the timeout, or that a body was given up to
+// meet the freshness bound. It is reported to OnRetry.
 var ErrStalled = errors.New("node sent no byte within the timeout")
 
 // errInterrupted is the cancellation cause of a request that SwitchStream or Close interrupts.
@@ -39,7 +40,8 @@ type ViewerOptions struct {
 	Region string
 	// Signature is the signature parameter of a signed playback URL, for a private stream.
 	Signature string
-	// Transport receives one RoundTrip call per HTTP exchange. Default: http.DefaultTransport.
+	// Transport receives one RoundTrip call per HTTP exchange. Only lookups can overlap.
+	// Default: http.DefaultTransport.
 	Transport http.RoundTripper
 	// StallTimeout is how long a server may send no byte before the Viewer resumes elsewhere.
 	// Raise it on links with a round trip above 400 ms. Default: DefaultStallTimeout.
@@ -49,8 +51,9 @@ type ViewerOptions struct {
 	OnRetry func(cause error, delay time.Duration)
 }
 
-// Viewer receives the segments of a live stream in order. It starts no goroutine. One goroutine
-// at a time may call ReceiveSegment; any goroutine may call SwitchStream and Close.
+// Viewer receives the segments of a live stream in order. It starts goroutines only for the
+// duration of a lookup. One goroutine at a time may call ReceiveSegment; any goroutine may call
+// SwitchStream and Close.
 type Viewer struct {
 	options ViewerOptions // Immutable after construction.
 
@@ -62,6 +65,8 @@ type Viewer struct {
 	retryState
 	quickReplyCount int // Consecutive 204 responses that were not held.
 	lastNumber      uint64
+	lastTransfer    api.TransferReport
+	timeouts        timeoutPolicy
 	watchdog        watchdog
 
 	mu            sync.Mutex // Guards the fields below.
@@ -75,7 +80,6 @@ type Viewer struct {
 type retryState struct {
 	rotation        directoryRotation
 	failureCount    int
-	stallCount      int
 	redirectCount   int // Restarts at each directory request.
 	failedJoinCount int // Attempts that a directory answered and no server served.
 }
@@ -93,7 +97,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
-	return &Viewer{options: options, stream: stream}, nil
+	return &Viewer{options: options, stream: stream, timeouts: timeoutPolicy{stallTimeout: options.StallTimeout}}, nil
 }
 
 // ReceiveSegment returns the next segment. It follows redirects, waits out refusals and resumes after
@@ -178,6 +182,7 @@ func (v *Viewer) beginStep(cancel context.CancelCauseFunc) error {
 		return nil
 	}
 	v.stream, v.lastNumber, v.redirectCount, v.isRedirected = stream, 0, 0, false
+	v.timeouts.dueAt = time.Time{}
 	if v.target == nil || v.slotURL == nil {
 		v.target = nil
 		return nil
@@ -189,7 +194,7 @@ func (v *Viewer) beginStep(cancel context.CancelCauseFunc) error {
 func (v *Viewer) setSlotURL(slotURL *url.URL) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.slotURL = slotURL
+	v.slotURL, v.timeouts.hasToken = slotURL, slotURL != nil
 }
 
 func newRequest(ctx context.Context, method string, target *url.URL) *http.Request {

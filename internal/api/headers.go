@@ -9,7 +9,7 @@ import (
 )
 
 const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
-	HeaderServer + ", " + HeaderDigest + ", Link, Location, Retry-After"
+	HeaderServer + ", " + HeaderDeadline + ", " + HeaderDigest + ", Link, Location, Retry-After"
 
 // SetPlaybackHeaders sets the CORS headers that every playback response carries.
 func SetPlaybackHeaders(header http.Header) {

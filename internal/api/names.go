@@ -27,6 +27,9 @@ const (
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"
 	HeaderServer        = "Bitlark-Server"
+	HeaderDeadline      = "Bitlark-Deadline"
+	HeaderWait          = "Bitlark-Wait"
+	HeaderTransfer      = "Bitlark-Transfer"
 	HeaderDigest        = "Repr-Digest"
 )
 
@@ -37,6 +40,8 @@ const (
 	QueryRegion = "region"
 	// QueryHops counts the redirects that servers have issued for one join.
 	QueryHops = "hops"
+	// QueryForwarded marks a redirect from one directory node to another.
+	QueryForwarded = "forwarded"
 )
 
 // MaxNameLength is the length limit of a stream name in bytes.

@@ -13,10 +13,11 @@ type attachment struct {
 	slot     *slot
 	audience *audience
 	// The other fields are copies of the slot's state when the session began.
-	link         linkEstimate
-	bitrateBps   int64
-	moveTarget   cluster.NodeID
-	withinRateAt time.Time
+	link          linkEstimate
+	bitrateBps    int64
+	moveTarget    cluster.NodeID
+	withinRateAt  time.Time
+	highestNumber uint64
 }
 
 // attachSession is called with slotTable.mu held.
@@ -27,7 +28,7 @@ func (s *slot) attachSession(now time.Time) attachment {
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
 	}
-	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget, withinRateAt: s.withinRateAt}
+	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget, withinRateAt: s.withinRateAt, highestNumber: s.highestNumber}
 }
 
 func (t *slotTable) detachSession(now time.Time, attached attachment) {

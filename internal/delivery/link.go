@@ -3,6 +3,7 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -14,9 +15,11 @@ const (
 	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
 	maxPauseTransferTime = 4500 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that a first sample can establish.
-	// A sample that leads to repeated refusals needs minRefusedLinkShare.
-	minLinkShare        = 0.2
-	minRefusedLinkShare = 0.25
+	minLinkShare = 0.2
+	// maxAdequateTransferTime and adequateTolerance define an adequate link, with room for the
+	// round trip that a sample includes.
+	maxAdequateTransferTime = 2800 * time.Millisecond
+	adequateTolerance       = 250 * time.Millisecond
 	// maxSizeRatio bounds the scaling of a fast sample by segment size: it is mostly round trips
 	// and the client's own delay, which do not grow with the size.
 	maxSizeRatio = 2
@@ -33,28 +36,34 @@ type linkEstimate struct {
 	sampledAt    time.Time
 	// isSlow is true if the sample is slow and is not taken for a pause of the client.
 	isSlow bool
-	// isDoubtful is true, for one request, if a sample that is taken for a pause could also be a
-	// link that cannot meet any deadline.
-	isDoubtful bool
 
 	pendingSince time.Time // The start of the transfer that no request has followed yet.
 	pendingSize  int
 }
 
-// restoreLinkEstimate returns the estimate whose getTrustedSample returned transferTime and size.
-func restoreLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
+// newLinkEstimate returns the estimate for a sample that is known to include no pause.
+func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
 	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= slowTransferTime}
 }
 
-// assumeHalfRateLink returns a slow estimate with which sample still fits while it is fresh.
-func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
-	transferTime := min(2*sample.Duration+defaultTransferTime, maxPauseTransferTime)
-	return linkEstimate{transferTime: transferTime, sampleSize: len(sample.Body), isSlow: transferTime >= slowTransferTime}
+// restoreLinkEstimate returns the estimate whose getTrustedSample returned transferTime and size.
+// A sample above deliveryBudget only makes the next slow one credible.
+func restoreLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
+	restored := newLinkEstimate(now, transferTime, size)
+	restored.isSlow = restored.isSlow && transferTime <= deliveryBudget
+	return restored
 }
 
-// getTrustedSample returns what another server should know, which excludes a pause.
+// assumeHalfRateLink returns an estimate with which sample fits while it is fresh. It is a guess,
+// so it leads to no refusal.
+func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
+	return linkEstimate{transferTime: 2*sample.Duration + defaultTransferTime, sampleSize: len(sample.Body)}
+}
+
+// getTrustedSample returns what another server should know, which excludes a pause that it would
+// take for a slow link.
 func (e *linkEstimate) getTrustedSample() (transferTime time.Duration, size int) {
-	if e.transferTime >= slowTransferTime && !e.isSlow {
+	if !e.isSlow && e.transferTime >= slowTransferTime && e.transferTime <= deliveryBudget {
 		return 0, 0
 	}
 	return e.transferTime, e.sampleSize
@@ -67,10 +76,10 @@ func (e *linkEstimate) startTransfer(startedAt time.Time, size int) {
 func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
 
 // observeRequest takes a sample if a transfer is pending. A slow sample is taken for a pause if it
-// follows a fast one, or if it is the first and implies a rate far below bitrateBps.
+// follows a fast one, or if it is the first and would lead to a refusal or implies a rate far below
+// bitrateBps.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.pendingSince.IsZero() {
-		e.isDoubtful = false
 		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
 			*e = linkEstimate{}
 		}
@@ -80,10 +89,9 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	linkShare := float64(e.pendingSize) * 8 / transferTime.Seconds() / float64(bitrateBps)
 	isPlausible := e.transferTime >= slowTransferTime/2
 	if e.transferTime == 0 {
-		isPlausible = linkShare >= minRefusedLinkShare || (linkShare >= minLinkShare && transferTime < deliveryBudget)
+		isPlausible = linkShare >= minLinkShare && transferTime <= deliveryBudget
 	}
 	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isPlausible && transferTime >= slowTransferTime}
-	e.isDoubtful = !e.isSlow && transferTime > deliveryBudget && linkShare >= minLinkShare
 }
 
 // predictTransferTime returns the expected time for a segment of size bytes.
@@ -96,4 +104,29 @@ func (e *linkEstimate) predictTransferTime(size int) time.Duration {
 		return time.Duration(min(float64(e.transferTime)*ratio, float64(time.Hour)))
 	}
 	return min(time.Duration(float64(e.transferTime)*min(max(ratio, 1.0/maxSizeRatio), maxSizeRatio)), maxPauseTransferTime)
+}
+
+// isAdequate reports whether the link can carry every segment that is like sample.
+func (e *linkEstimate) isAdequate(sample *segment.Segment) bool {
+	return e.predictTransferTime(len(sample.Body)) <= min(sample.Duration, maxAdequateTransferTime)+adequateTolerance
+}
+
+// applyTransferReport combines the client's measurement with the server's. The first includes
+// the server's waits between chunks, and the second the client's pause, so the shorter is better.
+func (s *Session) applyTransferReport(report api.TransferReport, after uint64) {
+	if report.Size == 0 {
+		return
+	}
+	s.followsDeadlines = true
+	transferTime := report.Time + defaultTransferTime // The report excludes a round trip.
+	if isMeasured := s.hasSlot && s.link.transferTime != 0 && after >= s.highestNumber; isMeasured {
+		if s.link.sampleSize != report.Size || s.link.transferTime < min(transferTime, slowTransferTime) {
+			return
+		}
+		transferTime = min(transferTime, s.link.transferTime)
+	}
+	s.link = newLinkEstimate(s.receivedAt, transferTime, report.Size)
+	s.service.slots.mu.Lock()
+	defer s.service.slots.mu.Unlock()
+	s.slot.link = s.link
 }

@@ -99,6 +99,7 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 		header["Location"] = []string{string(query.appendURL(nil, redirect.Target.PublicURL))}
 		writer.WriteHeader(http.StatusTemporaryRedirect)
 	} else if err != nil {
+		s.options.Signer.RenewOnRefusal(header, request, err)
 		api.WriteError(writer, err)
 	}
 }
@@ -106,6 +107,7 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 // serveLive returns an error only if it has sent nothing.
 func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, query *liveQuery) error {
 	session := s.newSession(query.SessionRequest)
+	session.maxWait = api.ParseWait(request.Header.Get(api.HeaderWait))
 	if session.isSwitch() {
 		query.after = 0 // The number belongs to the previous stream.
 	}
@@ -113,6 +115,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		return err
 	}
 	defer session.Close()
+	session.applyTransferReport(api.ParseTransferReport(request.Header.Get(api.HeaderTransfer)), query.after)
 	next, transfer, err := session.waitForNext(request.Context(), query.after)
 	if err != nil {
 		return err
@@ -127,6 +130,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
 	if next == nil {
 		header[api.HeaderServer] = []string{string(s.options.Self.ID)}
+		session.setDeadlineHeader(header, query.after, api.Deadline{})
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
@@ -138,6 +142,16 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	}
 	if hasGap || next.Discontinuity || session.isSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
+	}
+	isJoin := transfer.Class == egress.ClassFirst
+	chunkDeadline := transfer.Deadline
+	transfer.PrepareHeaders = func(latestStart time.Time) time.Time {
+		var deadline api.Deadline
+		if !isJoin {
+			deadline, chunkDeadline = planBody(next, &session.link, latestStart)
+		}
+		session.setDeadlineHeader(header, next.Number, deadline)
+		return chunkDeadline
 	}
 	if startedAt, err := session.sendSegment(request.Context(), writer, next, transfer); err == nil {
 		s.slots.recordTransfer(session.attachment, startedAt, next)
@@ -151,7 +165,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
 	now := time.Now()
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
-	deadline := computeLatestStart(requested, requested, &s.link)
+	deadline := requested.SavedAt.Add(deliveryBudget - s.link.predictTransferTime(len(requested.Body)))
 	if earliest := now.Add(holdTime); deadline.Before(earliest) {
 		deadline = earliest
 	}

@@ -81,7 +81,7 @@ func TestResumeSkipsOnlyExpiredSegments(t *testing.T) {
 		}
 		f.expectSegment(replaceServer(links[2], "b"), 4, "2-3")
 		time.Sleep(2 * time.Second)
-		f.expectSegment(replaceServer(links[1], "b"), 3, "2-2")
+		f.expectSegment(replaceServer(links[1], "b"), 5, "2-4")
 	})
 }
 
@@ -91,7 +91,6 @@ func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 		f.saveSegment(testStream, testBitrateBps)
 		f.saveSegment(testStream, testBitrateBps)
 		time.Sleep(9 * time.Second) // At this segment size it could also be a very slow link.
-		f.expectStatus(link, http.StatusServiceUnavailable)
 		f.expectSegment(link, 3, "2-2")
 	})
 }
@@ -230,19 +229,18 @@ func TestLinkThatCannotMeetTheDeadlineIsRefused(t *testing.T) {
 	})
 	slow := restoreLinkEstimate(time.Now(), 5400*time.Millisecond, 81_000)
 	fresh := &segment.Segment{SavedAt: time.Now(), Body: make([]byte, 97_000)}
-	if actual := selectSegment(fresh.SavedAt, []*segment.Segment{fresh}, &slow, 0); !actual.isRefused {
+	if actual := (&selector{now: fresh.SavedAt, candidates: []*segment.Segment{fresh}, link: slow}).selectSegment(); !actual.isRefused {
 		t.Errorf("selection for 97 kB after 81 kB took 5.4 s = %+v, expected a refusal", actual)
 	}
 }
 
-func TestPauseOfFastViewerIsRefusedAtMostOnce(t *testing.T) {
+func TestPauseOfFastViewerGetsGap(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.startBroadcast()
 		link := f.joinViewers("a", 1)[0]
 		time.Sleep(100 * time.Millisecond)
 		link = f.expectSegment(link, 2, "").next
 		time.Sleep(8500 * time.Millisecond)
-		f.expectStatus(link, http.StatusServiceUnavailable)
 		link = f.expectSegment(link, 6, "3-5").next
 		time.Sleep(100 * time.Millisecond)
 		link = f.expectSegment(link, 7, "").next

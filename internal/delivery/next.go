@@ -12,7 +12,6 @@ import (
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
 )
 
 const (
@@ -34,13 +33,17 @@ const (
 func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segment, egress.Transfer, error) {
 	isJoin := after == 0 || s.request.Token == ""
 	var queueTime time.Duration
-	holdUntil := s.receivedAt.Add(holdTime)
+	holdUntil := s.limitWait(holdTime)
+	initialNewest := getNewest(s.audience.replica.GetSnapshot())
 	for {
 		snapshot, proofExpiresAt, err := s.waitForProof(ctx, isJoin)
 		if err != nil {
 			return nil, egress.Transfer{}, err
 		}
-		chosen, err := s.chooseNext(ctx, snapshot, after, isJoin, queueTime)
+		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
+			after: after, queueTime: queueTime, holdUntil: holdUntil, followsDeadlines: s.followsDeadlines,
+			isFreshest: snapshot.Ended || getNewest(snapshot) != initialNewest,
+		})
 		if err != nil {
 			return nil, egress.Transfer{}, err
 		}
@@ -78,9 +81,9 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 	}
 }
 
-// chooseNext returns the zero selection if snapshot has nothing above after.
-func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, after uint64, isJoin bool, queueTime time.Duration) (selection, error) {
-	newest := getNewest(snapshot)
+// chooseNext completes and runs choice. It returns the zero selection if snapshot has nothing above choice.after.
+func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, isJoin bool, choice selector) (selection, error) {
+	newest, after := getNewest(snapshot), choice.after
 	switch {
 	case isJoin && snapshot.Ended && (after == 0 || newest == nil):
 		if waitUntil := s.receivedAt.Add(restartGrace); time.Now().Before(waitUntil) {
@@ -96,33 +99,19 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, af
 	case isJoin:
 		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
 	}
-	candidates := s.listCandidates(ctx, snapshot, after)
-	link := s.estimateLink(candidates)
-	chosen := selectSegment(time.Now(), candidates, &link, queueTime)
+	choice.candidates = s.listCandidates(ctx, snapshot, after)
+	choice.now, choice.link = time.Now(), s.link
+	if s.link.transferTime == 0 && !s.hasSlot && choice.now.Sub(choice.candidates[0].SavedAt) > maxBlindResumeAge {
+		choice.link = assumeHalfRateLink(newest)
+	}
+	chosen := choice.selectSegment()
 	if chosen.isRefused {
 		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
 		return selection{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink,
 			"at an estimated %v for one segment, segment %d would arrive more than 6 s after it was saved",
-			link.transferTime.Round(time.Millisecond), newest.Number)
+			choice.link.transferTime.Round(time.Millisecond), newest.Number)
 	}
 	return chosen, nil
-}
-
-// estimateLink fills in for a missing sample when the viewer has lost its slot.
-func (s *Session) estimateLink(candidates []*segment.Segment) linkEstimate {
-	link, newest := s.link, candidates[len(candidates)-1]
-	if link.transferTime != 0 || s.hasSlot {
-		return link
-	}
-	issuedAt := s.viewer.claims.ExpiresAt.Add(-token.Lifetime)
-	if s.viewer.claims.Server == s.service.options.Self.ID && s.receivedAt.Sub(issuedAt) >= slotIdleTimeout {
-		// The slot may have expired during a very slow transfer.
-		link.startTransfer(issuedAt, len(newest.Body))
-		link.observeRequest(s.receivedAt, s.audience.getDeclaredBitrate())
-	} else if time.Since(candidates[0].SavedAt) > maxBlindResumeAge {
-		link = assumeHalfRateLink(newest)
-	}
-	return link
 }
 
 // listCandidates returns the segments above after, which snapshot must have at least one of. It
@@ -153,7 +142,7 @@ func (s *Session) listCandidates(ctx context.Context, snapshot *replica.Snapshot
 // FetchSegment returns a segment of the session's stream, from memory or from another server. It
 // returns within holdTime of the request.
 func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {
-	ctx, cancel := context.WithDeadline(ctx, s.receivedAt.Add(holdTime))
+	ctx, cancel := context.WithDeadline(ctx, s.limitWait(holdTime))
 	defer cancel()
 	return s.audience.replica.FetchSegment(ctx, number)
 }

@@ -60,7 +60,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	var target cluster.Member
 	var retryAfter time.Duration
 	if s.request.Hops < maxHops && !s.hasSpentResumeTime() {
-		ctx, cancel := context.WithDeadline(ctx, s.receivedAt.Add(maxResponseTime))
+		ctx, cancel := context.WithDeadline(ctx, s.limitWait(maxResponseTime))
 		defer cancel()
 		target, retryAfter = service.routeViewer(ctx, s.viewer)
 	}

@@ -3,20 +3,45 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	// deliveryBudget is the promised 6 s from a save to the last byte, less a margin for jitter.
-	deliveryBudget = 5750 * time.Millisecond
+	jitterMargin = 250 * time.Millisecond
+	// deliveryBudget is the latest age of a segment at its planned last byte.
+	deliveryBudget = api.FreshnessBound - jitterMargin
+	// resumableBudget is the latest age at a last byte that leaves time to resume after a failure.
+	resumableBudget = deliveryBudget - api.ResumeReserve
 	// savedAtError is how long after its computed deadline a segment's true one may still be open.
-	savedAtError = 900 * time.Millisecond
+	savedAtError = 650 * time.Millisecond
 	// uploadJitter is how late the next segment may be before the broadcast counts as stalled.
 	// It includes the save and the copies, because SavedAt precedes both.
 	uploadJitter = 1500 * time.Millisecond
+	// usualArrivalAge is the age at which a punctual segment is expected to reach a replica.
+	usualArrivalAge = 600 * time.Millisecond
 )
+
+// selector chooses the next segment of one viewer at one instant.
+type selector struct {
+	now time.Time
+	// after is the viewer's last number.
+	after uint64
+	// candidates are segments above after, in ascending order, ending with the newest.
+	candidates []*segment.Segment
+	link       linkEstimate
+	// followsDeadlines is true if the client gives up a server in time to resume elsewhere.
+	followsDeadlines bool
+	// queueTime is the time to spare that any segment but the newest must have.
+	queueTime time.Duration
+	// holdUntil is when the request must be answered.
+	holdUntil time.Time
+	// isFreshest is true if no later segment will be younger than the newest is now: it has just
+	// arrived, or the broadcast has ended.
+	isFreshest bool
+}
 
 // selection is the decision about one request. At most one of segment, waitUntil and isRefused is set.
 type selection struct {
@@ -29,55 +54,76 @@ type selection struct {
 	isRefused bool
 }
 
-// selectSegment chooses among candidates: the segments that the viewer lacks, in ascending order,
-// ending with the newest. It returns the oldest one that the viewer can receive in time. Any
-// but the newest must have queueTime to spare.
-func selectSegment(now time.Time, candidates []*segment.Segment, link *linkEstimate, queueTime time.Duration) selection {
-	newest := candidates[len(candidates)-1]
-	if link.isDoubtful {
-		return selection{isRefused: true}
-	}
-	for _, candidate := range candidates {
-		latestStart := computeLatestStart(candidate, newest, link)
+// selectSegment returns the viewer's successor if that is in time. Otherwise a gap is unavoidable,
+// and it returns the newest segment, a wait for a newer one, or a refusal.
+func (s *selector) selectSegment() selection {
+	oldest, newest := s.candidates[0], s.candidates[len(s.candidates)-1]
+	newestTime := s.link.predictTransferTime(len(newest.Body))
+	newestStart := newest.SavedAt.Add(s.getBudget(newest) - newestTime)
+	if oldest != newest && oldest.Number == s.after+1 {
+		// Time must remain for the newest, because no later segment may come to carry a marker.
+		oldestTime := s.link.predictTransferTime(len(oldest.Body))
+		latestStart := timing.GetEarlier(oldest.SavedAt.Add(s.getBudget(oldest)), newestStart).Add(-oldestTime)
 		// Skipping is cheaper than a wrong estimate, so an older segment needs a wider margin.
-		margin := queueTime + link.predictTransferTime(len(candidate.Body))/4
-		if spareTime := latestStart.Sub(now); spareTime >= margin || (spareTime >= 0 && candidate == newest) {
-			return selection{segment: candidate, latestStart: latestStart}
+		if latestStart.Sub(s.now) >= s.queueTime+oldestTime/4 {
+			return selection{segment: oldest, latestStart: latestStart}
 		}
 	}
-	if link.predictTransferTime(len(newest.Body)) > deliveryBudget {
+	if !s.now.After(newestStart) {
+		return selection{segment: newest, latestStart: newestStart}
+	}
+	if newestTime > deliveryBudget {
 		return selection{isRefused: true} // Not even a segment that is saved now would be in time.
 	}
-	// A marker travels with a later segment, so a segment that has begun can no longer be
-	// skipped. Wait for the next one, as long as the oldest open deadline allows.
-	for _, candidate := range candidates {
-		markerDeadline := candidate.SavedAt.Add(deliveryBudget)
-		if now.After(markerDeadline.Add(savedAtError)) {
-			continue
-		}
-		waitUntil := markerDeadline.Add(-defaultTransferTime)
-		if !link.isSlow {
-			waitUntil = timing.GetEarlier(waitUntil, newest.SavedAt.Add(newest.Duration+uploadJitter))
-		}
-		if now.Before(waitUntil) {
-			return selection{waitUntil: waitUntil}
-		}
-		if link.isSlow {
-			return selection{isRefused: true}
-		}
-		break
+	// A marker travels with a later segment, so a segment that has begun can no longer be skipped.
+	waitUntil, nextSavedAt := s.computeWaitLimit(), newest.SavedAt.Add(newest.Duration)
+	if !s.link.isSlow {
+		waitUntil = timing.GetEarlier(waitUntil, nextSavedAt.Add(uploadJitter))
 	}
-	return selection{segment: newest, latestStart: now}
+	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= deliveryBudget
+	expectsFresher := !s.isFreshest && nextSavedAt.Add(usualArrivalAge).Before(waitUntil)
+	switch {
+	case s.now.Before(waitUntil) && (expectsFresher || !isInTime):
+		return selection{waitUntil: waitUntil}
+	case !isInTime && s.link.isSlow && !isOverdue(s.now, newest):
+		return selection{isRefused: true}
+	}
+	return selection{segment: newest, latestStart: s.now}
 }
 
-// computeLatestStart returns the last instant at which the transfer of candidate can start. It
-// leaves time to send newest afterwards, because no later segment may come to carry a marker.
-func computeLatestStart(candidate, newest *segment.Segment, link *linkEstimate) time.Time {
-	latestFinish := candidate.SavedAt.Add(deliveryBudget)
-	if candidate != newest {
-		latestFinish = timing.GetEarlier(latestFinish, computeLatestStart(newest, newest, link))
+// getBudget returns the age by which the last byte of sent should arrive. A link that must skip
+// anyway skips early enough to survive a failure of its server.
+func (s *selector) getBudget(sent *segment.Segment) time.Duration {
+	if s.followsDeadlines && !s.link.isAdequate(sent) {
+		return resumableBudget
 	}
-	return latestFinish.Add(-link.predictTransferTime(len(candidate.Body)))
+	return deliveryBudget
+}
+
+// computeWaitLimit returns until when the viewer can do without a marker.
+func (s *selector) computeWaitLimit() time.Time {
+	oldest, markerBudget := s.candidates[0], deliveryBudget-defaultTransferTime
+	if s.followsDeadlines {
+		markerBudget = api.FreshnessBound - api.ResumeReserve
+	}
+	if !isOverdue(s.now, oldest) {
+		if oldest.PreviousNumber > s.after {
+			return s.now // An older segment could not be fetched, so its deadline is unknown.
+		}
+		return oldest.SavedAt.Add(markerBudget)
+	}
+	// The viewer has paused or was refused. A 204 would tell it that it is current.
+	for _, candidate := range s.candidates {
+		if !isOverdue(s.now, candidate) {
+			return timing.GetEarlier(candidate.SavedAt.Add(markerBudget), s.holdUntil)
+		}
+	}
+	return s.now
+}
+
+// isOverdue reports whether the deadline of candidate has certainly passed.
+func isOverdue(now time.Time, candidate *segment.Segment) bool {
+	return now.Sub(candidate.SavedAt) > api.FreshnessBound+savedAtError
 }
 
 // getNewest returns nil if snapshot has no segment.

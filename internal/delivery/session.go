@@ -51,6 +51,10 @@ type Session struct {
 	request    SessionRequest
 	viewer     admissionRequest
 	receivedAt time.Time
+	// maxWait is the client's limit on the time from receivedAt to the response headers.
+	maxWait time.Duration
+	// followsDeadlines is true if the client has shown that it knows the deadline headers.
+	followsDeadlines bool
 	// hasSlot is true if the viewer had a slot on this server before this request.
 	hasSlot bool
 	attachment
@@ -67,7 +71,7 @@ func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest)
 }
 
 func (s *Service) newSession(request SessionRequest) *Session {
-	session := &Session{service: s, request: request, receivedAt: time.Now()}
+	session := &Session{service: s, request: request, receivedAt: time.Now(), maxWait: api.MaxHoldTime}
 	session.identifyViewer()
 	return session
 }
@@ -112,8 +116,10 @@ func (s *Session) isSwitch() bool {
 }
 
 func (s *Session) admitViewer(ctx context.Context) error {
+	startupContext, cancel := context.WithDeadline(ctx, s.limitWait(startupTimeout))
+	defer cancel()
 	var err error
-	s.attachment, err = s.service.acquireSlot(ctx, s.viewer)
+	s.attachment, err = s.service.acquireSlot(startupContext, s.viewer)
 	switch {
 	case err == nil:
 		s.service.metrics.countAdmission(s.viewer.kind, s.hasSlot)
@@ -188,7 +194,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstSegment bool) (*repli
 		if now.Before(expiresAt) && (len(snapshot.Segments) > 0 || snapshot.Ended) {
 			return snapshot, expiresAt, s.followBitrate(ctx, snapshot)
 		}
-		waitDeadline := s.receivedAt.Add(startupTimeout)
+		waitDeadline := s.limitWait(startupTimeout)
 		if !currentAt.IsZero() {
 			waitDeadline = timing.GetEarlier(waitDeadline, currentAt.Add(maxProofAge))
 		}

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// queryForwarded marks a redirect from one directory node to another.
-	queryForwarded = "forwarded"
 	// Stock HLS players do not retry a refusal, so their lookup is repeated for hlsHoldTime.
 	hlsHoldTime      = 8 * time.Second
 	hlsRetryInterval = time.Second
@@ -26,6 +24,9 @@ const (
 // only when it adds a replica.
 func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request) {
 	location, err := s.resolveLookup(request)
+	if err != nil && request.Pattern == api.RouteLive {
+		s.options.Signer.RenewOnRefusal(writer.Header(), request, err)
+	}
 	s.writeLookup(writer, location, err)
 }
 
@@ -100,9 +101,9 @@ func rewriteQuery(query url.Values, region string, forwarded bool) string {
 	rewritten := url.Values{}
 	maps.Copy(rewritten, query)
 	rewritten.Set(api.QueryRegion, region)
-	rewritten.Del(queryForwarded)
+	rewritten.Del(api.QueryForwarded)
 	if forwarded {
-		rewritten.Set(queryForwarded, "1")
+		rewritten.Set(api.QueryForwarded, "1")
 	}
 	return rewritten.Encode()
 }
@@ -129,7 +130,7 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 			route.MayReturn = true
 		}
 	}
-	route.Forwarded = query.Has(queryForwarded)
+	route.Forwarded = query.Has(api.QueryForwarded)
 	route.Region = query.Get(api.QueryRegion)
 	if route.Region == "" && s.options.ResolveRegion != nil {
 		route.Region = s.options.ResolveRegion(request)

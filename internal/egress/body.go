@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -30,6 +31,9 @@ type Transfer struct {
 	FlushAt time.Time
 	// IsGranted is true if AcquireGrant has already granted the whole body.
 	IsGranted bool
+	// PrepareHeaders, unless nil, is called once, just before the headers are sent, with the
+	// latest start of the body. It returns the Deadline of the later chunks.
+	PrepareHeaders func(latestStart time.Time) time.Time
 }
 
 func computeChunkSize(capacityBps int64) int {
@@ -49,9 +53,17 @@ func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, c
 func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) (time.Time, error) {
 	controller := http.NewResponseController(writer)
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	prepareHeaders := func(latestStart time.Time) {
+		if transfer.PrepareHeaders != nil {
+			transfer.Deadline, transfer.PrepareHeaders = transfer.PrepareHeaders(latestStart), nil
+		}
+	}
 	var flush func()
 	if !transfer.FlushAt.IsZero() {
-		flush = func() { _ = controller.Flush() } // The write of the body reports a failure.
+		flush = func() {
+			prepareHeaders(timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence)))
+			_ = controller.Flush() // The write of the body reports a failure.
+		}
 	}
 	chunk := s.cutChunk(body)
 	if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
@@ -61,6 +73,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		return time.Time{}, err
 	}
 	startedAt := time.Now()
+	prepareHeaders(startedAt)
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {
 		writeDeadline = startedAt.Add(windowWriteTimeout)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ type viewerSession struct {
 	// transport records each exchange in the history.
 	transport http.RoundTripper
 	hasLeft   atomic.Bool
+	// countMutex orders RoundTrip and observeRetry, which can overlap during a hedged lookup.
+	countMutex sync.Mutex
 
 	stream int
 	// join is the arrival or switch in progress while isJoining is true.
@@ -131,6 +134,8 @@ func (s *viewerSession) beginJoin(at time.Duration, stream int, isRaid bool) {
 // RoundTrip counts the redirects and refusals that the client handles by itself.
 func (s *viewerSession) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := s.transport.RoundTrip(request)
+	s.countMutex.Lock()
+	defer s.countMutex.Unlock()
 	switch {
 	case err != nil:
 	case response.StatusCode == http.StatusTemporaryRedirect && s.isJoining:
@@ -151,6 +156,8 @@ func (s *viewerSession) observeRetry(cause error, _ time.Duration) {
 		return
 	}
 	s.worker.meter.recordRetry("viewer", cause)
+	s.countMutex.Lock()
+	defer s.countMutex.Unlock()
 	_, isResponse := errors.AsType[*client.Problem](cause)
 	if !isResponse && !s.isJoining && !s.isMoving && !s.schedule.Slow {
 		s.displacingEvent = findRecentOutage(s.worker.scenario, s.worker.clock.GetElapsed())

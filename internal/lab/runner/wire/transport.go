@@ -11,27 +11,31 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 )
 
 const (
 	// readBufferBytes holds the headers and a scaled segment, so a response takes one read call.
 	readBufferBytes = 2560
 	// requestBytes is the expected size of an encoded request.
-	requestBytes = 384
+	requestBytes = 448
 )
 
 // DialFunc opens a connection to a host:port address.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
-// Transport is an http.RoundTripper for requests without a body. It keeps one connection, to the
-// host of its newest request. It is not safe for concurrent use, and the caller closes each
-// response body before the next request.
+// Transport is an http.RoundTripper for requests without a body. It keeps one idle connection, to
+// the host of its newest response. It is safe for concurrent use.
 type Transport struct {
-	dial       DialFunc
-	address    string
-	connection net.Conn
-	reader     *bufio.Reader
-	body       responseBody
+	dial DialFunc
+	idle atomic.Pointer[connection]
+}
+
+// connection belongs to one exchange, unless it is Transport.idle.
+type connection struct {
+	net.Conn
+	address string
+	reader  *bufio.Reader
 }
 
 // NewTransport returns a Transport without a connection.
@@ -44,30 +48,26 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	isReused := t.connection != nil && t.address == request.URL.Host
-	if !isReused {
-		if err := t.openConnection(ctx, request.URL.Host); err != nil {
-			return nil, err
-		}
+	used, isReused, err := t.acquireConnection(ctx, request.URL.Host)
+	if err != nil {
+		return nil, err
 	}
-	connection := t.connection
-	stopCancellation := context.AfterFunc(ctx, func() { connection.Close() })
+	stopCancellation := context.AfterFunc(ctx, func() { used.Close() })
 	var response *http.Response
-	err := t.sendRequest(request)
+	err = used.sendRequest(request)
 	isUnanswered := err != nil
 	if err == nil {
-		response, err = http.ReadResponse(t.reader, request)
+		response, err = http.ReadResponse(used.reader, request)
 	}
 	if err == nil {
-		t.body = responseBody{
-			transport: t, ctx: ctx, content: response.Body, stopCancellation: stopCancellation,
+		response.Body = &responseBody{
+			transport: t, connection: used, ctx: ctx, content: response.Body, stopCancellation: stopCancellation,
 			isComplete: response.Body == http.NoBody, isLast: response.Close,
 		}
-		response.Body = &t.body
 		return response, nil
 	}
 	stopCancellation()
-	t.Close()
+	used.Close()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -75,47 +75,49 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		// The server may have closed the idle connection. http.Transport repeats the request too.
 		return t.RoundTrip(request)
 	}
-	return nil, fmt.Errorf("exchange with %s: %w", t.address, err)
+	return nil, fmt.Errorf("exchange with %s: %w", used.address, err)
 }
 
-func (t *Transport) openConnection(ctx context.Context, address string) error {
-	t.Close()
-	connection, err := t.dial(ctx, address)
+func (t *Transport) acquireConnection(ctx context.Context, address string) (acquired *connection, isReused bool, err error) {
+	if idle := t.idle.Swap(nil); idle != nil {
+		if idle.address == address {
+			return idle, true, nil
+		}
+		idle.Close()
+	}
+	opened, err := t.dial(ctx, address)
 	if err != nil {
-		return err
+		return nil, false, err
 	}
-	t.address, t.connection = address, connection
-	if t.reader == nil {
-		t.reader = bufio.NewReaderSize(nil, readBufferBytes)
-	}
-	t.reader.Reset(connection)
-	return nil
+	return &connection{Conn: opened, address: address, reader: bufio.NewReaderSize(opened, readBufferBytes)}, false, nil
 }
 
 // sendRequest writes request in one call and returns when the first response byte has arrived.
-func (t *Transport) sendRequest(request *http.Request) error {
+func (c *connection) sendRequest(request *http.Request) error {
 	encoded := bytes.NewBuffer(make([]byte, 0, requestBytes))
 	if err := request.Write(encoded); err != nil {
 		return err
 	}
-	if _, err := t.connection.Write(encoded.Bytes()); err != nil {
+	if _, err := c.Write(encoded.Bytes()); err != nil {
 		return err
 	}
-	_, err := t.reader.Peek(1)
+	_, err := c.reader.Peek(1)
 	return err
 }
 
-// Close closes the connection. A later request opens a new one.
-func (t *Transport) Close() {
-	if t.connection != nil {
-		t.connection.Close()
-		t.connection = nil
+// Close closes the idle connection. A later request opens a new one.
+func (t *Transport) Close() { t.replaceIdle(nil) }
+
+func (t *Transport) replaceIdle(idle *connection) {
+	if replaced := t.idle.Swap(idle); replaced != nil {
+		replaced.Close()
 	}
 }
 
 // responseBody keeps the connection for the next request only if it was read to its end.
 type responseBody struct {
 	transport        *Transport
+	connection       *connection
 	ctx              context.Context
 	content          io.Reader
 	stopCancellation func() bool
@@ -142,7 +144,9 @@ func (b *responseBody) Close() error {
 		return nil
 	}
 	if isOpen := b.stopCancellation(); !isOpen || !b.isComplete || b.isLast {
-		b.transport.Close()
+		b.connection.Close()
+	} else {
+		b.transport.replaceIdle(b.connection)
 	}
 	*b = responseBody{}
 	return nil

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// maxLookupAttempts limits the directory nodes that one lookup asks.
+const maxLookupAttempts = 8
+
+// lookupAttempt is the request to one directory node.
+type lookupAttempt struct {
+	index  int
+	target *url.URL
+	cancel context.CancelFunc
+	// The attempt's goroutine owns these until it sends the attempt on hedgedLookup.finished.
+	response *http.Response
+	err      error
+}
+
+// hedgedLookup asks further directory nodes while the earlier ones are silent. It abandons none,
+// because a busy node still answers sooner than a new connection would.
+type hedgedLookup struct {
+	viewer       *Viewer
+	attempts     []*lookupAttempt
+	finished     chan *lookupAttempt
+	pendingCount int
+}
+
+// sendLookup returns the first response of any directory node, or the last failure, and selects
+// that node in v.rotation. Its goroutines have exited when it returns.
+func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, error) {
+	lookup := hedgedLookup{viewer: v, finished: make(chan *lookupAttempt)}
+	result := lookup.waitForResult(ctx)
+	for _, attempt := range lookup.attempts {
+		if attempt != result {
+			attempt.cancel()
+		}
+	}
+	for range lookup.pendingCount {
+		if attempt := <-lookup.finished; attempt.err == nil {
+			attempt.response.Body.Close()
+		}
+	}
+	if result.err == nil {
+		v.rotation.index = result.index
+	}
+	return result.target, result.response, result.err
+}
+
+func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
+	v, directoryCount := l.viewer, len(l.viewer.options.DirectoryURLs)
+	l.startAttempt(ctx)
+	for {
+		hasUnusedNode := len(l.attempts) < min(directoryCount, maxLookupAttempts) && ctx.Err() == nil
+		var hedgeTimeout <-chan time.Time
+		if delay, isLimited := v.timeouts.getHedgeDelay(time.Now(), len(l.attempts)); isLimited && hasUnusedNode {
+			hedgeTimeout = time.After(delay)
+		}
+		select {
+		case <-hedgeTimeout:
+			v.rotation.skipAhead(directoryCount)
+			l.startAttempt(ctx)
+		case attempt := <-l.finished:
+			l.pendingCount--
+			isLast := l.pendingCount == 0 && (!hasUnusedNode || !v.timeouts.isUrgent(time.Now()))
+			if attempt.err == nil || isLast || ctx.Err() != nil {
+				return attempt
+			}
+			v.reportRetry(v.wrapError(attempt.target, attempt.err), 0)
+			if hasUnusedNode {
+				l.startAttempt(ctx)
+			}
+		}
+	}
+}
+
+// startAttempt asks the selected directory node, or the next one that this lookup has not asked.
+func (l *hedgedLookup) startAttempt(ctx context.Context) {
+	v := l.viewer
+	for slices.ContainsFunc(l.attempts, func(attempt *lookupAttempt) bool { return attempt.index == v.rotation.index }) {
+		v.rotation.advanceIndex(len(v.options.DirectoryURLs))
+	}
+	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[v.rotation.index], ""), "://")
+	ctx, cancel := context.WithCancel(ctx)
+	attempt := &lookupAttempt{index: v.rotation.index, target: v.buildLiveURL(scheme, host), cancel: cancel}
+	l.attempts = append(l.attempts, attempt)
+	l.pendingCount++
+	wait, _ := v.timeouts.planPoll(time.Now(), true) // The URL may be a server's.
+	request := v.newPollRequest(ctx, attempt.target, wait)
+	go func() {
+		attempt.response, attempt.err = v.options.Transport.RoundTrip(request) //nolint:bodyclose // The receiver closes it.
+		l.finished <- attempt
+	}()
+}

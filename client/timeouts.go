@@ -1,0 +1,123 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+const (
+	// roundTripAllowance is what DefaultStallTimeout adds to the longest hold.
+	roundTripAllowance = DefaultStallTimeout - api.MaxHoldTime
+	// handshakeAllowance extends the timeout of a request that probably opens a connection.
+	handshakeAllowance = 300 * time.Millisecond
+	// minWait is the time that a server gets to start a replica, if the deadline leaves that much.
+	minWait = 500 * time.Millisecond
+	// A further directory node is asked after a delay between these.
+	minHedgeDelay = 100 * time.Millisecond
+	maxHedgeDelay = 700 * time.Millisecond
+	// urgentHedgeCount is how many hedges fit before the deadline. The fourth node asked is the
+	// eighth in the list, which is in the third region.
+	urgentHedgeCount = 4
+
+	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
+	urgentStallCount    = 2
+	maxTimeoutDoublings = 2
+	// stallMemory is how long one stall is remembered. Each further stall doubles it.
+	stallMemory = 15 * time.Second
+	// stallBackoff is the longest delay after the first overload stall. It doubles like a timeout.
+	stallBackoff = 500 * time.Millisecond
+)
+
+// timeoutPolicy decides how long a viewer waits for a node. It gives a node up early enough to
+// resume before the viewer's deadline, unless repeated stalls suggest an overloaded cluster, which
+// reconnects would keep overloaded.
+type timeoutPolicy struct {
+	stallTimeout time.Duration // Immutable after construction.
+
+	// hasToken is true while the viewer outranks new ones.
+	hasToken bool
+	// dueAt is when the viewer is owed its next segment or a marker. It is zero from the start, or
+	// a refusal, to the next complete 200 or 204.
+	dueAt time.Time
+	// stallCount outlives a successful resume, until stallsExpireAt.
+	stallCount     int
+	stallsExpireAt time.Time
+}
+
+// recordStall returns the delay before the next attempt.
+func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
+	p.stallCount = min(p.countStalls(now)+1, urgentStallCount+maxTimeoutDoublings+2)
+	p.stallsExpireAt = now.Add(stallMemory << min(p.stallCount-1, maxTimeoutDoublings))
+	if overloadCount := p.countOverloadStalls(now); overloadCount > 0 {
+		return rand.N(stallBackoff << min(overloadCount-1, maxTimeoutDoublings+1))
+	}
+	return 0
+}
+
+func (p *timeoutPolicy) countStalls(now time.Time) int {
+	if now.After(p.stallsExpireAt) {
+		return 0
+	}
+	return p.stallCount
+}
+
+// countOverloadStalls returns the recent stalls that failures of nodes do not explain.
+func (p *timeoutPolicy) countOverloadStalls(now time.Time) int {
+	if !p.hasToken {
+		return p.countStalls(now)
+	}
+	return max(p.countStalls(now)-urgentStallCount, 0)
+}
+
+// isUrgent reports whether the viewer has a deadline that it can still try to meet.
+func (p *timeoutPolicy) isUrgent(now time.Time) bool {
+	return now.Before(p.dueAt) && p.countOverloadStalls(now) == 0
+}
+
+// getSilenceTimeout returns the longest silence that the viewer accepts at now, whatever its deadline.
+func (p *timeoutPolicy) getSilenceTimeout(now time.Time, allowance time.Duration) time.Duration {
+	timeout := (p.stallTimeout + allowance) << min(p.countOverloadStalls(now), maxTimeoutDoublings)
+	if p.countStalls(now) > 0 { // A further resume is only worth its cost if the deadline requires it.
+		return max(timeout, p.dueAt.Add(-api.ResumeReserve).Sub(now))
+	}
+	return timeout
+}
+
+// planPoll returns the longest hold to allow a server, and the timeout for its response headers.
+func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, timeout time.Duration) {
+	var handshakeTime time.Duration
+	if isNewConnection {
+		handshakeTime = handshakeAllowance
+	}
+	timeout = p.getSilenceTimeout(now, handshakeTime)
+	if !p.isUrgent(now) {
+		return api.MaxHoldTime, timeout
+	}
+	remainingTime, roundTripTime := p.dueAt.Sub(now), max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
+	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(minWait, remainingTime-handshakeAllowance), 0)
+	return wait, min(timeout, wait+roundTripTime+handshakeTime)
+}
+
+// beginBody applies the headers of a 200. It returns when to give the body up, or the zero time.
+func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline) time.Time {
+	if p.dueAt.IsZero() || deadline.Body.IsZero() {
+		return time.Time{} // A first segment takes as long as the link needs.
+	}
+	if p.dueAt = deadline.Body; !p.isUrgent(now) {
+		return time.Time{}
+	}
+	return deadline.Abort
+}
+
+// getHedgeDelay returns how long attemptCount lookups stay the only ones, and false for no limit.
+func (p *timeoutPolicy) getHedgeDelay(now time.Time, attemptCount int) (time.Duration, bool) {
+	if p.isUrgent(now) {
+		return min(max((p.dueAt.Sub(now)-minWait)/urgentHedgeCount, minHedgeDelay), maxHedgeDelay), true
+	}
+	if p.hasToken && p.countStalls(now) == 1 {
+		return maxHedgeDelay, true
+	}
+	return maxHedgeDelay << (attemptCount - 1), p.countOverloadStalls(now) == 0
+}

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// FreshnessBound is the promised time from a save to a viewer's last byte or gap marker.
+	FreshnessBound = 6 * time.Second
+	// ResumeReserve is how long before a deadline a viewer gives up its server. It covers a
+	// lookup, a handshake and the start of a replica.
+	ResumeReserve = 900 * time.Millisecond
+	// MaxHoldTime is the longest that a running server takes to send response headers.
+	MaxHoldTime = 2500 * time.Millisecond
+)
+
+// Deadline is the content of HeaderDeadline. A zero field is absent.
+type Deadline struct {
+	// Next and Body are lower bounds of when the following segment, and the response's own, reach
+	// the age of FreshnessBound.
+	Next, Body time.Time
+	// Abort is when the client gives up an incomplete body.
+	Abort time.Time
+}
+
+// FormatDeadline returns the header value for a request that arrived at receivedAt.
+func FormatDeadline(deadline Deadline, receivedAt time.Time) string {
+	buffer := make([]byte, 0, 64)
+	appendTime := func(name string, instant time.Time) {
+		if !instant.IsZero() {
+			buffer = appendField(buffer, name, instant.Sub(receivedAt).Milliseconds())
+		}
+	}
+	appendTime("next", deadline.Next)
+	appendTime("body", deadline.Body)
+	appendTime("abort", deadline.Abort)
+	return string(buffer)
+}
+
+// ParseDeadline parses the header value for a request that was sent at sentAt. Because sentAt
+// precedes the request's arrival, no delay can make the result too late.
+func ParseDeadline(value string, sentAt time.Time) Deadline {
+	parseTime := func(name string) time.Time {
+		if milliseconds, found := parseField(value, name); found {
+			return sentAt.Add(time.Duration(milliseconds) * time.Millisecond)
+		}
+		return time.Time{}
+	}
+	return Deadline{Next: parseTime("next"), Body: parseTime("body"), Abort: parseTime("abort")}
+}
+
+// TransferReport is the content of HeaderTransfer: a client's measurement of its last body. The
+// zero value is absent.
+type TransferReport struct {
+	Time time.Duration
+	Size int
+}
+
+// FormatTransferReport returns the header value of report.
+func FormatTransferReport(report TransferReport) string {
+	buffer := appendField(make([]byte, 0, 48), "time", report.Time.Milliseconds())
+	return string(appendField(buffer, "size", int64(report.Size)))
+}
+
+// ParseTransferReport returns the zero value if value is malformed.
+func ParseTransferReport(value string) TransferReport {
+	milliseconds, hasTime := parseField(value, "time")
+	size, hasSize := parseField(value, "size")
+	if !hasTime || !hasSize || milliseconds < 0 || size <= 0 {
+		return TransferReport{}
+	}
+	return TransferReport{Time: time.Duration(milliseconds) * time.Millisecond, Size: int(size)}
+}
+
+// ParseWait returns the value of HeaderWait, or MaxHoldTime if it is absent or malformed.
+func ParseWait(value string) time.Duration {
+	if milliseconds, isValid := parseInteger(value); isValid && milliseconds >= 0 {
+		return time.Duration(milliseconds) * time.Millisecond
+	}
+	return MaxHoldTime
+}
+
+func appendField(buffer []byte, name string, number int64) []byte {
+	if len(buffer) > 0 {
+		buffer = append(buffer, ", "...)
+	}
+	return strconv.AppendInt(append(append(buffer, name...), '='), min(max(number, math.MinInt32), math.MaxInt32), 10)
+}
+
+// parseField returns the integer member name of an RFC 9651 dictionary.
+func parseField(dictionary, name string) (number int64, found bool) {
+	for member := range strings.SplitSeq(dictionary, ",") {
+		if key, text, _ := strings.Cut(strings.TrimSpace(member), "="); key == name {
+			return parseInteger(text)
+		}
+	}
+	return 0, false
+}
+
+func parseInteger(text string) (number int64, isValid bool) {
+	if text == "" { // Avoids allocating an error for each absent header.
+		return 0, false
+	}
+	number, err := strconv.ParseInt(text, 10, 32)
+	return number, err == nil
+}
