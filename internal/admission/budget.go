@@ -55,6 +55,11 @@ func (b *Budget) GetExcessBps() int64 {
 	return max(b.load.ViewerBps+b.load.CopyBps-b.capacityBps*displacedTotalPercent/100, 0)
 }
 
+// GetReservedShare returns the share of the capacity that viewers and copying have reserved.
+func (b *Budget) GetReservedShare() float64 {
+	return float64(b.load.ViewerBps+b.load.CopyBps) / float64(b.capacityBps)
+}
+
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.
 func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
 	if max(bitrateBps, 1) > b.GetFreeBps(kind) {

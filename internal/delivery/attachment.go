@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // attachment links one session to a slot. It keeps the audience's replica alive, even if the
@@ -25,6 +26,7 @@ func (s *slot) attachSession(now time.Time) attachment {
 	s.sessionCount++
 	s.audience.referenceCount++
 	s.link.observeRequest(now, s.audience.getDeclaredBitrate())
+	s.recordProgress(now)
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
 	}
@@ -74,6 +76,7 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 	if claiming.audience != attached.audience || (isOld && !claiming.spendExtraCredit(now, requested.Duration)) {
 		return false, false
 	}
+	claiming.namesSegments = true
 	isFirst = claiming.highestNumber == 0
 	if isOld {
 		claiming.highestNumber = max(claiming.highestNumber, requested.Number)
@@ -86,8 +89,7 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sent *segment.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	reservedTime := time.Duration(float64(len(sent.Body)) * 8 / float64(max(attached.bitrateBps, 1)) * float64(time.Second))
-	attached.slot.withinRateAt = startedAt.Add(min(reservedTime, sent.Duration))
+	attached.slot.chargeReservation(min(timing.ComputeTransferTime(len(sent.Body), attached.bitrateBps), sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {
 		attached.slot.link.startTransfer(startedAt, len(sent.Body))

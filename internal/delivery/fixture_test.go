@@ -49,8 +49,8 @@ type fixture struct {
 
 type testServer struct {
 	*Service
-	mux     *http.ServeMux
-	copyBps atomic.Int64
+	mux                *http.ServeMux
+	copyBps, repairBps atomic.Int64
 	// isCutOff stops segments and proofs.
 	isCutOff atomic.Bool
 }
@@ -81,7 +81,8 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,
-			GetCopyBps: server.copyBps.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
+			MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

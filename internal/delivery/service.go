@@ -44,6 +44,8 @@ type Options struct {
 	Scheduler *egress.Scheduler
 	// GetCopyBps returns the rate that this server sends to other servers.
 	GetCopyBps func() int64
+	// GetRepairBps returns the rate that other servers need from this one for repair.
+	GetRepairBps func() int64
 	// MaxSlotsPerAddress limits new viewers from one IPv4 address or IPv6 /64. 0 is unlimited,
 	// and loopback is exempt.
 	MaxSlotsPerAddress int
@@ -93,7 +95,8 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { return s.serveReservations(ctx) })
 	group.Go(func() error {
 		for timing.SleepFor(ctx, maintenanceInterval) {
-			s.slots.setCopyBps(s.options.GetCopyBps())
+			copyBps := s.reserveOtherTraffic()
+			s.options.Scheduler.SetLiveBps(copyBps + s.slots.sumDeclaredBps())
 			s.metrics.expiredSlots.Add(float64(s.slots.expireIdle(time.Now())))
 			s.requestMoves(ctx)
 		}
@@ -102,9 +105,18 @@ func (s *Service) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
+// reserveOtherTraffic keeps admission out of the link capacity that copies, window fetches and
+// repair need. It returns the rate of the copies.
+func (s *Service) reserveOtherTraffic() (copyBps int64) {
+	copyBps = s.options.GetCopyBps()
+	backgroundBps := s.options.Scheduler.GetWindowBps() + s.options.GetRepairBps()
+	s.slots.setCopyBps(copyBps + min(backgroundBps, int64(egress.MaxBackgroundShare*float64(s.options.Self.CapacityBps))))
+	return copyBps
+}
+
 // GetLoad returns the admission state.
 func (s *Service) GetLoad() placement.ServerLoad {
-	s.slots.setCopyBps(s.options.GetCopyBps())
+	s.reserveOtherTraffic()
 	return s.slots.getLoad()
 }
 

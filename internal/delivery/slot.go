@@ -6,6 +6,8 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // A slot pays for deliveries beyond one of each segment from a credit that grows by one second
@@ -22,7 +24,8 @@ type audience struct {
 	replica *replica.Replica
 
 	// Guarded by slotTable.mu.
-	load           StreamLoad
+	admittedCount  uint64
+	slots          map[*slot]struct{}
 	referenceCount int // Slots and sessions.
 }
 
@@ -46,6 +49,13 @@ type slot struct {
 
 	// highestNumber is the highest segment of audience.stream whose transfer has been claimed.
 	highestNumber uint64
+	claimedAt     time.Time
+	// receivedNumber is the value of highestNumber at the viewer's latest request.
+	receivedNumber uint64
+	// adequateAt is the latest request before which the link carried the declared bitrate.
+	adequateAt time.Time
+	// namesSegments is true for an HLS player.
+	namesSegments bool
 	// extraCreditAt is the time at which the credit for extra deliveries was 0.
 	extraCreditAt time.Time
 	// withinRateAt is when the reserved bitrate has paid for the last transfer.
@@ -67,8 +77,16 @@ func (s *slot) spendExtraCredit(now time.Time, cost time.Duration) bool {
 	return true
 }
 
+// chargeReservation pays for the claimed segment with reservedTime of the reserved bitrate. It counts
+// from the claim, so the viewer may make up for the time that it waited for this server's link.
+func (s *slot) chargeReservation(reservedTime time.Duration) {
+	paidFrom := timing.GetLater(s.withinRateAt, s.claimedAt.Add(-segment.MaxSaveLead))
+	s.withinRateAt = timing.GetEarlier(paidFrom, s.claimedAt).Add(reservedTime)
+}
+
 // claimSegment reports whether the slot may receive segment number.
 func (s *slot) claimSegment(now time.Time, number uint64) bool {
+	s.claimedAt = now
 	if number > s.highestNumber {
 		s.highestNumber = number
 		return true

@@ -90,7 +90,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer admissionRequest, source *
 	defer t.mu.Unlock()
 	joined := t.audiences[viewer.stream]
 	if joined == nil {
-		joined = &audience{stream: viewer.stream, replica: source}
+		joined = &audience{stream: viewer.stream, replica: source, slots: make(map[*slot]struct{})}
 		t.audiences[viewer.stream] = joined
 	} else {
 		source.ReleaseReference()
@@ -116,9 +116,9 @@ func (t *slotTable) admitViewer(now time.Time, viewer admissionRequest, source *
 	}
 	admitted.audience = joined
 	joined.referenceCount++
-	joined.load.ViewerCount++
+	joined.slots[admitted] = struct{}{}
 	if !viewer.isReservation {
-		joined.load.AdmittedCount++
+		joined.admittedCount++
 	}
 	return admitted.attachSession(now), nil
 }
@@ -194,7 +194,7 @@ func (t *slotTable) removeSlot(removed *slot) {
 }
 
 func (t *slotTable) leaveAudience(leaving *slot) {
-	leaving.audience.load.ViewerCount--
+	delete(leaving.audience.slots, leaving)
 	t.releaseAudience(leaving.audience)
 	leaving.audience = nil
 }
@@ -232,6 +232,17 @@ func (t *slotTable) setCopyBps(copyBps int64) {
 	t.budget.SetCopyBps(copyBps)
 }
 
+// sumDeclaredBps returns the rate of all viewers without the excess of any broadcaster, which gets
+// only the link time that other traffic leaves.
+func (t *slotTable) sumDeclaredBps() (declaredBps int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, watching := range t.audiences {
+		declaredBps += int64(len(watching.slots)) * watching.getDeclaredBitrate()
+	}
+	return declaredBps
+}
+
 func (t *slotTable) startDraining() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -249,7 +260,7 @@ func (t *slotTable) listStreamLoads() map[string]StreamLoad {
 	defer t.mu.Unlock()
 	loads := make(map[string]StreamLoad, len(t.audiences))
 	for stream, watching := range t.audiences {
-		loads[stream] = watching.load
+		loads[stream] = StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
 	}
 	return loads
 }

@@ -34,6 +34,8 @@ type Transfer struct {
 	// PrepareHeaders, unless nil, is called once, just before the headers are sent, with the
 	// latest start of the body. It returns the Deadline of the later chunks.
 	PrepareHeaders func(latestStart time.Time) time.Time
+
+	isContinuation bool
 }
 
 func computeChunkSize(capacityBps int64) int {
@@ -77,7 +79,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {
 		writeDeadline = startedAt.Add(windowWriteTimeout)
-		transfer.Deadline = writeDeadline
+		transfer.Deadline, transfer.isContinuation = writeDeadline, true
 	}
 	if err := controller.SetWriteDeadline(writeDeadline); err != nil && !errors.Is(err, http.ErrNotSupported) {
 		return startedAt, fmt.Errorf("set write deadline: %w", err)

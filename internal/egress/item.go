@@ -35,6 +35,8 @@ type Item[T any] struct {
 	// Deadline is the latest start. At that time a ClassFirst or ClassLive item is granted
 	// whatever the load, and an item of another class expires.
 	Deadline time.Duration
+	// IsContinuation puts the rest of a window body ahead of the bodies that have not begun.
+	IsContinuation bool
 	// Value identifies the item to the caller.
 	Value T
 
@@ -42,12 +44,15 @@ type Item[T any] struct {
 	heapIndex int
 }
 
-// itemHeap implements heap.Interface, ordered by Deadline and then by arrival.
+// itemHeap implements heap.Interface, ordered by IsContinuation, Deadline and arrival.
 type itemHeap[T any] []*Item[T]
 
 func (h itemHeap[T]) Len() int { return len(h) }
 
 func (h itemHeap[T]) Less(i, j int) bool {
+	if h[i].IsContinuation != h[j].IsContinuation {
+		return h[i].IsContinuation
+	}
 	if h[i].Deadline != h[j].Deadline {
 		return h[i].Deadline < h[j].Deadline
 	}

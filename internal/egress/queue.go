@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// journal/egress-scheduler.md and journal/burst-pacing.md explain these values.
+// journal/egress-scheduler.md, burst-pacing.md and background-bandwidth.md explain these values.
 const (
 	// pacingShare is the share of the capacity at which transfers start.
 	pacingShare = 0.98
@@ -29,6 +29,11 @@ const (
 	// segments. It covers one segment for every viewer of a full server (2 s), and the debt
 	// that a burst of first segments may have left.
 	urgentSlack = 2500 * time.Millisecond
+	// Window fetches and repair start without waiting, within the share of the link that live
+	// deliveries and copies do not need. They may save up that share for backgroundBurst.
+	minBackgroundShare = 0.01
+	MaxBackgroundShare = 0.2
+	backgroundBurst    = 2 * time.Second
 	// windowGrantsPerRepair keeps window fetches from starving repair.
 	windowGrantsPerRepair = 3
 )
@@ -45,24 +50,34 @@ type Grant[T any] struct {
 // Queue is the deterministic core of the Scheduler. Times are non-negative offsets from an
 // arbitrary origin, and never decrease. It is not safe for concurrent use.
 type Queue[T any] struct {
+	capacityBps        int64
+	backgroundShare    float64
 	nanosecondsPerByte float64
 	heaps              [classCount]itemHeap[T]
 	itemCount          int
 	nextSequence       uint64
-	// linkReadyAt and firstReadyAt are token buckets, each stored as the time at which it is empty.
-	linkReadyAt      time.Duration
-	firstReadyAt     time.Duration
-	idleAt           time.Duration // The last time at which the Queue was empty.
-	windowGrantCount int           // Since the last repair grant.
+	// Three token buckets, each stored as the time at which it is empty.
+	linkReadyAt       time.Duration
+	firstReadyAt      time.Duration
+	backgroundReadyAt time.Duration
+	idleAt            time.Duration // The last time at which the Queue was empty.
+	windowGrantCount  int           // Since the last repair grant.
 }
 
 // NewQueue returns an empty Queue for a link with a payload capacity of capacityBps.
 func NewQueue[T any](capacityBps int64) *Queue[T] {
 	return &Queue[T]{
 		nanosecondsPerByte: 8 * float64(time.Second) / (float64(capacityBps) * pacingShare),
+		capacityBps:        capacityBps,
+		backgroundShare:    MaxBackgroundShare,
 		linkReadyAt:        -idleBurst,
 		firstReadyAt:       -firstBurst,
 	}
+}
+
+// SetLiveBps records the rate that live deliveries and copies need.
+func (q *Queue[T]) SetLiveBps(liveBps int64) {
+	q.backgroundShare = min(max(pacingShare-float64(liveBps)/float64(q.capacityBps), minBackgroundShare), MaxBackgroundShare)
 }
 
 // Push adds item, whose Count must be positive. Call Pop afterwards.
@@ -109,6 +124,12 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 		q.firstReadyAt += cost * time.Duration(count)
 		return q.grantItem(now, item, count), true
 	}
+	if q.hasBackground() && q.backgroundReadyAt <= now {
+		item := q.heaps[q.chooseBackgroundClass()][0]
+		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / q.backgroundShare)
+		q.backgroundReadyAt = max(q.backgroundReadyAt, now-backgroundBurst) + cost
+		return q.grantItem(now, item, 1), true
+	}
 	if q.linkReadyAt > now {
 		return Grant[T]{}, false
 	}
@@ -121,6 +142,9 @@ func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 	next := q.linkReadyAt
 	if q.hasPriorityFirst(now) {
 		next = min(next, q.firstReadyAt)
+	}
+	if q.hasBackground() {
+		next = min(next, q.backgroundReadyAt)
 	}
 	for _, items := range q.heaps {
 		if len(items) > 0 {
@@ -136,22 +160,28 @@ func (q *Queue[T]) hasPriorityFirst(now time.Duration) bool {
 	return len(q.heaps[ClassFirst]) > 0 && (len(live) == 0 || live[0].Deadline-now > urgentSlack)
 }
 
+func (q *Queue[T]) hasBackground() bool {
+	return len(q.heaps[ClassWindow])+len(q.heaps[ClassRepair]) > 0
+}
+
 // choosePacedClass returns the class that gets the next link time. The Queue must not be empty.
 func (q *Queue[T]) choosePacedClass() Class {
-	switch {
-	case len(q.heaps[ClassLive]) > 0:
-		return ClassLive
-	case len(q.heaps[ClassFirst]) > 0:
-		return ClassFirst
-	case len(q.heaps[ClassCatchUp]) > 0:
-		return ClassCatchUp
-	case len(q.heaps[ClassWindow]) > 0 && (len(q.heaps[ClassRepair]) == 0 || q.windowGrantCount < windowGrantsPerRepair):
+	for _, class := range []Class{ClassLive, ClassFirst, ClassCatchUp} {
+		if len(q.heaps[class]) > 0 {
+			return class
+		}
+	}
+	return q.chooseBackgroundClass()
+}
+
+// chooseBackgroundClass returns ClassWindow or ClassRepair, one of which must have an item.
+func (q *Queue[T]) chooseBackgroundClass() Class {
+	if len(q.heaps[ClassWindow]) > 0 && (len(q.heaps[ClassRepair]) == 0 || q.windowGrantCount < windowGrantsPerRepair) {
 		q.windowGrantCount++
 		return ClassWindow
-	default:
-		q.windowGrantCount = 0
-		return ClassRepair
 	}
+	q.windowGrantCount = 0
+	return ClassRepair
 }
 
 func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[T] {

@@ -40,6 +40,13 @@ func drainQueue(queue *Queue[string], now, tick time.Duration) (time.Duration, [
 	}
 }
 
+// spendBackgroundShare leaves window fetches and repair only spare link time, for over 3 s.
+func spendBackgroundShare(queue *Queue[string]) {
+	queue.SetLiveBps(capacityBps)
+	queue.Push(0, &Item[string]{Class: ClassRepair, Bytes: 100 * segmentBytes, Count: 1, Deadline: farDeadline})
+	popAll(queue, 0)
+}
+
 func TestBurstIsPacedBelowCapacityDespiteLateTimers(t *testing.T) {
 	const linkTime = fullViewerCount * segmentBytes * 8 * time.Microsecond / (capacityBps / 1_000_000)
 	for _, tick := range []time.Duration{0, 2 * time.Millisecond, 80 * time.Millisecond} {
@@ -88,7 +95,7 @@ func TestFirstSegmentFloodDoesNotStarveFullServer(t *testing.T) {
 
 func TestClassesAndDeadlinesOrderGrants(t *testing.T) {
 	queue := NewQueue[string](capacityBps)
-	queue.ChargeBytes(0, 100*segmentBytes)
+	spendBackgroundShare(queue)
 	repair := pushBatch(queue, 0, ClassRepair, 1, farDeadline)
 	window := pushBatch(queue, 0, ClassWindow, 4, farDeadline)
 	late := pushBatch(queue, 0, ClassLive, 1, 5*time.Second)
@@ -106,6 +113,7 @@ func TestClassesAndDeadlinesOrderGrants(t *testing.T) {
 
 func TestDeadlineStartsLiveAndExpiresWindow(t *testing.T) {
 	queue := NewQueue[string](capacityBps)
+	spendBackgroundShare(queue)
 	queue.ChargeBytes(0, 10_000*segmentBytes)
 	pushBatch(queue, 0, ClassLive, 1, time.Second)
 	pushBatch(queue, 0, ClassWindow, 1, time.Second)
@@ -123,5 +131,34 @@ func BenchmarkQueue(b *testing.B) {
 		item.Count, item.Deadline = 1, now+time.Second
 		queue.Push(now, item)
 		queue.Pop(now)
+	}
+}
+
+func TestBackgroundGetsTheUnreservedShareDuringLiveBursts(t *testing.T) {
+	const segmentDuration, duration, linkCount = 2 * time.Second, time.Minute, 60 * capacityBps / 8 / segmentBytes
+	queue := NewQueue[string](capacityBps)
+	queue.SetLiveBps(capacityBps * 88 / 100)
+	pushBatch(queue, 0, ClassWindow, linkCount, farDeadline)
+	pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)
+	var counts [classCount]int
+	var grantedAt time.Duration
+	for now := time.Duration(0); now < duration; now += 2 * time.Millisecond {
+		if now%segmentDuration == 0 {
+			pushBatch(queue, now, ClassLive, fullViewerCount, now+2500*time.Millisecond)
+		}
+		for _, grant := range popAll(queue, now) {
+			if counts[grant.Item.Class] += grant.Count; grant.Item.Class == ClassWindow {
+				grantedAt = now
+			}
+			if grant.Overdue {
+				t.Fatalf("%d live deliveries were overdue at %v", grant.Count, now)
+			}
+		}
+		if now-grantedAt > 20*time.Millisecond {
+			t.Fatalf("no window fetch started from %v to %v", grantedAt, now)
+		}
+	}
+	if counts[ClassWindow] < linkCount*7/100 || counts[ClassRepair] < linkCount*2/100 {
+		t.Errorf("grants by class = %v, expected 7%% and 2%% of %d for fetches and repair", counts, linkCount)
 	}
 }

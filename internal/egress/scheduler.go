@@ -44,10 +44,11 @@ type Scheduler struct {
 	metrics   *metrics
 	waiters   sync.Pool
 
-	mu       sync.Mutex // Guards the fields below.
-	queue    *Queue[chan error]
-	timer    *time.Timer
-	timerDue time.Duration // 0 while the timer is not armed.
+	mu         sync.Mutex // Guards the fields below.
+	queue      *Queue[chan error]
+	windowRate decayingRate
+	timer      *time.Timer
+	timerDue   time.Duration // 0 while the timer is not armed.
 }
 
 // waiter is one blocked transfer. Its Value has capacity 1 and receives the outcome.
@@ -56,11 +57,12 @@ type waiter = Item[chan error]
 // New returns a Scheduler with an idle link.
 func New(options Options) *Scheduler {
 	scheduler := &Scheduler{
-		fairShare: options.FairShare,
-		chunkSize: computeChunkSize(options.CapacityBps),
-		origin:    time.Now(),
-		queue:     NewQueue[chan error](options.CapacityBps),
-		waiters:   sync.Pool{New: func() any { return &waiter{Value: make(chan error, 1)} }},
+		fairShare:  options.FairShare,
+		chunkSize:  computeChunkSize(options.CapacityBps),
+		origin:     time.Now(),
+		queue:      NewQueue[chan error](options.CapacityBps),
+		windowRate: decayingRate{maxBps: maxWindowShare * float64(options.CapacityBps)},
+		waiters:    sync.Pool{New: func() any { return &waiter{Value: make(chan error, 1)} }},
 	}
 	scheduler.metrics = newMetrics(options.Metrics, scheduler.countWaiters)
 	return scheduler
@@ -72,6 +74,14 @@ func (s *Scheduler) ChargeBytes(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue.ChargeBytes(time.Since(s.origin), bytes)
+}
+
+// SetLiveBps records the rate that live deliveries and copies need. Window fetches and repair get
+// the rest of the link without waiting for a live burst.
+func (s *Scheduler) SetLiveBps(liveBps int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.SetLiveBps(liveBps)
 }
 
 // AcquireGrant blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
@@ -94,6 +104,7 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	item := s.waiters.Get().(*waiter)
 	defer s.waiters.Put(item)
 	item.Class, item.Bytes, item.Count, item.Deadline = transfer.Class, bytes, 1, transfer.Deadline.Sub(s.origin)
+	item.IsContinuation = transfer.isContinuation
 	enqueuedAt, isWaiting := s.enqueueWaiter(item)
 	var flushTimer *time.Timer
 	var flushTimeout <-chan time.Time
@@ -130,6 +141,9 @@ func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bo
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now = time.Since(s.origin)
+	if item.Class == ClassWindow {
+		s.windowRate.addBytes(now, item.Bytes)
+	}
 	if item.Class >= ClassWindow && s.queue.CountItems(item.Class) >= maxBackgroundItems {
 		s.metrics.classes[item.Class].overdueCount.Inc()
 		item.Count = 0

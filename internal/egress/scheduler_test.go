@@ -52,7 +52,10 @@ func TestHeadersAreFlushedWhileBodyWaits(t *testing.T) {
 func TestBusyLinkRefusesWindowFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, startedAt := New(Options{CapacityBps: slowLinkBps}), time.Now()
-		scheduler.ChargeBytes(2_000_000)
+		// This transfer uses up the background share and the link.
+		if err := scheduler.AcquireGrant(t.Context(), ClassWindow, 2_000_000, startedAt); err != nil {
+			t.Fatal(err)
+		}
 		results := make(chan error)
 		for range maxBackgroundItems + 1 {
 			go func() { results <- scheduler.AcquireGrant(t.Context(), ClassWindow, 1, startedAt.Add(time.Second)) }()
@@ -75,6 +78,28 @@ func TestFlushedResponseIsNeverSilentForLong(t *testing.T) {
 		_, err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, []byte("body"))
 		if actual := time.Since(startedAt); err != nil || actual != maxSilence {
 			t.Errorf("body after %v with error %v, expected it after %v", actual, err, maxSilence)
+		}
+	})
+}
+
+func TestWindowBodyIsCompletedBeforeLaterOnesBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(Options{CapacityBps: slowLinkBps})
+		results := make(chan error)
+		const fetchCount = 40 // The link needs 10 s for them.
+		for range fetchCount {
+			go func() {
+				results <- scheduler.WriteBody(t.Context(), httptest.NewRecorder(), ClassWindow, make([]byte, 4*minChunkSize), time.Now().Add(4*time.Second))
+			}()
+			time.Sleep(10 * time.Millisecond)
+		}
+		for range fetchCount {
+			if err := <-results; err != nil && !errors.Is(err, ErrLinkBusy) {
+				t.Errorf("error = %v, expected a complete body or ErrLinkBusy", err)
+			}
+		}
+		if actual, expected := scheduler.GetWindowBps(), int64(slowLinkBps/10); actual < expected/2 || actual > expected {
+			t.Errorf("GetWindowBps() = %d, expected at most and about %d", actual, expected)
 		}
 	})
 }

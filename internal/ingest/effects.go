@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -18,6 +19,8 @@ import (
 
 const (
 	metadataTimeout = 3 * time.Second
+	// repairGrantTimeout is below the silence after which the requester asks another source.
+	repairGrantTimeout = 2300 * time.Millisecond
 	// maxStoredSends bounds the segments that wait to be read from disk and sent.
 	maxStoredSends = 512
 )
@@ -64,7 +67,7 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 	s.tasks.Go(func() {
 		defer s.storedSends.Release(1)
 		if fetched := message.GetFetched(); fetched != nil {
-			if !s.budget.acquireRepair(s.lifetime, int(fetched.Segment.Size)) {
+			if s.options.Egress.AcquireGrant(s.lifetime, egress.ClassRepair, int(fetched.Segment.Size), time.Now().Add(repairGrantTimeout)) != nil {
 				fetched.Segment = nil // The requester tries another source, or this one later.
 				s.sendMessage(to, message, nil)
 				return
@@ -129,6 +132,14 @@ func (e effects) SwapRecord(record metadata.StreamRecord) {
 		s.useNode(func(node *ownership.Node, now time.Time) {
 			node.HandleSwapResult(now, record.Stream, current, swapped, err)
 		})
+	})
+}
+
+func (e effects) ConfirmDelivery(location cluster.StreamLocation, number uint64) {
+	s := e.service
+	s.tasks.Go(func() {
+		s.options.Origin.WaitForDelivery(s.lifetime, location, number)
+		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleDelivery(now, location.Stream, number) })
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/segmentlog"
 	"bitlark.example/bitlark/internal/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -140,6 +142,8 @@ func (m *fakeMetadata) LocateStream(_ context.Context, stream string) (cluster.S
 
 // fakeOrigin keeps the newest segment and proof.
 type fakeOrigin struct {
+	confirmationTime atomic.Int64
+
 	mu     sync.Mutex
 	newest segment.Info
 	proof  segment.Proof
@@ -155,6 +159,10 @@ func (o *fakeOrigin) PublishProof(_ cluster.StreamLocation, proof segment.Proof)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.proof = proof
+}
+
+func (o *fakeOrigin) WaitForDelivery(ctx context.Context, _ cluster.StreamLocation, _ uint64) {
+	timing.SleepFor(ctx, time.Duration(o.confirmationTime.Load()))
 }
 
 func (o *fakeOrigin) WithdrawOrigin(stream string) {

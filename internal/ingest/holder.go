@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -121,8 +122,7 @@ func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadReq
 	switch size := int(response.Segment.GetSize()); {
 	case size == 0:
 	case request.LowPriority:
-		class, deadline := s.budget.classifyFetch(size, time.Now().Add(readTimeout))
-		if err := s.options.Egress.AcquireGrant(ctx, class, size, deadline); err != nil {
+		if err := s.options.Egress.AcquireGrant(ctx, egress.ClassWindow, size, time.Now().Add(readTimeout)); err != nil {
 			return nil, err
 		}
 	default:

@@ -134,8 +134,7 @@ func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, 
 	api.SetSegmentHeaders(header, saved.Info)
 	header.Set("Cache-Control", "public, max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
-	class, deadline := s.budget.classifyFetch(len(saved.Body), deadline)
-	err := s.options.Egress.WriteBody(ctx, writer, class, saved.Body, deadline)
+	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
 		return nil // Any other error means that the response has begun and the client has left.
 	}

@@ -39,6 +39,13 @@ type Locator interface {
 	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
 }
 
+// Origin is the root of each stream's tree of replicas.
+type Origin interface {
+	ownership.Origin
+	// WaitForDelivery returns once viewers have segment number, or after a bounded time.
+	WaitForDelivery(ctx context.Context, location cluster.StreamLocation, number uint64)
+}
+
 // Egress schedules the outgoing payload of the server.
 type Egress interface {
 	ChargeBytes(bytes int)
@@ -52,7 +59,7 @@ type Options struct {
 	Network         *peer.Network
 	Metadata        Metadata
 	Log             *segmentlog.Log
-	Origin          ownership.Origin
+	Origin          Origin
 	Egress          Egress
 	Locator         Locator
 	MaxSegmentBytes int
@@ -74,7 +81,6 @@ type Service struct {
 	rpcServer               *grpc.Server
 	rpcListener             net.Listener
 
-	budget        *linkBudget
 	storedSends   *semaphore.Weighted
 	windowFetches *sharedSegments
 	recordLookups *semaphore.Weighted
@@ -92,7 +98,6 @@ func New(options Options) (*Service, error) {
 	s := &Service{
 		options:       options,
 		routes:        newRouteCache(),
-		budget:        newLinkBudget(options.Egress, options.Self.CapacityBps),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		windowFetches: newSharedSegments(options.MaxSegmentBytes),
 		recordLookups: semaphore.NewWeighted(maxRecordLookups),
@@ -148,9 +153,14 @@ func (s *Service) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// GetCopyBps returns the sum of the declared bitrates that this server sends to backups, plus the
-// guaranteed rates of repair and window fetches while they are in use.
-func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps + s.budget.getReservedBps() }
+// GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
+func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps }
+
+// GetRepairBps returns the rate that other servers need from this one to complete their repairs in time.
+func (s *Service) GetRepairBps() (repairBps int64) {
+	s.useNode(func(node *ownership.Node, now time.Time) { repairBps = node.GetRepairBps(now) })
+	return repairBps
+}
 
 func (s *Service) getSummary() (summary ownership.Summary) {
 	s.useNode(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })

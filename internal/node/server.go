@@ -73,6 +73,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	directoryAgent := agent.New(agent.Options{Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
+		WaitForViewers: func(ctx context.Context, stream string, number uint64) {
+			s.delivery.WaitForViewers(ctx, stream, number)
+		},
 		ChargeEgress: scheduler.ChargeBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
@@ -87,6 +90,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
+		GetRepairBps:       s.ingest.GetRepairBps,
 		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})

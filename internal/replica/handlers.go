@@ -59,6 +59,10 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {
 			h.answerFetch(from, stream, kind.FetchNumber, nil)
 		}
+	case *replicapb.Control_DeliveryQueryNumber:
+		h.updateReplica(stream, func(r *Replica) { r.handleDeliveryQuery(from, kind.DeliveryQueryNumber) })
+	case *replicapb.Control_DeliveredNumber:
+		h.updateReplica(stream, func(r *Replica) { r.recordDelivery(from, kind.DeliveredNumber) })
 	case *replicapb.Control_FetchFailedNumber:
 		h.updateReplica(stream, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
 	}

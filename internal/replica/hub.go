@@ -51,11 +51,13 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
+	// WaitForViewers returns once no viewer of this server still waits for segment number.
+	WaitForViewers func(ctx context.Context, stream string, number uint64)
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
-// Hub holds the replicas of one server. Only Run, AcquireReplica and Replica.FetchSegment block.
+// Hub holds the replicas of one server. Only its methods with a context block.
 type Hub struct {
 	options          Options
 	metrics          metrics

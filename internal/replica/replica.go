@@ -72,6 +72,8 @@ type Replica struct {
 	statusSentAt time.Time
 	copyBps      int64 // This replica's share of Hub.copyBps.
 	fetches      map[uint64]*fetch
+
+	deliveryQueries []*deliveryQuery
 }
 
 func newReplica(hub *Hub, stream string) *Replica {

@@ -1251,9 +1251,11 @@ func (x *TailReport) GetNewest() *Segment {
 
 // Fetch asks for a copy of one entry, for repair.
 type Fetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The rate at which the sender needs all of its repairs from the receiver.
+	NeededBps     int64 `protobuf:"varint,10,opt,name=needed_bps,json=neededBps,proto3" json:"needed_bps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1300,13 @@ func (x *Fetch) GetEpoch() uint64 {
 func (x *Fetch) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Fetch) GetNeededBps() int64 {
+	if x != nil {
+		return x.NeededBps
 	}
 	return 0
 }
@@ -1466,10 +1475,13 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1f\n" +
 	"\vhas_entries\x18\x03 \x01(\bR\n" +
 	"hasEntries\x12/\n" +
-	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"5\n" +
+	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"T\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x9a\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"needed_bps\x18\n" +
+	" \x01(\x03R\tneededBps\"\x9a\x01\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +

@@ -35,6 +35,8 @@ type Effects interface {
 	// SwapRecord starts a compare-and-swap on record.Revision. Exactly one Node.HandleSwapResult
 	// follows.
 	SwapRecord(record metadata.StreamRecord)
+	// ConfirmDelivery asks whether viewers have segment number. At most one Node.HandleDelivery follows.
+	ConfirmDelivery(location cluster.StreamLocation, number uint64)
 	// ReportEpoch reports that this server has swapped record, for logs and metrics.
 	ReportEpoch(record metadata.StreamRecord, reason Reason)
 }

@@ -19,6 +19,7 @@ type peer struct {
 	answeredPingAt time.Time
 	roundTrip      decayingMax
 	fetchedAt      time.Time // The last answer to a repair fetch.
+	repairRates    repairRates
 	disconnected   bool
 }
 

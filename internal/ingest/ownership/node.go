@@ -101,6 +101,7 @@ func (n *Node) HandleTick(now time.Time) {
 		}
 		return idle
 	})
+	n.updateRepairRates()
 	n.sendPings()
 	n.endEvent(nil)
 }

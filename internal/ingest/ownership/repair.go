@@ -23,6 +23,7 @@ type repair struct {
 	// sourceIndex selects the partner or a former holder. It advances when the source fails.
 	sourceIndex  int
 	failureCount int // Consecutive failures.
+	startedAt    time.Time
 	pausedUntil  time.Time
 }
 
@@ -64,6 +65,7 @@ func (s *stream) advanceRepair() {
 	}
 	if r.outdated {
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
+		r.startedAt = n.now
 		slices.Reverse(r.queue)
 	}
 	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && n.fetchCount < maxFetchesPerNode &&
@@ -76,7 +78,8 @@ func (s *stream) advanceRepair() {
 		source := s.getRepairSource()
 		r.fetches = append(r.fetches, fetch{key, source, n.now})
 		n.fetchCount++
-		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: &ingestpb.Fetch{Epoch: key.epoch, Number: key.number}}}, nil)
+		request := &ingestpb.Fetch{Epoch: key.epoch, Number: key.number, NeededBps: n.openPeer(source).repairRates.neededBps}
+		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
 }
 
@@ -119,6 +122,8 @@ func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 		s.sendMessage(from, message, nil)
 		return
 	}
+	rates := &s.node.openPeer(from).repairRates
+	rates.requestedBps, rates.requestedAt = request.NeededBps, now
 	stored := s.window.entries[key]
 	answer.Segment = ingestpb.EncodeSegment(stored.SegmentRecord)
 	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(retention)

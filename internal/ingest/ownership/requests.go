@@ -128,7 +128,8 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	if problem := s.checkUpload(&request.Request); problem != nil {
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() {
+	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() &&
+		s.reserveDelivery(&request.Request) {
 		s.paidUntil = s.chargeUpload(&request.Request)
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()

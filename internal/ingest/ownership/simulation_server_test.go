@@ -247,3 +247,5 @@ func (s *server) PublishProof(_ cluster.StreamLocation, proof segment.Proof) {
 }
 
 func (s *server) WithdrawOrigin(string) {}
+
+func (s *server) ConfirmDelivery(cluster.StreamLocation, uint64) {}

@@ -39,6 +39,7 @@ type stream struct {
 	lastUploadAt time.Time
 	// paidUntil is the time at which the declared bitrate has paid for all accepted bytes.
 	paidUntil time.Time
+	pacing    savePacing
 
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend  *unsavedSegment

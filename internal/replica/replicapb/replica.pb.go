@@ -105,6 +105,8 @@ type Control struct {
 	//	*Control_ProbeReply
 	//	*Control_FetchNumber
 	//	*Control_FetchFailedNumber
+	//	*Control_DeliveryQueryNumber
+	//	*Control_DeliveredNumber
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -226,6 +228,24 @@ func (x *Control) GetFetchFailedNumber() uint64 {
 	return 0
 }
 
+func (x *Control) GetDeliveryQueryNumber() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_DeliveryQueryNumber); ok {
+			return x.DeliveryQueryNumber
+		}
+	}
+	return 0
+}
+
+func (x *Control) GetDeliveredNumber() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_DeliveredNumber); ok {
+			return x.DeliveredNumber
+		}
+	}
+	return 0
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -267,6 +287,16 @@ type Control_FetchFailedNumber struct {
 	FetchFailedNumber uint64 `protobuf:"varint,9,opt,name=fetch_failed_number,json=fetchFailedNumber,proto3,oneof"`
 }
 
+type Control_DeliveryQueryNumber struct {
+	// Source to subscriber, and owner to backup: asks for a delivered_number once no viewer of the
+	// receiver or of its subscribers still waits for this segment.
+	DeliveryQueryNumber uint64 `protobuf:"varint,20,opt,name=delivery_query_number,json=deliveryQueryNumber,proto3,oneof"`
+}
+
+type Control_DeliveredNumber struct {
+	DeliveredNumber uint64 `protobuf:"varint,21,opt,name=delivered_number,json=deliveredNumber,proto3,oneof"`
+}
+
 func (*Control_SubscribeAfter) isControl_Kind() {}
 
 func (*Control_Unsubscribe) isControl_Kind() {}
@@ -282,6 +312,10 @@ func (*Control_ProbeReply) isControl_Kind() {}
 func (*Control_FetchNumber) isControl_Kind() {}
 
 func (*Control_FetchFailedNumber) isControl_Kind() {}
+
+func (*Control_DeliveryQueryNumber) isControl_Kind() {}
+
+func (*Control_DeliveredNumber) isControl_Kind() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +646,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
-	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xf0\x02\n" +
+	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xd3\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -623,7 +657,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vprobe_reply\x18\a \x01(\v2\x17.bitlark.replica.StatusH\x00R\n" +
 	"probeReply\x12#\n" +
 	"\ffetch_number\x18\b \x01(\x04H\x00R\vfetchNumber\x120\n" +
-	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumberB\x06\n" +
+	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumber\x124\n" +
+	"\x15delivery_query_number\x18\x14 \x01(\x04H\x00R\x13deliveryQueryNumber\x12+\n" +
+	"\x10delivered_number\x18\x15 \x01(\x04H\x00R\x0fdeliveredNumberB\x06\n" +
 	"\x04kind\"d\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
@@ -701,6 +737,8 @@ func file_internal_replica_replicapb_replica_proto_init() {
 		(*Control_ProbeReply)(nil),
 		(*Control_FetchNumber)(nil),
 		(*Control_FetchFailedNumber)(nil),
+		(*Control_DeliveryQueryNumber)(nil),
+		(*Control_DeliveredNumber)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,60 @@
+package delivery
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// measureWait returns how long server a takes to confirm the delivery of segment number.
+func (f *fixture) measureWait(number uint64) time.Duration {
+	startedAt := time.Now()
+	f.servers["a"].WaitForViewers(f.t.Context(), testStream, number)
+	return time.Since(startedAt)
+}
+
+func TestDeliveryIsConfirmedByTheNextRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		if actual := f.measureWait(1); actual != 0 {
+			t.Fatalf("confirmation without viewers took %v, expected 0", actual)
+		}
+		link := f.joinViewers("a", 1)[0]
+		const transferTime = 1600 * time.Millisecond // A link of 1.25 times the bitrate.
+		polled := make(chan reply)
+		time.AfterFunc(transferTime, func() { polled <- f.sendRequest("GET", link) })
+		if actual := f.measureWait(1); actual < transferTime || actual > transferTime+pollInterval {
+			t.Errorf("confirmation took %v, expected the transfer time %v", actual, transferTime)
+		}
+		<-polled
+	})
+}
+
+func TestSilentAndSlowViewersDoNotDelayConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		link := f.joinViewers("a", 1)[0]
+		const adequateTime = segmentDuration + adequateTolerance
+		if actual := f.measureWait(1); actual < adequateTime || actual > adequateTime+pollInterval {
+			t.Errorf("confirmation with a silent viewer took %v, expected %v", actual, adequateTime)
+		}
+		time.Sleep(time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(link, 2, "")
+		if actual := f.measureWait(2); actual != 0 {
+			t.Errorf("confirmation with a viewer below the bitrate took %v, expected 0", actual)
+		}
+	})
+}
+
+func TestRepairRateIsReservedUpToTheBackgroundShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newFixture(t, 0).servers["a"]
+		for repairPercent, expectedPercent := range map[int64]int64{0: 97, 8: 89, 50: 77} {
+			server.repairBps.Store(testCapacityBps * repairPercent / 100)
+			if actual, expected := server.GetLoad().DisplacedFreeBps, testCapacityBps*expectedPercent/100; actual != expected {
+				t.Errorf("repair at %d%%: DisplacedFreeBps = %d, expected %d", repairPercent, actual, expected)
+			}
+		}
+	})
+}

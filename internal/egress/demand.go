@@ -1,0 +1,37 @@
+package egress
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// maxWindowShare bounds what window fetches, which need no credentials, take from admission.
+	maxWindowShare = 0.1
+	// windowRateDecayTime is the time constant of the average rate of window fetches.
+	windowRateDecayTime = 10 * time.Second
+)
+
+// decayingRate is an exponential moving average of a rate, with an upper limit.
+type decayingRate struct {
+	maxBps    float64
+	rateBps   float64
+	updatedAt time.Duration
+}
+
+func (d *decayingRate) getBps(now time.Duration) float64 {
+	return d.rateBps * math.Exp(-(now-d.updatedAt).Seconds()/windowRateDecayTime.Seconds())
+}
+
+func (d *decayingRate) addBytes(now time.Duration, bytes int) {
+	d.rateBps = min(d.getBps(now)+8*float64(bytes)/windowRateDecayTime.Seconds(), d.maxBps)
+	d.updatedAt = now
+}
+
+// GetWindowBps returns the recent rate of ClassWindow requests, granted or not. Admission keeps
+// that much of the link free.
+func (s *Scheduler) GetWindowBps() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int64(s.windowRate.getBps(time.Since(s.origin)))
+}

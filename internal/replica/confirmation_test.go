@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+func TestDeliveryIsConfirmedByTheWholeTree(t *testing.T) {
+	const viewerDelay, maxRoundTrips = 2 * time.Second, 500 * time.Millisecond
+	for _, testCase := range []struct {
+		name, slowServer, killedServer string
+		expected                       time.Duration
+	}{
+		{name: "no viewer waits"},
+		{name: "viewer of the owner", slowServer: "owner", expected: viewerDelay},
+		{name: "viewer two hops below the owner", slowServer: "b", expected: viewerDelay},
+		{name: "viewer below the backup", slowServer: "c", expected: viewerDelay},
+		{name: "server fails during the query", slowServer: "b", killedServer: "b", expected: deliveryTimeout},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runClusterTest(t, func(t *testing.T, c *testCluster) {
+				c.startReplica("a", "owner")
+				c.startReplica("b", "a")
+				c.startReplica("c", "backup")
+				time.Sleep(segmentDuration)
+				c.updateState(func() {
+					c.viewerDelays = map[cluster.NodeID]time.Duration{cluster.NodeID(testCase.slowServer): viewerDelay}
+				})
+				if testCase.killedServer != "" {
+					time.AfterFunc(time.Second, func() { c.killServer(cluster.NodeID(testCase.killedServer)) })
+				}
+				startedAt := time.Now()
+				c.hubs["owner"].WaitForDelivery(t.Context(), c.getLocation(), 2)
+				if actual := time.Since(startedAt); actual < testCase.expected || actual > testCase.expected+maxRoundTrips {
+					t.Errorf("confirmation took %v, expected %v and a few round trips", actual, testCase.expected)
+				}
+			})
+		})
+	}
+}
