@@ -71,7 +71,7 @@ func (v *Viewer) buildLiveURL(scheme, host string) *url.URL {
 // newPollRequest returns a request whose response headers are due after wait.
 func (v *Viewer) newPollRequest(ctx context.Context, target *url.URL, wait time.Duration) *http.Request {
 	request := newRequest(ctx, http.MethodGet, target)
-	if wait < api.MaxHoldTime {
+	if isReturning := v.slotURL != nil && v.timeouts.dueAt.IsZero(); isReturning || wait < api.MaxHoldTime {
 		request.Header[api.HeaderWait] = []string{strconv.FormatInt(wait.Milliseconds(), 10)}
 	}
 	if v.lastTransfer.Size > 0 {

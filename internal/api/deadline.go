@@ -2,6 +2,7 @@ package api
 
 import (
 	"math"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -65,23 +66,29 @@ func FormatTransferReport(report TransferReport) string {
 	return string(appendField(buffer, "size", int64(report.Size)))
 }
 
-// ParseTransferReport returns the zero value if value is malformed.
-func ParseTransferReport(value string) TransferReport {
-	milliseconds, hasTime := parseField(value, "time")
-	size, hasSize := parseField(value, "size")
-	if !hasTime || !hasSize || milliseconds < 0 || size <= 0 {
-		return TransferReport{}
-	}
-	return TransferReport{Time: time.Duration(milliseconds) * time.Millisecond, Size: int(size)}
+// ViewerHints is the content of the optional headers of a live request.
+type ViewerHints struct {
+	// Wait is the client's limit on the time to the response headers, if HasWait is true.
+	Wait     time.Duration
+	HasWait  bool
+	Transfer TransferReport
 }
 
-// ParseWait returns the value of HeaderWait, or MaxHoldTime if it is absent or malformed.
-func ParseWait(value string) time.Duration {
-	if milliseconds, isValid := parseInteger(value); isValid && milliseconds >= 0 {
-		return time.Duration(milliseconds) * time.Millisecond
+// ParseViewerHints ignores a malformed header.
+func ParseViewerHints(header http.Header) (hints ViewerHints) {
+	if milliseconds, isValid := parseInteger(header.Get(HeaderWait)); isValid && milliseconds >= 0 {
+		hints.Wait, hints.HasWait = time.Duration(milliseconds)*time.Millisecond, true
 	}
-	return MaxHoldTime
+	report := header.Get(HeaderTransfer)
+	milliseconds, hasTime := parseField(report, "time")
+	if size, hasSize := parseField(report, "size"); hasTime && hasSize && milliseconds >= 0 && size > 0 {
+		hints.Transfer = TransferReport{Time: time.Duration(milliseconds) * time.Millisecond, Size: int(size)}
+	}
+	return hints
 }
+
+// FollowsDeadlines reports whether the client has shown that it acts on HeaderDeadline.
+func (h ViewerHints) FollowsDeadlines() bool { return h.HasWait || h.Transfer.Size > 0 }
 
 func appendField(buffer []byte, name string, number int64) []byte {
 	if len(buffer) > 0 {

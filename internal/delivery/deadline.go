@@ -1,10 +1,13 @@
 package delivery
 
 import (
+	"context"
 	"net/http"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -12,7 +15,48 @@ import (
 // limitWait returns the instant that is limit after the request, or the end of the client's own
 // limit if that is earlier.
 func (s *Session) limitWait(limit time.Duration) time.Time {
-	return s.receivedAt.Add(min(limit, s.maxWait))
+	if s.hints.HasWait {
+		limit = min(limit, s.hints.Wait)
+	}
+	return s.receivedAt.Add(limit)
+}
+
+// attachDeadlines makes transfer announce its deadlines. They depend on when it leaves the egress queue.
+func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent *segment.Segment, transfer *egress.Transfer) {
+	isJoin, chunkDeadline := transfer.Class == egress.ClassFirst, transfer.Deadline
+	transfer.PrepareHeaders = func(latestStart time.Time) time.Time {
+		var deadline api.Deadline
+		if !isJoin {
+			deadline, chunkDeadline = planBody(sent, &s.link, latestStart)
+		}
+		s.setDeadlineHeader(header, sent.Number, deadline)
+		if !s.hints.FollowsDeadlines() {
+			s.watchBody(ctx, len(sent.Body), deadline)
+		}
+		return chunkDeadline
+	}
+}
+
+// watchBody does for a stock client what others do themselves, as far as the kernel can see the
+// link: it tells a slow link from a pause, and ends a body that cannot be in time, so that the
+// client resumes. A body on an unmeasured link is a first segment, and may take longer.
+func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline) {
+	startedAt, slots, watched := time.Now(), s.service.slots, s.slot
+	delay, canAbort := slowTransferTime, !deadline.Abort.IsZero() && s.link.transferTime != 0
+	if canAbort {
+		delay = min(delay, deadline.Abort.Sub(startedAt))
+	}
+	httpserver.WatchProgress(ctx, size, delay, func(receivedBytes int) (isAborted bool) {
+		now := time.Now()
+		transferTime := time.Duration(min(float64(now.Sub(startedAt))*float64(size)/float64(max(receivedBytes, 1)), float64(time.Hour)))
+		isAborted = canAbort && !now.Before(deadline.Abort) && startedAt.Add(transferTime).After(deadline.Body)
+		slots.updateLink(watched, func(link *linkEstimate) {
+			if link.hasBacklog = true; isAborted {
+				*link = newLinkEstimate(now, transferTime, size)
+			}
+		})
+		return isAborted
+	})
 }
 
 // setDeadlineHeader completes deadline for a viewer whose number is after once it has this response.

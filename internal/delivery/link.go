@@ -3,7 +3,6 @@ package delivery
 import (
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -39,6 +38,8 @@ type linkEstimate struct {
 
 	pendingSince time.Time // The start of the transfer that no request has followed yet.
 	pendingSize  int
+	// hasBacklog is true if the kernel still had bytes of that transfer after slowTransferTime.
+	hasBacklog bool
 }
 
 // newLinkEstimate returns the estimate for a sample that is known to include no pause.
@@ -75,7 +76,7 @@ func (e *linkEstimate) startTransfer(startedAt time.Time, size int) {
 
 func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
 
-// observeRequest takes a sample if a transfer is pending. A slow sample is taken for a pause if it
+// observeRequest takes a sample if a transfer is pending. Without a backlog, a slow sample is taken for a pause if it
 // follows a fast one, or if it is the first and would lead to a refusal or implies a rate far below
 // bitrateBps.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
@@ -91,7 +92,7 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.transferTime == 0 {
 		isPlausible = linkShare >= minLinkShare && transferTime <= deliveryBudget
 	}
-	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isPlausible && transferTime >= slowTransferTime}
+	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: (isPlausible || e.hasBacklog) && transferTime >= slowTransferTime}
 }
 
 // predictTransferTime returns the expected time for a segment of size bytes.
@@ -113,11 +114,11 @@ func (e *linkEstimate) isAdequate(sample *segment.Segment) bool {
 
 // applyTransferReport combines the client's measurement with the server's. The first includes
 // the server's waits between chunks, and the second the client's pause, so the shorter is better.
-func (s *Session) applyTransferReport(report api.TransferReport, after uint64) {
+func (s *Session) applyTransferReport(after uint64) {
+	report := s.hints.Transfer
 	if report.Size == 0 {
 		return
 	}
-	s.followsDeadlines = true
 	transferTime := report.Time + defaultTransferTime // The report excludes a round trip.
 	if isMeasured := s.hasSlot && s.link.transferTime != 0 && after >= s.highestNumber; isMeasured {
 		if s.link.sampleSize != report.Size || s.link.transferTime < min(transferTime, slowTransferTime) {
@@ -126,7 +127,11 @@ func (s *Session) applyTransferReport(report api.TransferReport, after uint64) {
 		transferTime = min(transferTime, s.link.transferTime)
 	}
 	s.link = newLinkEstimate(s.receivedAt, transferTime, report.Size)
-	s.service.slots.mu.Lock()
-	defer s.service.slots.mu.Unlock()
-	s.slot.link = s.link
+	s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
+}
+
+func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	update(&updated.link)
 }

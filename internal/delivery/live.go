@@ -107,7 +107,7 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 // serveLive returns an error only if it has sent nothing.
 func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, query *liveQuery) error {
 	session := s.newSession(query.SessionRequest)
-	session.maxWait = api.ParseWait(request.Header.Get(api.HeaderWait))
+	session.hints = api.ParseViewerHints(request.Header)
 	if session.isSwitch() {
 		query.after = 0 // The number belongs to the previous stream.
 	}
@@ -115,7 +115,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		return err
 	}
 	defer session.Close()
-	session.applyTransferReport(api.ParseTransferReport(request.Header.Get(api.HeaderTransfer)), query.after)
+	session.applyTransferReport(query.after)
 	next, transfer, err := session.waitForNext(request.Context(), query.after)
 	if err != nil {
 		return err
@@ -143,16 +143,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	if hasGap || next.Discontinuity || session.isSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
-	isJoin := transfer.Class == egress.ClassFirst
-	chunkDeadline := transfer.Deadline
-	transfer.PrepareHeaders = func(latestStart time.Time) time.Time {
-		var deadline api.Deadline
-		if !isJoin {
-			deadline, chunkDeadline = planBody(next, &session.link, latestStart)
-		}
-		session.setDeadlineHeader(header, next.Number, deadline)
-		return chunkDeadline
-	}
+	session.attachDeadlines(request.Context(), header, next, &transfer)
 	if startedAt, err := session.sendSegment(request.Context(), writer, next, transfer); err == nil {
 		s.slots.recordTransfer(session.attachment, startedAt, next)
 	}

@@ -41,7 +41,7 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 			return nil, egress.Transfer{}, err
 		}
 		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
-			after: after, queueTime: queueTime, holdUntil: holdUntil, followsDeadlines: s.followsDeadlines,
+			after: after, queueTime: queueTime, holdUntil: holdUntil, hints: s.hints,
 			isFreshest: snapshot.Ended || getNewest(snapshot) != initialNewest,
 		})
 		if err != nil {

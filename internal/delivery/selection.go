@@ -32,8 +32,7 @@ type selector struct {
 	// candidates are segments above after, in ascending order, ending with the newest.
 	candidates []*segment.Segment
 	link       linkEstimate
-	// followsDeadlines is true if the client gives up a server in time to resume elsewhere.
-	followsDeadlines bool
+	hints      api.ViewerHints
 	// queueTime is the time to spare that any segment but the newest must have.
 	queueTime time.Duration
 	// holdUntil is when the request must be answered.
@@ -94,25 +93,30 @@ func (s *selector) selectSegment() selection {
 // getBudget returns the age by which the last byte of sent should arrive. A link that must skip
 // anyway skips early enough to survive a failure of its server.
 func (s *selector) getBudget(sent *segment.Segment) time.Duration {
-	if s.followsDeadlines && !s.link.isAdequate(sent) {
+	if s.hints.FollowsDeadlines() && !s.link.isAdequate(sent) {
 		return resumableBudget
 	}
 	return deliveryBudget
 }
 
-// computeWaitLimit returns until when the viewer can do without a marker.
+// computeWaitLimit returns until when the viewer can do without a marker. At holdUntil that
+// decides between a 204, which tells the viewer that it is current, and another response.
 func (s *selector) computeWaitLimit() time.Time {
 	oldest, markerBudget := s.candidates[0], deliveryBudget-defaultTransferTime
-	if s.followsDeadlines {
+	if s.hints.FollowsDeadlines() {
 		markerBudget = api.FreshnessBound - api.ResumeReserve
 	}
-	if !isOverdue(s.now, oldest) {
-		if oldest.PreviousNumber > s.after {
-			return s.now // An older segment could not be fetched, so its deadline is unknown.
-		}
-		return oldest.SavedAt.Add(markerBudget)
+	limit := oldest.SavedAt.Add(markerBudget)
+	if oldest.PreviousNumber > s.after {
+		limit = s.now // An older segment could not be fetched, so its deadline is unknown.
 	}
-	// The viewer has paused or was refused. A 204 would tell it that it is current.
+	if s.hints.HasWait { // Only the client knows of a marker whose body it did not get, or a refusal.
+		return timing.GetLater(limit, s.holdUntil)
+	}
+	if !isOverdue(s.now, oldest) {
+		return limit
+	}
+	// The viewer has paused or was refused.
 	for _, candidate := range s.candidates {
 		if !isOverdue(s.now, candidate) {
 			return timing.GetEarlier(candidate.SavedAt.Add(markerBudget), s.holdUntil)

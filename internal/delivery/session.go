@@ -51,10 +51,7 @@ type Session struct {
 	request    SessionRequest
 	viewer     admissionRequest
 	receivedAt time.Time
-	// maxWait is the client's limit on the time from receivedAt to the response headers.
-	maxWait time.Duration
-	// followsDeadlines is true if the client has shown that it knows the deadline headers.
-	followsDeadlines bool
+	hints      api.ViewerHints
 	// hasSlot is true if the viewer had a slot on this server before this request.
 	hasSlot bool
 	attachment
@@ -71,7 +68,7 @@ func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest)
 }
 
 func (s *Service) newSession(request SessionRequest) *Session {
-	session := &Session{service: s, request: request, receivedAt: time.Now(), maxWait: api.MaxHoldTime}
+	session := &Session{service: s, request: request, receivedAt: time.Now()}
 	session.identifyViewer()
 	return session
 }

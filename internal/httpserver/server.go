@@ -39,8 +39,10 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		return err
 	}
 	server := &http.Server{
-		ConnState:         limiter.trackState,
-		ConnContext:       attachCorkable,
+		ConnState: limiter.trackState,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return attachProgressWatch(attachCorkable(ctx, connection), connection)
+		},
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout,

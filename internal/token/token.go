@@ -20,6 +20,10 @@ import (
 // Lifetime is how long a token stays valid after the response that carried it.
 const Lifetime = 30 * time.Second
 
+// maxOutage is how long before its start a node may have been unable to renew tokens. During its
+// first Lifetime it accepts those that have expired since.
+const maxOutage = 5 * time.Minute
+
 // A token is the unpadded base64url form of: version (1 byte), viewer ID (8), expiry in Unix
 // seconds (8), transfer time in milliseconds (2), transfer bytes (4), stream length (1), stream,
 // server, and an HMAC-SHA256 of all of these truncated to signatureSize.
@@ -59,6 +63,7 @@ type Claims struct {
 type Signer struct {
 	// hasherPools has one pool of *hasher for each secret.
 	hasherPools []*sync.Pool
+	startedAt   time.Time
 }
 
 type hasher struct {
@@ -73,7 +78,7 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 	if len(secrets) == 0 {
 		return nil, errors.New("token signer has 0 secrets, expected at least 1")
 	}
-	signer := &Signer{}
+	signer := &Signer{startedAt: time.Now()}
 	for index, secret := range secrets {
 		if len(secret) == 0 {
 			return nil, fmt.Errorf("token secret %d is empty", index)
@@ -128,7 +133,8 @@ func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 		Stream:        names[:streamLength],
 		Server:        cluster.NodeID(names[streamLength:]),
 	}
-	if now.After(claims.ExpiresAt) {
+	followsOutage := now.Sub(s.startedAt) < Lifetime && s.startedAt.Sub(claims.ExpiresAt) < maxOutage
+	if now.After(claims.ExpiresAt) && !followsOutage {
 		return claims, ErrExpired
 	}
 	return claims, nil

@@ -33,6 +33,19 @@ func TestVerifyReturnsClaims(t *testing.T) {
 	}
 }
 
+func TestNodeThatHasJustStartedAcceptsTokensOfTheOutage(t *testing.T) {
+	signer, claims := newTestSigner(t, "secret"), newTestClaims()
+	for _, testCase := range []struct {
+		outage, uptime time.Duration
+		expectedErr    error
+	}{{time.Minute, time.Second, nil}, {time.Minute, Lifetime, ErrExpired}, {maxOutage + time.Second, time.Second, ErrExpired}} {
+		claims.ExpiresAt = signer.startedAt.Add(-testCase.outage)
+		if _, err := signer.VerifyToken(signer.SignToken(claims), signer.startedAt.Add(testCase.uptime)); !errors.Is(err, testCase.expectedErr) {
+			t.Errorf("expiry %v before the start, uptime %v: error = %v, expected %v", testCase.outage, testCase.uptime, err, testCase.expectedErr)
+		}
+	}
+}
+
 func TestSecretRotation(t *testing.T) {
 	oldSigner, rotatingSigner, claims := newTestSigner(t, "old"), newTestSigner(t, "new", "old"), newTestClaims()
 	if _, err := rotatingSigner.VerifyToken(oldSigner.SignToken(claims), claims.ExpiresAt); err != nil {

@@ -56,7 +56,9 @@ func (l *eventLog[T]) waitForMore(t *testing.T, count int) T {
 type broadcastOptions struct {
 	// Interval is the segment duration; the default is 500 ms.
 	Interval time.Duration
-	// BitrateBps is the declared bitrate; the default is 1 Mbit/s. Bodies have 2,000 bytes.
+	// BodyBytes defaults to 2,000.
+	BodyBytes int
+	// BitrateBps is the declared bitrate; the default is 1 Mbit/s.
 	BitrateBps int64
 	// URLs default to all directory nodes.
 	URLs []string
@@ -98,7 +100,7 @@ func startBroadcast(t *testing.T, c *testcluster.Cluster, stream string, options
 		ticker := time.NewTicker(interval)
 		defer ticker.Stop()
 		for ctx.Err() == nil {
-			body, startedAt := make([]byte, 2000), time.Now()
+			body, startedAt := make([]byte, cmp.Or(options.BodyBytes, 2000)), time.Now()
 			rand.Read(body)
 			number, err := broadcast.Publisher.PublishSegment(ctx, client.Segment{Body: body, Duration: interval})
 			if err == nil {

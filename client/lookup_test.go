@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// addDeadline makes the segment after each response of node due remainingTime after its request.
+func addDeadline(node fakeNode, remainingTime time.Duration) fakeNode {
+	return func(request *http.Request) (*http.Response, error) {
+		response, err := node(request)
+		response.Header.Set(api.HeaderDeadline, fmt.Sprint("next=", remainingTime.Milliseconds()))
+		return response, err
+	}
+}
+
+func TestViewerMeetsDeadlineWhenTwoOfThreeRegionsFail(t *testing.T) {
+	for name, failedNode := range map[string]fakeNode{"paused": hangRequest, "killed": nil} {
+		for _, remainingTime := range []time.Duration{2 * time.Second, 5200 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				hosts := []string{"d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8"}
+				viewer, transport := startViewer(t, map[string]fakeNode{
+					"d0": newRedirectingNode("a"), "a": addDeadline(serveNextSegment, remainingTime), "b": serveNextSegment,
+				}, hosts...)
+				expectDelivery(t, viewer, "a", 10)
+				transport.setNode("a", failedNode)
+				for index, host := range hosts {
+					transport.setNode(host, map[bool]fakeNode{false: failedNode, true: newRedirectingNode("b")}[index >= 6])
+				}
+				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > remainingTime-minWait {
+					t.Errorf("%s regions: resume took %v, expected to leave %v of %v", name, elapsed, minWait, remainingTime)
+				}
+			})
+		}
+	}
+}
+
+func TestJoinPassesPausedDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, _ := startViewer(t, map[string]fakeNode{"d0": hangRequest, "d1": newRedirectingNode("a"), "a": serveNextSegment}, "d0", "d1")
+		if _, elapsed := expectDelivery(t, viewer, "a", 10); elapsed != maxHedgeDelay {
+			t.Errorf("join took %v, expected %v", elapsed, maxHedgeDelay)
+		}
+	})
+}
+
+func TestViewerUsesTokenOfRefusal(t *testing.T) {
+	refuseAndRenew := func(request *http.Request) (*http.Response, error) {
+		response, err := newRejectingNode(http.StatusServiceUnavailable, api.ProblemNoCapacity, time.Second)(request)
+		response.Header.Set("Link", `</v1/streams/chess/live?after=10&token=renewed>; rel="next"`)
+		return response, err
+	}
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{
+			"d": newSequenceNode(newRedirectingNode("a"), refuseAndRenew, newRedirectingNode("b")), "a": serveNextSegment, "b": serveNextSegment,
+		}, "d")
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		expectDelivery(t, viewer, "b", 11)
+		if expected := "http://d/v1/streams/chess/live?after=10&token=renewed"; !slices.Contains(transport.listURLs(), expected) {
+			t.Errorf("requests = %v, expected %s", transport.listURLs(), expected)
+		}
+	})
+}
+
+// TestRepeatedStallsLengthenTheTimeout has a cluster in which every second poll takes 5.5 s.
+func TestRepeatedStallsLengthenTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serve, pollCount := addDeadline(serveNextSegment, 5200*time.Millisecond), 0
+		viewer, _ := startViewer(t, map[string]fakeNode{
+			"d": newRedirectingNode("a"),
+			"a": func(request *http.Request) (*http.Response, error) {
+				if pollCount++; pollCount%2 == 0 {
+					select {
+					case <-time.After(5500 * time.Millisecond):
+					case <-request.Context().Done():
+						return nil, context.Cause(request.Context())
+					}
+				}
+				return serve(request)
+			},
+		}, "d")
+		stallCount := 0
+		viewer.options.OnRetry = func(error, time.Duration) { stallCount++ }
+		for number := range uint64(20) {
+			expectDelivery(t, viewer, "a", 10+number)
+		}
+		if stallCount != urgentStallCount+1 {
+			t.Errorf("%d reconnects for 20 segments, expected %d", stallCount, urgentStallCount+1)
+		}
+	})
+}

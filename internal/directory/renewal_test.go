@@ -1,0 +1,27 @@
+package directory_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/token"
+)
+
+func TestRefusalRenewsValidToken(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.metadata.stopEtcd()
+		signed := f.signer.SignToken(token.Claims{ViewerID: 7, Stream: "unknown", Server: "lost", ExpiresAt: time.Now().Add(token.Lifetime)})
+		path := "/v1/streams/unknown/live?after=4&token=" + signed
+		for range 10 {
+			link := f.sendRequest(http.MethodGet, eastURL+path, "", "", http.StatusServiceUnavailable).Header().Get("Link")
+			path = checkMatch(t, link, `<(/v1/streams/unknown/live\?after=4&token=.+)>; rel="next"`)
+			time.Sleep(token.Lifetime / 2)
+		}
+		_, signed, _ = strings.Cut(path, "token=")
+		if claims, err := f.signer.VerifyToken(signed, time.Now()); err != nil || claims.ViewerID != 7 || claims.Server != "lost" {
+			t.Errorf("renewed token has the claims %+v and the error %v, expected viewer 7 of server lost", claims, err)
+		}
+	})
+}
