@@ -15,8 +15,9 @@ const (
 	deliveryBudget = api.FreshnessBound - jitterMargin
 	// resumableBudget is the latest age at a last byte that leaves time to resume after a failure.
 	resumableBudget = deliveryBudget - api.ResumeReserve
-	// savedAtError is how long after its computed deadline a segment's true one may still be open.
-	savedAtError = 650 * time.Millisecond
+	// savedAtError is how long after its computed deadline a segment's true one may still be open: a
+	// takeover can lie between SavedAt and the acknowledgement.
+	savedAtError = 4 * time.Second
 	// uploadJitter is how late the next segment may be before the broadcast counts as stalled.
 	// It includes the save and the copies, because SavedAt precedes both.
 	uploadJitter = 1500 * time.Millisecond
@@ -84,7 +85,7 @@ func (s *selector) selectSegment() selection {
 	switch {
 	case s.now.Before(waitUntil) && (expectsFresher || !isInTime):
 		return selection{waitUntil: waitUntil}
-	case !isInTime && s.link.isSlow && !isOverdue(s.now, newest):
+	case !isInTime && s.link.isSlow && s.now.Sub(newest.SavedAt) <= api.FreshnessBound+savedAtError:
 		return selection{isRefused: true}
 	}
 	return selection{segment: newest, latestStart: s.now}
@@ -113,21 +114,7 @@ func (s *selector) computeWaitLimit() time.Time {
 	if s.hints.HasWait { // Only the client knows of a marker whose body it did not get, or a refusal.
 		return timing.GetLater(limit, s.holdUntil)
 	}
-	if !isOverdue(s.now, oldest) {
-		return limit
-	}
-	// The viewer has paused or was refused.
-	for _, candidate := range s.candidates {
-		if !isOverdue(s.now, candidate) {
-			return timing.GetEarlier(candidate.SavedAt.Add(markerBudget), s.holdUntil)
-		}
-	}
-	return s.now
-}
-
-// isOverdue reports whether the deadline of candidate has certainly passed.
-func isOverdue(now time.Time, candidate *segment.Segment) bool {
-	return now.Sub(candidate.SavedAt) > api.FreshnessBound+savedAtError
+	return limit
 }
 
 // getNewest returns nil if snapshot has no segment.
