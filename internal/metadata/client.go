@@ -48,15 +48,19 @@ type Options struct {
 type Client struct {
 	logger    *slog.Logger
 	endpoints *endpointSet
-	isRunning func(context.Context, cluster.Member) bool
+	// A transaction of reads alone needs no write to etcd's log, so reads have their own batches.
+	reads, swaps *batcher
+	isRunning    func(context.Context, cluster.Member) bool
 
 	generation  atomic.Pointer[Generation] // Fixed once Run has read it.
 	self        atomic.Pointer[cluster.Member]
 	selfChanged chan struct{} // Makes the node register again.
 	lastContact atomic.Pointer[time.Time]
-	roster      atomic.Pointer[cluster.Roster]
-	registered  chan struct{} // Closed once the roster has this process.
-	resigned    chan struct{} // Closed by RevokeLeaseOnExit.
+	// lateContactAt is the end of the latest gap of more than maxContactGap between two contacts.
+	lateContactAt atomic.Pointer[time.Time]
+	roster        atomic.Pointer[cluster.Roster]
+	registered    chan struct{} // Closed once the roster has this process.
+	resigned      chan struct{} // Closed by RevokeLeaseOnExit.
 
 	keys    *keyCache
 	barrier *watchBarrier
@@ -71,6 +75,8 @@ func NewClient(options Options) (*Client, error) {
 	client := &Client{
 		logger:      options.Logger,
 		endpoints:   endpoints,
+		reads:       &batcher{endpoints: endpoints},
+		swaps:       &batcher{endpoints: endpoints},
 		isRunning:   options.IsRunning,
 		selfChanged: make(chan struct{}, 1),
 		resigned:    make(chan struct{}),
@@ -82,6 +88,7 @@ func NewClient(options Options) (*Client, error) {
 	client.generation.Store(&options.Position.Generation)
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
+	client.lateContactAt.Store(new(time.Time))
 	client.roster.Store(cluster.NewRoster(nil))
 	return client, nil
 }

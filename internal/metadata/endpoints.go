@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/time/rate"
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	// hedgeDelay is above a cross-region etcd write, and far below etcd's own 7 s timeout.
-	hedgeDelay = 600 * time.Millisecond
+	// hedgeDelay is above most cross-region etcd writes, and far below etcd's own 7 s timeout.
+	hedgeDelay = 400 * time.Millisecond
 	// followInterval is how often a waiting request checks whether to try another member.
-	followInterval  = hedgeDelay / 3
+	followInterval  = hedgeDelay / 4
 	hedgesPerSecond = 5
 	hedgeBurst      = 100
 	requestTimeout  = 10 * time.Second
@@ -79,14 +80,14 @@ func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[
 }
 
 // callEtcdFrom sends request to member firstIndex, and to one more member after each error and
-// each hedgeDelay. While one member is silent, those that failed are tried again, because they may
-// have elected a leader since. It returns the first success, so request must be safe to repeat.
+// each hedgeDelay. A member without a leader holds the request until the election ends, so nothing
+// polls. It returns the first success, so request must be safe to repeat.
 func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
 	knownRevision, err := set.history.getRevision()
 	if err != nil {
 		return *new(T), err
 	}
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	type outcome struct {
 		index    int
@@ -100,6 +101,9 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		inFlight[index] = true
 		go func() {
 			response, err := request(ctx, set.clients[index])
+			for errors.Is(err, rpctypes.ErrLeaderChanged) {
+				response, err = request(ctx, set.clients[index])
+			}
 			outcomes <- outcome{index, response, err}
 		}()
 	}
@@ -115,9 +119,9 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 			}
 		}
 	}
+	startNextAttempt()
 	ticker := time.NewTicker(followInterval)
 	defer ticker.Stop()
-	startNextAttempt()
 	for knownPreferred := set.preferred.Load(); ; {
 		select {
 		case result := <-outcomes:

@@ -93,11 +93,11 @@ func (c *Client) readKeyDigest(ctx context.Context, stream string) ([]byte, erro
 	if !c.keys.readLimiter.Allow() {
 		return nil, errKeyReadLimit
 	}
-	response, err := c.endpoints.readKey(ctx, digestPrefix+stream)
-	if err != nil || len(response.Kvs) == 0 {
+	result, err := c.reads.commitOperations(ctx, digestPrefix+stream, clientv3.OpGet(digestPrefix+stream))
+	if err != nil {
 		return nil, err
 	}
-	return decodeValue[[]byte](response.Kvs[0].Key, response.Kvs[0].Value)
+	return decodeRead[[]byte](result.responses[0])
 }
 
 func computeKeyDigest(key string) []byte {

@@ -17,6 +17,8 @@ import (
 const (
 	failureLogInterval = 30 * time.Second
 	revokeTimeout      = time.Second
+	// maxContactGap covers LeaseRenewalInterval and an election.
+	maxContactGap = 5 * time.Second
 )
 
 // ErrDuplicateID indicates that two running processes have one node ID.
@@ -44,7 +46,7 @@ func (c *Client) holdLease(ctx context.Context) error {
 		delay := retryDelay
 		switch {
 		case err == nil:
-			c.lastContact.Store(&sentAt)
+			c.recordContact(sentAt)
 			delay = LeaseRenewalInterval
 		case errors.Is(err, ErrDuplicateID):
 			return err
@@ -62,6 +64,25 @@ func (c *Client) holdLease(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// recordContact notes a confirmed renewal that was sent at sentAt.
+func (c *Client) recordContact(sentAt time.Time) {
+	if c.isContactLate() {
+		c.lateContactAt.Store(new(time.Now()))
+	}
+	c.lastContact.Store(&sentAt)
+}
+
+func (c *Client) isContactLate() bool {
+	lastContact := c.GetLastContact()
+	return !lastContact.IsZero() && time.Since(lastContact) > maxContactGap
+}
+
+// isExpiryReliable reports whether this node's own renewals have been on time for a whole lease.
+// Otherwise etcd may be overloaded, and the leases of running nodes may have expired.
+func (c *Client) isExpiryReliable() bool {
+	return !c.isContactLate() && time.Since(*c.lateContactAt.Load()) > leaseTTLSeconds*time.Second
 }
 
 // renewLease returns lease, or a new lease if it is absent or has expired. It always tries the

@@ -28,7 +28,8 @@ const (
 // ErrMemberLive indicates that a node is running, or has stopped within the lease TTL.
 var ErrMemberLive = errors.New("node holds its etcd lease")
 
-// GetRoster returns the last known membership. It stays unchanged while etcd is unreachable.
+// GetRoster returns the last known membership. It stays unchanged while etcd is unreachable, and
+// ignores expired leases while this node's own renewals are late.
 func (c *Client) GetRoster() *cluster.Roster { return c.roster.Load() }
 
 // GetLastContact returns when this node sent the last lease renewal that etcd's leader confirmed.
@@ -66,13 +67,18 @@ func (c *Client) followMembers(ctx context.Context) {
 	watchLoop.Go(func() { c.followPrefix(ctx, nodePrefix, follower, nil) })
 	markRegistered := sync.OnceFunc(func() { close(c.registered) })
 	self := c.self.Load()
+	var recheck <-chan time.Time // Not nil while the roster ignores an expiry.
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-follower.changed:
+		case <-recheck:
 		}
 		members := follower.listMembers()
+		if recheck = nil; !c.isExpiryReliable() && keepMembersLive(members, c.GetRoster()) {
+			recheck = time.After(LeaseRenewalInterval)
+		}
 		roster := cluster.NewRoster(members)
 		c.roster.Store(roster)
 		if member, _ := roster.GetMember(self.ID); member.Live && member.BootID == self.BootID {
@@ -82,6 +88,17 @@ func (c *Client) followMembers(ctx context.Context) {
 		}
 		timing.SleepFor(ctx, time.Duration(len(members))*rosterDelayPerMember)
 	}
+}
+
+// keepMembersLive marks each member as live whose process is live in previous. It reports whether
+// that changed a member.
+func keepMembersLive(members []cluster.Member, previous *cluster.Roster) (isChanged bool) {
+	for index, member := range members {
+		if known, _ := previous.GetMember(member.ID); !member.Live && known.Live && known.BootID == member.BootID {
+			members[index].Live, isChanged = true, true
+		}
+	}
+	return isChanged
 }
 
 type memberFollower struct {

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -22,11 +21,11 @@ type StreamObserver interface {
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
 // A stream without a record has Revision 0, and continues above the generation's NumberFloor.
 func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
-	response, err := c.endpoints.commitOperations(ctx, buildStreamReads(stream)...)
+	result, err := c.reads.commitOperations(ctx, activePrefix+stream, buildStreamReads(stream)...)
 	if err != nil {
 		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
 	}
-	return c.decodeStreamReads(stream, response.Responses)
+	return c.decodeStreamReads(stream, result.responses)
 }
 
 // ListStreams returns every record that is not retired.
@@ -60,21 +59,18 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 			clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0),
 		}
 	}
-	var attemptCount atomic.Int32
-	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		attemptCount.Add(1)
-		swapRetired := clientv3.OpTxn(compareRevisions(retiredKey, activeKey), writes, buildStreamReads(record.Stream))
-		return client.Txn(ctx).If(compareRevisions(activeKey, retiredKey)...).Then(writes...).Else(swapRetired).Commit()
-	})
+	swapRetired := clientv3.OpTxn(compareRevisions(retiredKey, activeKey), writes, buildStreamReads(record.Stream))
+	result, err := c.swaps.commitOperations(ctx, activeKey, clientv3.OpTxn(compareRevisions(activeKey, retiredKey), writes, []clientv3.Op{swapRetired}))
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
+	response := result.responses[0].GetResponseTxn()
 	if response.Succeeded || response.Responses[0].GetResponseTxn().Succeeded {
-		record.Revision = response.Header.Revision
+		record.Revision = result.revision
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[0].GetResponseTxn().Responses)
-	if err != nil || attemptCount.Load() == 1 {
+	if err != nil || !result.isRepeated {
 		return current, false, err
 	}
 	// The conflict may be with another attempt of this same call.

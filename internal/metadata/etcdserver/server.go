@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// The election timeout is four of the longest round trips, although etcd advises ten. Takeovers
+	// The election timeout is two of the longest round trips, although etcd advises ten. Takeovers
 	// wait for an election, and must end before freshness proofs do (journal/etcd-access.md).
-	heartbeatMilliseconds = 100
-	electionMilliseconds  = 1000
+	heartbeatMilliseconds = 50
+	electionMilliseconds  = 500
 	historyRetention      = "10m"
 	backendQuotaBytes     = 8 << 30
 )
