@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// hedgeDelay is how long no attempt may progress before the request also goes to another
-	// node. It leaves 2 s of the 3 s failover target for the takeover and the save.
-	hedgeDelay = time.Second
+	// The hedge delay is how long no attempt may progress before the request also goes to another
+	// node. maxHedgeDelay leaves 2 s of the 3 s failover target for the takeover and the save.
+	minHedgeDelay = 400 * time.Millisecond
+	maxHedgeDelay = time.Second
 	// attemptTimeout ends an attempt that makes no progress, so that its node can be tried again.
 	attemptTimeout = 5 * time.Second
 	// maxConcurrentAttempts bounds the uplink bandwidth that one request can use.
@@ -28,15 +29,17 @@ const (
 
 // hedgedRequest sends one idempotent request to several nodes until one gives a final response.
 type hedgedRequest struct {
-	transport http.RoundTripper
-	baseURLs  []string // In order of preference.
-	method    string
-	path      string
-	header    http.Header
-	body      []byte
-	onRetry   func(cause error)
+	transport  http.RoundTripper
+	baseURLs   []string // In order of preference.
+	method     string
+	path       string
+	header     http.Header
+	body       []byte
+	onRetry    func(cause error)
+	hedgeDelay time.Duration
 
 	startedAt  time.Time
+	isHedged   bool         // Two attempts have been in flight at once.
 	progressAt atomic.Int64 // Latest start of an attempt or read of body, as an offset from startedAt.
 }
 
@@ -64,7 +67,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, e
 	r.startedAt = time.Now()
 	nodes := make([]nodeState, len(r.baseURLs))
 	results := make(chan attemptResult, maxConcurrentAttempts)
-	timer := time.NewTimer(hedgeDelay)
+	timer := time.NewTimer(r.hedgeDelay)
 	defer timer.Stop()
 	var (
 		inFlightCount, failureCount int
@@ -77,13 +80,14 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, e
 		if nodeIndex := selectNode(nodes); nodeIndex >= 0 && inFlightCount < maxConcurrentAttempts {
 			startAt := backoffEnd
 			if startAt.IsZero() {
-				startAt = r.startedAt.Add(time.Duration(r.progressAt.Load()) + hedgeDelay)
+				startAt = r.getProgressTime().Add(r.hedgeDelay)
 			}
 			delay := max(time.Until(startAt), time.Until(nodes[nodeIndex].retryAt))
 			if delay <= 0 && ctx.Err() == nil {
 				nodes[nodeIndex].isInFlight = true
 				nodes[nodeIndex].attemptCount++
 				inFlightCount++
+				r.isHedged = r.isHedged || inFlightCount > 1
 				backoffEnd = time.Time{}
 				r.recordProgress()
 				attempts.Go(func() { results <- r.runAttempt(ctx, nodeIndex) })
@@ -126,6 +130,19 @@ func selectNode(nodes []nodeState) int {
 
 func (r *hedgedRequest) recordProgress() {
 	r.progressAt.Store(int64(time.Since(r.startedAt)))
+}
+
+func (r *hedgedRequest) getProgressTime() time.Time {
+	return r.startedAt.Add(time.Duration(r.progressAt.Load()))
+}
+
+// adaptHedgeDelay returns the hedge delay that follows an acknowledgement of r. It is twice the
+// wait for that acknowledgement, and falls by at most a sixteenth at a time.
+func (r *hedgedRequest) adaptHedgeDelay() time.Duration {
+	if r.isHedged {
+		return maxHedgeDelay
+	}
+	return min(max(2*time.Since(r.getProgressTime()), r.hedgeDelay*15/16, minHedgeDelay), maxHedgeDelay)
 }
 
 func (r *hedgedRequest) runAttempt(ctx context.Context, nodeIndex int) attemptResult {

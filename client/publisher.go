@@ -64,6 +64,7 @@ type Publisher struct {
 	baseURLs    []string // The latest upload_urls, then options.URLs.
 	broadcastID string
 	nextIndex   uint64
+	hedgeDelay  time.Duration
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
 	isClosed      bool
@@ -91,7 +92,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.OnRetry == nil {
 		options.OnRetry = func(error) {}
 	}
-	publisher := &Publisher{options: options, baseURLs: options.URLs}
+	publisher := &Publisher{options: options, baseURLs: options.URLs, hedgeDelay: maxHedgeDelay}
 	publisher.startBroadcast()
 	return publisher, nil
 }
@@ -125,8 +126,10 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	defer func() { p.nextIndex++ }()
 
 	for rejectionCount := 1; ; rejectionCount++ {
-		result, err := p.newUploadRequest(segment).sendUntilFinal(ctx)
+		request := p.newUploadRequest(segment)
+		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
+			p.hedgeDelay = request.adaptHedgeDelay()
 			p.setUploadURLs(result.UploadURLs)
 			return result.Number, nil
 		}
@@ -203,12 +206,13 @@ func (p *Publisher) setUploadURLs(uploadURLs []string) {
 
 func (p *Publisher) newRequest(method, pathSuffix string) *hedgedRequest {
 	return &hedgedRequest{
-		transport: p.options.Transport,
-		baseURLs:  p.baseURLs,
-		method:    method,
-		path:      "/v1/streams/" + p.options.Stream + "/broadcasts/" + p.broadcastID + pathSuffix,
-		header:    http.Header{"Authorization": {"Bearer " + p.options.Key}},
-		onRetry:   p.options.OnRetry,
+		transport:  p.options.Transport,
+		baseURLs:   p.baseURLs,
+		method:     method,
+		path:       "/v1/streams/" + p.options.Stream + "/broadcasts/" + p.broadcastID + pathSuffix,
+		header:     http.Header{"Authorization": {"Bearer " + p.options.Key}},
+		onRetry:    p.options.OnRetry,
+		hedgeDelay: p.hedgeDelay,
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 const (
 	HeaderDuration      = "Bitlark-Duration"
 	HeaderBitrate       = "Bitlark-Bitrate"
+	HeaderRequestID     = "Bitlark-Request-Id" // Set by a directory node, on each of its attempts of one upload.
 	HeaderSegment       = "Bitlark-Segment"
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"

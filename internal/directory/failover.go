@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -21,43 +20,53 @@ const (
 	// attemptTimeout bounds the wait for one server's response headers.
 	attemptTimeout     = 20 * time.Second
 	healthPollInterval = 100 * time.Millisecond
+	// reportGrace is how long a server whose reports are overdue may still answer a request. Load
+	// on the server, the link or this node delays reports too.
+	reportGrace = 1500 * time.Millisecond
 )
 
-// listServers returns the servers to try, in an order that is stable for one stream:
-// the owner if it is in this region, the region's other healthy servers, and those of other regions.
-// The owner of another region is left to a server, which can take over if the owner has failed.
+// listServers returns the servers to try, in an order that is stable for one stream: the owner if
+// it is in this region, the region's other servers, and those of other regions. Servers with
+// overdue reports come last. The owner of another region is left to a server, which can take over
+// if the owner has failed.
 func (f *forwarder) listServers(stream string) []cluster.NodeID {
 	var servers []cluster.NodeID
-	addServer := func(server cluster.NodeID) {
-		if len(servers) < maxForwardAttempts && !slices.Contains(servers, server) {
-			servers = append(servers, server)
-		}
-	}
-	roster, ownRegion := f.options.Metadata.GetRoster(), f.options.Self.Region
-	if location := f.findLocation(stream); location != nil {
-		if owner, _ := roster.GetMember(location.Owner); owner.Region == ownRegion && f.isHealthy(owner.ID) {
-			addServer(owner.ID)
-		}
-	}
-	for _, member := range cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)) {
-		if len(servers) == maxForwardAttempts {
-			return servers
-		}
-		if !member.Draining && f.isHealthy(member.ID) {
-			addServer(member.ID)
-		}
-	}
-	for _, region := range roster.ListNearestRegions(ownRegion) {
-		if members := cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, region)); len(members) > 0 && f.isHealthy(members[0].ID) {
-			addServer(members[0].ID)
+	for _, grace := range []time.Duration{0, reportGrace} {
+		for server := range f.rankServers(stream) {
+			if !slices.Contains(servers, server) && f.isHealthy(server, grace) {
+				if servers = append(servers, server); len(servers) == maxForwardAttempts {
+					return servers
+				}
+			}
 		}
 	}
 	return servers
 }
 
-// isHealthy reports whether server has reported recently. For a server of another region it
-// requires a lease and a recent summary of that region instead.
-func (s *Service) isHealthy(server cluster.NodeID) bool {
+func (f *forwarder) rankServers(stream string) iter.Seq[cluster.NodeID] {
+	roster, ownRegion := f.options.Metadata.GetRoster(), f.options.Self.Region
+	return func(yield func(cluster.NodeID) bool) {
+		if location := f.findLocation(stream); location != nil {
+			if owner, _ := roster.GetMember(location.Owner); owner.Region == ownRegion && !yield(owner.ID) {
+				return
+			}
+		}
+		for _, member := range cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)) {
+			if !member.Draining && !yield(member.ID) {
+				return
+			}
+		}
+		for _, region := range roster.ListNearestRegions(ownRegion) {
+			if members := cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, region)); len(members) > 0 && !yield(members[0].ID) {
+				return
+			}
+		}
+	}
+}
+
+// isHealthy reports whether the report of server is overdue by less than grace. For a server of
+// another region it requires a lease and a recent summary of that region instead.
+func (s *Service) isHealthy(server cluster.NodeID, grace time.Duration) bool {
 	member, _ := s.options.Metadata.GetRoster().GetMember(server)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -65,7 +74,7 @@ func (s *Service) isHealthy(server cluster.NodeID) bool {
 		return member.Live && time.Since(s.summaryTimes[member.Region]) < placement.SummaryTimeout
 	}
 	current := s.sessions[server]
-	return current != nil && current.isReporting(time.Now())
+	return current != nil && current.isReporting(time.Now().Add(-grace))
 }
 
 // failoverTransport sends one request to servers in order until one responds. Every forwarded
@@ -76,42 +85,74 @@ type failoverTransport struct {
 	body    []byte
 }
 
-func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	err := errors.New("no server is reachable")
-	for _, server := range t.servers {
-		if !t.isHealthy(server) {
-			continue
-		}
-		var response *http.Response
-		if response, err = t.sendAttempt(request, server); err == nil || request.Context().Err() != nil {
-			return response, err
-		}
-		t.metrics.failedForwardCount.Inc()
-		err = fmt.Errorf("forward to server %q: %w", server, err)
-	}
-	return nil, err
+// forwardAttempt is the request to one server.
+type forwardAttempt struct {
+	server   cluster.NodeID
+	deadline time.Time
+	abort    context.CancelCauseFunc
+	// Valid once the attempt is finished.
+	response *http.Response
+	err      error
 }
 
-// sendAttempt gives up as soon as server is no longer healthy.
-func (t *failoverTransport) sendAttempt(request *http.Request, server cluster.NodeID) (*http.Response, error) {
-	ctx, abort := context.WithCancelCause(request.Context()) // It ends with the request's context.
-	var monitor sync.WaitGroup
-	defer monitor.Wait()
-	monitorContext, stopMonitor := context.WithCancel(ctx)
-	defer stopMonitor()
-	deadline := time.Now().Add(attemptTimeout)
-	monitor.Go(func() {
-		for timing.SleepFor(monitorContext, healthPollInterval) {
-			if !t.isHealthy(server) || time.Now().After(deadline) {
-				abort(errors.New("server does not respond"))
+// RoundTrip adds the next server whenever no running attempt has a healthy one.
+func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	var running []*forwardAttempt
+	finished := make(chan *forwardAttempt)
+	defer func() {
+		for _, attempt := range running {
+			attempt.abort(context.Canceled)
+		}
+		for range running {
+			if attempt := <-finished; attempt.err == nil {
+				attempt.response.Body.Close()
 			}
 		}
-	})
-	attempt := request.Clone(ctx)
-	attempt.URL.Scheme, attempt.URL.Host = "http", string(server)
-	attempt.ContentLength, attempt.TransferEncoding, attempt.Body = int64(len(t.body)), nil, nil
-	if len(t.body) > 0 {
-		attempt.Body = io.NopCloser(bytes.NewReader(t.body))
+	}()
+	ticker := time.NewTicker(healthPollInterval)
+	defer ticker.Stop()
+	err, remaining := errors.New("no server is reachable"), t.servers
+	isHealthy := func(attempt *forwardAttempt) bool { return t.isHealthy(attempt.server, 0) }
+	for {
+		for ; len(remaining) > 0 && !slices.ContainsFunc(running, isHealthy); remaining = remaining[1:] {
+			if t.isHealthy(remaining[0], reportGrace) {
+				running = append(running, t.startAttempt(request, remaining[0], finished))
+			}
+		}
+		if len(running) == 0 {
+			return nil, err
+		}
+		select {
+		case attempt := <-finished:
+			running = slices.DeleteFunc(running, func(other *forwardAttempt) bool { return other == attempt })
+			if attempt.err == nil || request.Context().Err() != nil {
+				return attempt.response, attempt.err
+			}
+			t.metrics.failedForwardCount.Inc()
+			err = fmt.Errorf("forward to server %q: %w", attempt.server, attempt.err)
+		case now := <-ticker.C:
+			for _, attempt := range running {
+				if !t.isHealthy(attempt.server, reportGrace) || now.After(attempt.deadline) {
+					attempt.abort(errors.New("server does not respond"))
+				}
+			}
+		}
 	}
-	return t.transport.RoundTrip(attempt)
+}
+
+// startAttempt sends the attempt to finished once it has response headers or an error.
+func (t *failoverTransport) startAttempt(request *http.Request, server cluster.NodeID, finished chan<- *forwardAttempt) *forwardAttempt {
+	ctx, abort := context.WithCancelCause(request.Context()) // It ends with the request's context.
+	attempt := &forwardAttempt{server: server, deadline: time.Now().Add(attemptTimeout), abort: abort}
+	forwarded := request.Clone(ctx)
+	forwarded.URL.Scheme, forwarded.URL.Host = "http", string(server)
+	forwarded.ContentLength, forwarded.TransferEncoding, forwarded.Body = int64(len(t.body)), nil, nil
+	if len(t.body) > 0 {
+		forwarded.Body = io.NopCloser(bytes.NewReader(t.body))
+	}
+	go func() {
+		attempt.response, attempt.err = t.transport.RoundTrip(forwarded)
+		finished <- attempt
+	}()
+	return attempt
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/directory"
@@ -115,10 +116,12 @@ func (s *fakeServer) updateState(update func()) {
 	update()
 }
 
-func (s *fakeServer) pauseServer(t testing.TB) {
+func (s *fakeServer) pauseServer(t testing.TB) (resume func()) {
 	resumed := make(chan struct{})
 	s.updateState(func() { s.resumed = resumed })
-	t.Cleanup(func() { close(resumed) })
+	resume = sync.OnceFunc(func() { close(resumed) })
+	t.Cleanup(resume)
+	return resume
 }
 
 func (s *fakeServer) waitWhilePaused() {
@@ -161,6 +164,7 @@ func (s *fakeServer) ListStreamLoads() map[string]delivery.StreamLoad {
 func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s.waitWhilePaused()
 	body, _ := io.ReadAll(request.Body)
+	writer.Header()[api.HeaderRequestID] = request.Header[api.HeaderRequestID]
 	fmt.Fprintf(writer, "%s %s %s %s", s.id, request.Method, request.URL.RequestURI(), body)
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -61,7 +63,8 @@ func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Reque
 	// ReverseProxy would watch the client's connection if the context could not be canceled.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
 	defer cancel()
-	request = request.WithContext(ctx)
+	request = request.Clone(ctx)
+	request.Header.Set(api.HeaderRequestID, strconv.FormatUint(rand.Uint64(), 10))
 	key := cmp.Or(request.PathValue("key"), api.GetBearerToken(request.Header))
 	err := useSlot(f.uploadSlots, request, func(stream string) error {
 		return f.bodies.UseBody(writer, request, stream, key, func(body []byte) error { return f.forwardRequest(writer, request, stream, body) })

@@ -148,6 +148,20 @@ func TestUploadFailsOverFromPausedServer(t *testing.T) {
 	})
 }
 
+func TestUploadOutlastsLateReportsOfAllServers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+		for _, server := range f.servers {
+			time.AfterFunc(1800*time.Millisecond, server.pauseServer(t))
+		}
+		time.Sleep(time.Second)
+		response := f.sendRequest(http.MethodPut, eastURL+"/v1/streams/new/broadcasts/b/segments/0", streamKey, "bytes", http.StatusOK)
+		if response.Header().Get(api.HeaderRequestID) == "" {
+			t.Errorf("the server received no %s header", api.HeaderRequestID)
+		}
+	})
+}
+
 func TestIsolatedNodeRefusesFetchQuickly(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.lookUp(chessURL, http.StatusTemporaryRedirect)

@@ -55,6 +55,27 @@ func TestUploadFollowsTakeover(t *testing.T) {
 	})
 }
 
+func TestRepetitionByANodeIsNotARetry(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		expectStatus := func(server *testServer, requestID string, expected int) {
+			t.Helper()
+			request := newUpload("a", 0, makeBody("a", 0))
+			request.Header.Set(api.HeaderRequestID, requestID)
+			if actual := server.serveRequest(request).Code; actual != expected {
+				t.Fatalf("status of request ID %q = %d, expected %d", requestID, actual, expected)
+			}
+		}
+		expectStatus(c.servers[0], "7", http.StatusCreated)
+		owner, _ := c.getHolders()
+		server := c.getBystander()
+		owner.stop()
+		expectStatus(server, "7", http.StatusCreated)
+		expectStatus(server, "8", http.StatusOK)
+		expectStatus(server, "", http.StatusOK)
+	})
+}
+
 func TestBackupReturnsToAnotherRegion(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)

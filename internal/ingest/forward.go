@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -53,7 +54,7 @@ func (s *Service) saveUpload(ctx context.Context, upload Upload) (Result, error)
 	case len(upload.Body) > s.options.MaxSegmentBytes:
 		return Result{}, api.NewTooLargeProblem(s.options.MaxSegmentBytes)
 	}
-	request.Body = upload.Body
+	request.Body, request.RequestId = upload.Body, cmp.Or(upload.RequestID, rand.Uint64()|1)
 	response, err := s.submitRequest(ctx, request)
 	if err != nil {
 		return Result{}, err

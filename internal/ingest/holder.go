@@ -34,6 +34,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	}
 	outcomes := make(chan ownership.Outcome, 1)
 	queued := ownership.Request{
+		ID:          request.RequestId,
 		Stream:      request.Stream,
 		BroadcastID: request.BroadcastId,
 		End:         request.End,

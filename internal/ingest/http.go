@@ -61,6 +61,7 @@ func parseUpload(request *http.Request) (Upload, error) {
 		BroadcastID: request.PathValue("broadcast"),
 		ContentType: request.Header.Get("Content-Type"),
 	}
+	upload.RequestID, _ = strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
 	var err error
 	if upload.Index, err = parsePathNumber(request, "index"); err != nil {
 		return Upload{}, err

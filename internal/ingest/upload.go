@@ -16,6 +16,8 @@ type Upload struct {
 	// BitrateBps is the declared peak bitrate. 0 selects Options.MaxBitrateBps.
 	BitrateBps  int64
 	ContentType string
+	// RequestID is the same in all repetitions of one client request by a node. 0 selects a new ID.
+	RequestID uint64
 	// Body must not be modified after the call that receives it.
 	Body []byte
 }
@@ -23,7 +25,7 @@ type Upload struct {
 // Result describes a saved upload.
 type Result struct {
 	Number uint64
-	// Created is false for a retry of an upload that was already saved.
+	// Created is false if an upload with another RequestID has saved the segment.
 	Created bool
 	// UploadURLs are base URLs: the owner first, then fallbacks.
 	UploadURLs []string

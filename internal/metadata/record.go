@@ -45,6 +45,8 @@ type SegmentRecord struct {
 	Epoch       uint64
 	BroadcastID string
 	Index       uint64
+	// RequestID identifies the client request that saved the segment.
+	RequestID uint64 `json:",omitempty"`
 }
 
 // EpochRange states that Epoch assigned the numbers First to Last, inclusive.

@@ -23,6 +23,7 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 		Digest:             record.Digest[:],
 		BroadcastId:        record.BroadcastID,
 		Index:              record.Index,
+		RequestId:          record.RequestID,
 	}
 }
 
@@ -41,6 +42,7 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 		Epoch:       message.GetEpoch(),
 		BroadcastID: message.GetBroadcastId(),
 		Index:       message.GetIndex(),
+		RequestID:   message.GetRequestId(),
 	}
 	copy(record.Digest[:], message.GetDigest())
 	return record

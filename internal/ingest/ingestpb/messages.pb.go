@@ -89,6 +89,7 @@ type Segment struct {
 	Digest             []byte                 `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	BroadcastId        string                 `protobuf:"bytes,10,opt,name=broadcast_id,json=broadcastId,proto3" json:"broadcast_id,omitempty"`
 	Index              uint64                 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
+	RequestId          uint64                 `protobuf:"fixed64,12,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *Segment) GetBroadcastId() string {
 func (x *Segment) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Segment) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
 	}
 	return 0
 }
@@ -1384,7 +1392,7 @@ var File_internal_ingest_ingestpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ingest/ingestpb/messages.proto\x12\x0ebitlark.ingest\"\xe6\x02\n" +
+	"'internal/ingest/ingestpb/messages.proto\x12\x0ebitlark.ingest\"\x85\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1397,7 +1405,9 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\fR\x06digest\x12!\n" +
 	"\fbroadcast_id\x18\n" +
 	" \x01(\tR\vbroadcastId\x12\x14\n" +
-	"\x05index\x18\v \x01(\x04R\x05index\"X\n" +
+	"\x05index\x18\v \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\f \x01(\x06R\trequestId\"X\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xab\x05\n" +

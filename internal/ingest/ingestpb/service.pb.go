@@ -7,12 +7,11 @@
 package ingestpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -157,6 +156,7 @@ type SubmitRequest struct {
 	BitrateBps    int64                  `protobuf:"varint,7,opt,name=bitrate_bps,json=bitrateBps,proto3" json:"bitrate_bps,omitempty"`
 	ContentType   string                 `protobuf:"bytes,8,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	Body          []byte                 `protobuf:"bytes,9,opt,name=body,proto3" json:"body,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +252,13 @@ func (x *SubmitRequest) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type Problem struct {
@@ -676,7 +683,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\x83\x02\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xa2\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -687,7 +694,10 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\vbitrate_bps\x18\a \x01(\x03R\n" +
 	"bitrateBps\x12!\n" +
 	"\fcontent_type\x18\b \x01(\tR\vcontentType\x12\x12\n" +
-	"\x04body\x18\t \x01(\fR\x04body\"y\n" +
+	"\x04body\x18\t \x01(\fR\x04body\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\x06R\trequestId\"y\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +

@@ -22,6 +22,8 @@ const (
 
 // Request is a validated and authenticated upload, or the end of a broadcast.
 type Request struct {
+	// ID is the same in all repetitions of one client request by the nodes that forward it.
+	ID          uint64
 	Stream      string
 	BroadcastID string
 	// End ends the broadcast. The fields from Index to Digest are then unused.
@@ -46,7 +48,7 @@ type Outcome struct {
 	Redirected bool
 	Problem    *api.Problem
 	Number     uint64
-	// Created is true if this request, and no earlier attempt, saved the segment.
+	// Created is true if a request with the same ID saved the segment.
 	Created bool
 }
 
@@ -150,11 +152,10 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
 			"index %d of broadcast %q is saved with other bytes", request.Index, request.BroadcastID)}
 	}
-	created := request.assigned == entryKey{saved.Epoch, saved.Number}
-	if !created { // This may be the first acknowledgement that reaches the broadcaster.
+	if request.assigned != (entryKey{saved.Epoch, saved.Number}) { // This may be the first acknowledgement that reaches the broadcaster.
 		s.retainSegment(saved.Number)
 	}
-	return &Outcome{Number: saved.Number, Created: created}
+	return &Outcome{Number: saved.Number, Created: saved.RequestID == request.ID}
 }
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.

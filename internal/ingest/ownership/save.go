@@ -44,6 +44,7 @@ func (s *stream) startSave(request *Request) {
 		Epoch:       s.record.Epoch,
 		BroadcastID: request.BroadcastID,
 		Index:       request.Index,
+		RequestID:   request.ID,
 	}
 	if record.Discontinuity {
 		record.DiscontinuityCount++
