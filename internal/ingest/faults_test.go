@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -33,6 +34,27 @@ func TestWindowSurvivesSuccessiveLosses(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEndedBroadcastKeepsItsFullWindowAcrossTwoWipes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const segmentCount = 149
+		c := startCluster(t, 3, 2)
+		startedAt := time.Now()
+		c.servers[0].publishSegments(t, 0, segmentCount-1)
+		c.servers[0].endBroadcast(t, "a")
+		owner, backup := c.getHolders()
+		reader := c.getBystander()
+		wipes := map[int]*testServer{0: owner, 30: backup} // By the index that expires next: 60 s apart.
+		for index := range segmentCount {
+			if wiped := wipes[index]; wiped != nil {
+				wiped.stop()
+				c.startServer(wiped.index, memfs.New())
+			}
+			time.Sleep(time.Until(startedAt.Add(time.Duration(index)*2*time.Second + segment.WindowDuration)))
+			reader.expectSegment(t, index)
+		}
+	})
 }
 
 func TestUploadFollowsTakeover(t *testing.T) {

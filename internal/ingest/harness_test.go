@@ -307,9 +307,14 @@ func (s *testServer) fetchSegment(number uint64) *httptest.ResponseRecorder {
 func (s *testServer) expectWindow(t *testing.T, last int) {
 	t.Helper()
 	for index := range last + 1 {
-		if response := s.fetchSegment(uint64(index + 1)); response.Code != http.StatusOK || !bytes.Equal(response.Body.Bytes(), makeBody("a", index)) {
-			t.Fatalf("fetch of segment %d = %d %s, expected %s", index+1, response.Code, response.Body, makeBody("a", index))
-		}
+		s.expectSegment(t, index)
+	}
+}
+
+func (s *testServer) expectSegment(t *testing.T, index int) {
+	t.Helper()
+	if response := s.fetchSegment(uint64(index + 1)); response.Code != http.StatusOK || !bytes.Equal(response.Body.Bytes(), makeBody("a", index)) {
+		t.Fatalf("fetch of segment %d = %d %s, expected %s", index+1, response.Code, response.Body, makeBody("a", index))
 	}
 }
 

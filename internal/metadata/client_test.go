@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,6 +72,32 @@ func TestOnlyOneCompetingSwapWins(t *testing.T) {
 		if record, err = client.GetStream(t.Context(), "s"); err != nil || winnerCount.Load() != 1 || record.Retired != retired {
 			t.Fatalf("round %d: %d winners, record %+v, error %v; expected 1 winner", round, winnerCount.Load(), record, err)
 		}
+	}
+}
+
+func TestConcurrentSwapsShareTransactions(t *testing.T) {
+	t.Parallel()
+	const streamCount = 500
+	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("a"))
+	swapRecord(t, client, metadata.StreamRecord{Stream: "7", Epoch: 1})
+	firstRevision := client.GetPosition().Revision
+	var swaps sync.WaitGroup
+	for index := range streamCount {
+		swaps.Go(func() {
+			stream, expectedEpoch := strconv.Itoa(index), uint64(index+2)
+			current, swapped, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: stream, Epoch: expectedEpoch})
+			if stream == "7" {
+				expectedEpoch = 1
+			}
+			read, readErr := client.GetStream(t.Context(), stream)
+			if err := errors.Join(err, readErr); err != nil || swapped == (stream == "7") || read.Epoch != expectedEpoch || read.Revision != current.Revision {
+				t.Errorf("swap of stream %q = %+v, %v, then read %+v, error %v; expected epoch %d", stream, current, swapped, read, err, expectedEpoch)
+			}
+		})
+	}
+	swaps.Wait()
+	if actual := client.GetPosition().Revision - firstRevision; actual > streamCount/4 {
+		t.Errorf("%d swaps took %d transactions, expected at most %d", streamCount, actual, streamCount/4)
 	}
 }
 

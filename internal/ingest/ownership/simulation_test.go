@@ -58,6 +58,8 @@ type simulation struct {
 	now       time.Time
 	events    eventQueue
 	sequence  int
+	// stepWallClock, if not nil, changes the wall clock reading of each event.
+	stepWallClock func(time.Time) time.Time
 
 	servers []*server
 	roster  *cluster.Roster
@@ -72,7 +74,7 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64, regionCount, serverCount int) *simulation {
-	start := time.Unix(1_000_000, 0)
+	start := time.Now() // Only differences of its monotonic reading matter.
 	sim := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), startedAt: start, now: start,
 		history: newHistory(), reasonCounts: make(map[ownership.Reason]int),
@@ -98,6 +100,9 @@ func (sim *simulation) runUntil(timeout time.Duration, isDone func() bool) bool 
 	for sim.violation == nil && len(sim.events) > 0 && !sim.events[0].at.After(deadline) {
 		next := heap.Pop(&sim.events).(event)
 		sim.now = next.at
+		if sim.stepWallClock != nil {
+			sim.now = sim.stepWallClock(sim.now)
+		}
 		next.run()
 		if isDone() {
 			return true
@@ -137,11 +142,11 @@ func (sim *simulation) reportViolation(format string, arguments ...any) {
 }
 
 // runSchedule alternates faults and recovery, and sometimes goes on until the window has expired.
-func runSchedule(seed uint64) *simulation {
+func runSchedule(seed uint64, stepWallClock func(time.Time) time.Time) *simulation {
 	shape := rand.New(rand.NewPCG(seed, 1))
 	serverCount := 2 + shape.IntN(5)
 	sim := newSimulation(seed, min(1+shape.IntN(3), serverCount), serverCount)
-	sim.isLossUnlimited = shape.IntN(3) == 0
+	sim.isLossUnlimited, sim.stepWallClock = shape.IntN(3) == 0, stepWallClock
 	for index := range 1 + shape.IntN(2) {
 		sim.startBroadcaster(index, true)
 	}
@@ -167,7 +172,7 @@ func TestFaultSchedules(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && !t.Failed(); offset = nextOffset.Add(1) - 1 {
-				sim := runSchedule(*firstSeed + offset)
+				sim := runSchedule(*firstSeed+offset, nil)
 				mu.Lock()
 				if sim.violation != nil && !t.Failed() {
 					t.Errorf("%s\nreproduce with -seed=%d -schedules=1", strings.Join(sim.trace, "\n"), *firstSeed+offset)
@@ -189,7 +194,7 @@ func TestFaultSchedules(t *testing.T) {
 
 func TestSeedDeterminesTheSchedule(t *testing.T) {
 	for seed := range uint64(10) {
-		if first, second := runSchedule(seed), runSchedule(seed); !slices.Equal(first.trace, second.trace) || first.sequence != second.sequence {
+		if first, second := runSchedule(seed, nil), runSchedule(seed, nil); !slices.Equal(first.trace, second.trace) || first.sequence != second.sequence {
 			t.Fatalf("two runs of seed %d differ: %d and %d events", seed, first.sequence, second.sequence)
 		}
 	}

@@ -83,7 +83,13 @@ func (e *Etcd) NewOptions(t testing.TB, self cluster.Member) metadata.Options {
 // StartClient registers self and runs its client until the test ends.
 func (e *Etcd) StartClient(t testing.TB, self cluster.Member) *metadata.Client {
 	t.Helper()
-	client, err := metadata.NewClient(e.NewOptions(t, self))
+	return StartClient(t, e.NewOptions(t, self))
+}
+
+// StartClient registers options.Self and runs its client until the test ends.
+func StartClient(t testing.TB, options metadata.Options) *metadata.Client {
+	t.Helper()
+	client, err := metadata.NewClient(options)
 	if err != nil {
 		t.Fatal(err)
 	}
