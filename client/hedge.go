@@ -16,9 +16,9 @@ import (
 
 const (
 	// The hedge delay is how long no attempt may progress before the request also goes to another
-	// node. maxHedgeDelay leaves 2 s of the 3 s failover target for the takeover and the save.
-	minHedgeDelay = 400 * time.Millisecond
-	maxHedgeDelay = time.Second
+	// node. maxUploadHedgeDelay leaves 2 s of the 3 s failover target for the takeover and the save.
+	minUploadHedgeDelay = 400 * time.Millisecond
+	maxUploadHedgeDelay = time.Second
 	// attemptTimeout ends an attempt that makes no progress, so that its node can be tried again.
 	attemptTimeout = 5 * time.Second
 	// maxConcurrentAttempts bounds the uplink bandwidth that one request can use.
@@ -140,9 +140,9 @@ func (r *hedgedRequest) getProgressTime() time.Time {
 // wait for that acknowledgement, and falls by at most a sixteenth at a time.
 func (r *hedgedRequest) adaptHedgeDelay() time.Duration {
 	if r.isHedged {
-		return maxHedgeDelay
+		return maxUploadHedgeDelay
 	}
-	return min(max(2*time.Since(r.getProgressTime()), r.hedgeDelay*15/16, minHedgeDelay), maxHedgeDelay)
+	return min(max(2*time.Since(r.getProgressTime()), r.hedgeDelay*15/16, minUploadHedgeDelay), maxUploadHedgeDelay)
 }
 
 func (r *hedgedRequest) runAttempt(ctx context.Context, nodeIndex int) attemptResult {

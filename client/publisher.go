@@ -92,7 +92,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.OnRetry == nil {
 		options.OnRetry = func(error) {}
 	}
-	publisher := &Publisher{options: options, baseURLs: options.URLs, hedgeDelay: maxHedgeDelay}
+	publisher := &Publisher{options: options, baseURLs: options.URLs, hedgeDelay: maxUploadHedgeDelay}
 	publisher.startBroadcast()
 	return publisher, nil
 }

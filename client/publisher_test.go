@@ -96,7 +96,7 @@ func TestPublisherHandlesResponses(t *testing.T) {
 		isNewBroadcast bool
 	}{
 		"killed owner":     {owner: nil, attempts: []string{"owner 1", "backup 1"}},
-		"paused owner":     {owner: hangRequest, attempts: []string{"owner 1", "backup 1"}, elapsed: maxHedgeDelay * 15 / 16},
+		"paused owner":     {owner: hangRequest, attempts: []string{"owner 1", "backup 1"}, elapsed: maxUploadHedgeDelay * 15 / 16},
 		"slow uplink":      {owner: uploadSlowly, attempts: []string{"owner 1"}, elapsed: 3600 * time.Millisecond},
 		"unknown outcome":  {owner: rejectOnce(503, api.ProblemUnavailable, time.Second), attempts: []string{"owner 1", "backup 1"}},
 		"rate exceeded":    {owner: rejectOnce(429, api.ProblemRateExceeded, 2*time.Second), attempts: []string{"owner 1", "owner 1"}, elapsed: 2 * time.Second},
@@ -124,7 +124,7 @@ func TestPublisherHandlesResponses(t *testing.T) {
 }
 
 func TestHedgeDelayFollowsTheAcknowledgementTime(t *testing.T) {
-	for wait, expected := range map[time.Duration]time.Duration{0: minHedgeDelay, 300 * time.Millisecond: 600 * time.Millisecond, 700 * time.Millisecond: maxHedgeDelay} {
+	for wait, expected := range map[time.Duration]time.Duration{0: minUploadHedgeDelay, 300 * time.Millisecond: 600 * time.Millisecond, 700 * time.Millisecond: maxUploadHedgeDelay} {
 		synctest.Test(t, func(t *testing.T) {
 			publisher, transport := startPublisher(t, func(request *http.Request) (*http.Response, error) {
 				time.Sleep(wait)
