@@ -17,7 +17,7 @@ type attachment struct {
 	link          linkEstimate
 	bitrateBps    int64
 	moveTarget    cluster.NodeID
-	withinRateAt  time.Time
+	pace          viewerPace
 	highestNumber uint64
 }
 
@@ -30,7 +30,7 @@ func (s *slot) attachSession(now time.Time) attachment {
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
 	}
-	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget, withinRateAt: s.withinRateAt, highestNumber: s.highestNumber}
+	return attachment{slot: s, audience: s.audience, link: s.link, bitrateBps: s.bitrateBps, moveTarget: s.moveTarget, pace: s.pace, highestNumber: s.highestNumber}
 }
 
 func (t *slotTable) detachSession(now time.Time, attached attachment) {
@@ -89,7 +89,7 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sent *segment.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	attached.slot.chargeReservation(min(timing.ComputeTransferTime(len(sent.Body), attached.bitrateBps), sent.Duration))
+	attached.slot.pace.chargeReservation(min(timing.ComputeTransferTime(len(sent.Body), attached.bitrateBps), sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {
 		attached.slot.link.startTransfer(startedAt, len(sent.Body))

@@ -33,6 +33,7 @@ const (
 func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segment, egress.Transfer, error) {
 	isJoin := after == 0 || s.request.Token == ""
 	var queueTime time.Duration
+	var isLinkBusy bool
 	holdUntil := s.limitWait(holdTime)
 	initialNewest := getNewest(s.audience.replica.GetSnapshot())
 	for {
@@ -52,12 +53,14 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 			transfer := egress.Transfer{Class: egress.ClassLive, Deadline: chosen.latestStart, FlushAt: holdUntil}
 			if isJoin {
 				transfer.Class = egress.ClassFirst
-			} else if queueTime == 0 && chosen.segment != getNewest(snapshot) && now.Before(s.withinRateAt) {
+			} else if !isLinkBusy && chosen.segment != getNewest(snapshot) && now.Before(s.pace.withinRateAt) {
 				// The viewer catches up faster than its reservation, which it may do only on spare
-				// link time. Otherwise one stream's backlog would starve the other streams.
-				deadline := timing.GetEarlier(timing.GetEarlier(s.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
+				// link time. Otherwise the viewers of a recovered stream would starve the others.
+				deadline := timing.GetEarlier(timing.GetEarlier(s.pace.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
 				if s.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(chosen.segment.Body), deadline) != nil {
-					queueTime = busyQueueTime
+					if isLinkBusy = true; s.pace.maySkipEarly(now, chosen.segment, getNewest(snapshot)) {
+						queueTime = busyQueueTime
+					}
 					continue
 				}
 				transfer.IsGranted = true

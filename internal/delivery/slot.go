@@ -6,8 +6,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
-	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 // A slot pays for deliveries beyond one of each segment from a credit that grows by one second
@@ -49,7 +47,6 @@ type slot struct {
 
 	// highestNumber is the highest segment of audience.stream whose transfer has been claimed.
 	highestNumber uint64
-	claimedAt     time.Time
 	// receivedNumber is the value of highestNumber at the viewer's latest request.
 	receivedNumber uint64
 	// adequateAt is the latest request before which the link carried the declared bitrate.
@@ -58,9 +55,8 @@ type slot struct {
 	namesSegments bool
 	// extraCreditAt is the time at which the credit for extra deliveries was 0.
 	extraCreditAt time.Time
-	// withinRateAt is when the reserved bitrate has paid for the last transfer.
-	withinRateAt time.Time
-	link         linkEstimate
+	pace          viewerPace
+	link          linkEstimate
 
 	moveRequestedAt time.Time
 	// moveTarget has reserved a slot in reply to the request at moveRequestedAt.
@@ -77,16 +73,9 @@ func (s *slot) spendExtraCredit(now time.Time, cost time.Duration) bool {
 	return true
 }
 
-// chargeReservation pays for the claimed segment with reservedTime of the reserved bitrate. It counts
-// from the claim, so the viewer may make up for the time that it waited for this server's link.
-func (s *slot) chargeReservation(reservedTime time.Duration) {
-	paidFrom := timing.GetLater(s.withinRateAt, s.claimedAt.Add(-segment.MaxSaveLead))
-	s.withinRateAt = timing.GetEarlier(paidFrom, s.claimedAt).Add(reservedTime)
-}
-
 // claimSegment reports whether the slot may receive segment number.
 func (s *slot) claimSegment(now time.Time, number uint64) bool {
-	s.claimedAt = now
+	s.pace.recordClaim(now, s.audience.hasSegmentAbove(number))
 	if number > s.highestNumber {
 		s.highestNumber = number
 		return true

@@ -19,8 +19,8 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 	}{
 		{"no viewers", fullSize, 0, 0},
 		{"fast viewers", fullSize, 300 * time.Millisecond, 2100 * time.Millisecond},
-		{"no confirmation", fullSize, time.Minute, 13 * time.Second},
-		{"small segments", fullSize / 20, time.Minute, 0},
+		{"no confirmation", fullSize, time.Minute, 13500 * time.Millisecond},
+		{"small segments", fullSize / 50, time.Minute, 0},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {

@@ -3,9 +3,12 @@ package ownership
 import (
 	"time"
 
-	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
+
+// maxSaveLead is how far saves may run ahead of the declared bitrate without a confirmation. It
+// absorbs upload jitter and the round trip of a confirmation, and adds to every server's queue.
+const maxSaveLead = 500 * time.Millisecond
 
 // savePacing spaces the saves of an owner. Each save starts a deadline for every viewer, but
 // servers reserve only the declared bitrate, and a viewer's link need not carry more.
@@ -21,7 +24,7 @@ type savePacing struct {
 // confirmation that viewers have the tail, which ends the wait early.
 func (s *stream) reserveDelivery(request *Request) bool {
 	now, pacing := s.node.now, &s.pacing
-	if pacing.deliveredAt.Sub(now) <= segment.MaxSaveLead {
+	if pacing.deliveredAt.Sub(now) <= maxSaveLead {
 		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(timing.ComputeTransferTime(len(request.Body), s.record.BitrateBps))
 		return true
 	}

@@ -1,0 +1,41 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/segment"
+)
+
+func TestOnlyARecentOrUnsustainableLagIsSkippedEarly(t *testing.T) {
+	start := time.Now()
+	newSegment := func(number uint64, savedAfter time.Duration) *segment.Segment {
+		return &segment.Segment{Info: segment.Info{Number: number, Duration: time.Second}, SavedAt: start.Add(savedAfter)}
+	}
+	next, spacedNewest, closeNewest := newSegment(1, 0), newSegment(4, 2700*time.Millisecond), newSegment(4, time.Second)
+	var pace viewerPace
+	pace.recordClaim(start, true)
+	pace.recordClaim(start.Add(time.Second), true)
+	if !pace.maySkipEarly(start.Add(2*time.Second), next, spacedNewest) {
+		t.Error("a viewer that fell behind 2s ago may not skip early, expected that it may")
+	}
+	later := start.Add(earlySkipTime)
+	if pace.maySkipEarly(later, next, spacedNewest) {
+		t.Errorf("a viewer that has been behind for %v may skip early, expected that it may not", earlySkipTime)
+	}
+	if !pace.maySkipEarly(later, next, closeNewest) {
+		t.Error("a viewer that lacks 3s of media that were saved in 1s may not skip early, expected that it may")
+	}
+}
+
+func TestReservationHasABoundedCreditAndDebt(t *testing.T) {
+	start := time.Now()
+	var pace viewerPace
+	for index, expected := range []time.Duration{time.Second, 2 * time.Second, 2 * time.Second} {
+		pace.recordClaim(start, false)
+		pace.chargeReservation(2 * time.Second)
+		if actual := pace.withinRateAt.Sub(start); actual != expected {
+			t.Errorf("transfer %d is paid %v after its claim, expected %v", index, actual, expected)
+		}
+	}
+}
