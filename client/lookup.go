@@ -54,6 +54,8 @@ func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, erro
 
 func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 	v, directoryCount := l.viewer, len(l.viewer.options.DirectoryURLs)
+	// Only the first lookup of a resume passes failed nodes without a backoff.
+	isFirstResume := v.failureCount <= 1 && v.timeouts.isUrgent(time.Now())
 	l.startAttempt(ctx)
 	for {
 		hasUnusedNode := len(l.attempts) < min(directoryCount, maxLookupAttempts) && ctx.Err() == nil
@@ -67,12 +69,14 @@ func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 			l.startAttempt(ctx)
 		case attempt := <-l.finished:
 			l.pendingCount--
-			isLast := l.pendingCount == 0 && (!hasUnusedNode || !v.timeouts.isUrgent(time.Now()))
+			isLast := l.pendingCount == 0 && (!hasUnusedNode || !isFirstResume)
 			if attempt.err == nil || isLast || ctx.Err() != nil {
 				return attempt
 			}
+			v.failureCount++
 			v.reportRetry(v.wrapError(attempt.target, attempt.err), 0)
 			if hasUnusedNode {
+				v.rotation.skipAhead(directoryCount)
 				l.startAttempt(ctx)
 			}
 		}

@@ -229,3 +229,13 @@ func TestRefusedDisplacedViewerKeepsItsRank(t *testing.T) {
 		f.expectStatus(link, http.StatusOK)
 	})
 }
+
+func TestTransferThatOutlastsItsSlotIsMeasured(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment(testStream, testBitrateBps/2) // The segment now holds 4 s of the declared bitrate.
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(13 * time.Second)
+		f.saveSegment(testStream, testBitrateBps/2)
+		f.expectStatus(link, http.StatusServiceUnavailable)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/token"
 )
 
 const (
@@ -13,7 +14,7 @@ const (
 	slowTransferTime = 2500 * time.Millisecond
 	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
 	maxPauseTransferTime = 4500 * time.Millisecond
-	// minLinkShare is the lowest share of the declared bitrate that a first sample can establish.
+	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
 	minLinkShare = 0.2
 	// maxAdequateTransferTime and adequateTolerance define an adequate link, with room for the
 	// round trip that a sample includes.
@@ -76,9 +77,7 @@ func (e *linkEstimate) startTransfer(startedAt time.Time, size int) {
 
 func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
 
-// observeRequest takes a sample if a transfer is pending. Without a backlog, a slow sample is taken for a pause if it
-// follows a fast one, or if it is the first and would lead to a refusal or implies a rate far below
-// bitrateBps.
+// observeRequest takes a sample if a transfer is pending.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.pendingSince.IsZero() {
 		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
@@ -87,12 +86,24 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 		return
 	}
 	transferTime := now.Sub(e.pendingSince)
-	linkShare := float64(e.pendingSize) * 8 / transferTime.Seconds() / float64(bitrateBps)
-	isPlausible := e.transferTime >= slowTransferTime/2
-	if e.transferTime == 0 {
-		isPlausible = linkShare >= minLinkShare && transferTime <= deliveryBudget
+	isSlow := transferTime >= slowTransferTime && !e.isPause(transferTime, bitrateBps)
+	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isSlow}
+}
+
+// isPause guesses whether the client was idle for most of the slow sample transferTime. A first
+// sample that would lead to a refusal counts as a pause, if an admitted viewer may pause that long.
+func (e *linkEstimate) isPause(transferTime time.Duration, bitrateBps int64) bool {
+	isImplausible := float64(e.pendingSize)*8/transferTime.Seconds() < minLinkShare*float64(bitrateBps)
+	switch {
+	case e.hasBacklog:
+		return false
+	case e.transferTime != 0 && e.transferTime < slowTransferTime/2:
+		return true
+	case transferTime >= slotIdleTimeout:
+		return isImplausible
+	default:
+		return e.transferTime == 0 && (isImplausible || transferTime > deliveryBudget)
 	}
-	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: (isPlausible || e.hasBacklog) && transferTime >= slowTransferTime}
 }
 
 // predictTransferTime returns the expected time for a segment of size bytes.
@@ -112,22 +123,46 @@ func (e *linkEstimate) isAdequate(sample *segment.Segment) bool {
 	return e.predictTransferTime(len(sample.Body)) <= min(sample.Duration, maxAdequateTransferTime)+adequateTolerance
 }
 
-// applyTransferReport combines the client's measurement with the server's. The first includes
-// the server's waits between chunks, and the second the client's pause, so the shorter is better.
-func (s *Session) applyTransferReport(after uint64) {
+// updateEstimate completes the slot's estimate from the request of a viewer whose number is after.
+func (s *Session) updateEstimate(after uint64) {
+	if s.applyTransferReport(after) || s.sampleExpiredSlot() {
+		s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
+	}
+}
+
+// applyTransferReport reports whether it has changed s.link. The client's measurement includes the
+// server's waits between chunks, and the server's the client's pause, so the shorter is better.
+func (s *Session) applyTransferReport(after uint64) bool {
 	report := s.hints.Transfer
 	if report.Size == 0 {
-		return
+		return false
 	}
 	transferTime := report.Time + defaultTransferTime // The report excludes a round trip.
 	if isMeasured := s.hasSlot && s.link.transferTime != 0 && after >= s.highestNumber; isMeasured {
 		if s.link.sampleSize != report.Size || s.link.transferTime < min(transferTime, slowTransferTime) {
-			return
+			return false
 		}
 		transferTime = min(transferTime, s.link.transferTime)
 	}
 	s.link = newLinkEstimate(s.receivedAt, transferTime, report.Size)
-	s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
+	return true
+}
+
+// sampleExpiredSlot takes a sample from the token's age, if the slot may have expired during a
+// very slow transfer. It reports whether it has.
+func (s *Session) sampleExpiredSlot() bool {
+	claims := s.viewer.claims
+	issuedAt := claims.ExpiresAt.Add(-token.Lifetime)
+	if s.hasSlot || s.hints.FollowsDeadlines() || claims.Server != s.service.options.Self.ID || s.receivedAt.Sub(issuedAt) < slotIdleTimeout {
+		return false
+	}
+	newest := getNewest(s.audience.replica.GetSnapshot())
+	if newest == nil {
+		return false
+	}
+	s.link.startTransfer(issuedAt, len(newest.Body))
+	s.link.observeRequest(s.receivedAt, s.audience.getDeclaredBitrate())
+	return true
 }
 
 func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {

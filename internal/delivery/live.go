@@ -115,7 +115,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		return err
 	}
 	defer session.Close()
-	session.applyTransferReport(query.after)
+	session.updateEstimate(query.after)
 	next, transfer, err := session.waitForNext(request.Context(), query.after)
 	if err != nil {
 		return err
