@@ -89,6 +89,9 @@ func (v *Viewer) exchangeRequest(ctx context.Context, cancel context.CancelCause
 		v.watchdog.startTimer(v.timeouts.getSilenceTimeout(sentAt, handshakeAllowance), cancel)
 		target, response, err = v.sendLookup(ctx)
 	} else {
+		if v.suspectsCongestion(sentAt) {
+			target = forbidRedirects(target)
+		}
 		wait, timeout := v.timeouts.planPoll(sentAt, v.isRedirected)
 		v.watchdog.startTimer(timeout, cancel)
 		response, err = v.options.Transport.RoundTrip(v.newPollRequest(ctx, target, wait))
@@ -103,6 +106,7 @@ func (v *Viewer) exchangeRequest(ctx context.Context, cancel context.CancelCause
 
 func (v *Viewer) handleResponse(target *url.URL, response *http.Response, sentAt time.Time) (delivery Delivery, isDelivered bool, err error) {
 	now, deadline := time.Now(), api.ParseDeadline(response.Header.Get(api.HeaderDeadline), sentAt)
+	v.timeouts.hasResponse = true
 	switch response.StatusCode {
 	case http.StatusOK:
 		abortAt := v.timeouts.beginBody(now, deadline)
@@ -149,7 +153,7 @@ func (v *Viewer) followLink(target *url.URL, header http.Header, deadline api.De
 	}
 	v.setSlotURL(link)
 	v.target, v.isRedirected = link, false
-	v.retryState, v.timeouts.dueAt = retryState{}, deadline.Next
+	v.retryState, v.timeouts.dueAt, v.timeouts.stalledSince = retryState{}, deadline.Next, time.Time{}
 	return nil
 }
 
@@ -184,12 +188,15 @@ func (v *Viewer) followRedirect(target *url.URL, location string) error {
 
 // handleFailure schedules the next directory request. It returns an error if ReceiveSegment must end.
 func (v *Viewer) handleFailure(err error, isLookup bool) error {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if isProblem && v.stayAtServer(problem, err) {
+		return nil
+	}
 	wasJoining := isLookup || v.isRedirected
 	v.target, v.isRedirected = nil, false
 	v.failureCount++
 	delay := computeBackoff(v.failureCount)
 
-	problem, isProblem := errors.AsType[*Problem](err)
 	isRefusal := isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests)
 	switch {
 	case isRefusal:
@@ -197,7 +204,7 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 		if problem.Type == api.ProblemSlowLink {
 			v.lastTransfer = api.TransferReport{} // The next segment measures the link again.
 		}
-	case errors.Is(err, ErrStalled):
+	case errors.Is(err, ErrStalled) || !isProblem && v.suspectsCongestion(time.Now()):
 		delay += v.timeouts.recordStall(time.Now())
 	case isTransient(err):
 	case problem.Status == http.StatusNotFound:

@@ -28,6 +28,8 @@ const (
 	stallMemory = 15 * time.Second
 	// stallBackoff is the longest delay after the first overload stall. It doubles like a timeout.
 	stallBackoff = 500 * time.Millisecond
+	// maxCongestionBackoff is below the lifetime of a token. See journal/overload-recovery.md.
+	maxCongestionBackoff = 20 * time.Second
 )
 
 // timeoutPolicy decides how long a viewer waits for a node. It gives a node up early enough to
@@ -44,16 +46,31 @@ type timeoutPolicy struct {
 	// stallCount outlives a successful resume, until stallsExpireAt.
 	stallCount     int
 	stallsExpireAt time.Time
+	// stalledSince is the first stall since a server last served the viewer, or zero.
+	stalledSince time.Time
+	// hasResponse is true if any node has answered since the last stall.
+	hasResponse bool
 }
 
 // recordStall returns the delay before the next attempt.
 func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
 	p.stallCount = min(p.countStalls(now)+1, urgentStallCount+maxTimeoutDoublings+2)
 	p.stallsExpireAt = now.Add(stallMemory << min(p.stallCount-1, maxTimeoutDoublings))
-	if overloadCount := p.countOverloadStalls(now); overloadCount > 0 {
-		return rand.N(stallBackoff << min(overloadCount-1, maxTimeoutDoublings+1))
+	if p.stalledSince.IsZero() {
+		p.stalledSince = now
 	}
-	return 0
+	overloadCount, hadResponse := p.countOverloadStalls(now), p.hasResponse
+	p.hasResponse = false
+	if overloadCount == 0 {
+		return 0
+	}
+	limit := stallBackoff << min(overloadCount-1, maxTimeoutDoublings+1)
+	if hadResponse {
+		// A cluster that is down answers nothing, and must be tried again soon. One that answers
+		// some requests is congested, and recovers only if the attempts become rarer.
+		limit = max(limit, min(2*now.Sub(p.stalledSince), maxCongestionBackoff))
+	}
+	return rand.N(limit)
 }
 
 func (p *timeoutPolicy) countStalls(now time.Time) int {

@@ -82,6 +82,7 @@ type retryState struct {
 	failureCount    int
 	redirectCount   int // Restarts at each directory request.
 	failedJoinCount int // Attempts that a directory answered and no server served.
+	stayCount       int // See stayAtServer.
 }
 
 // NewViewer validates options. It sends no request; the first call of ReceiveSegment joins.

@@ -70,3 +70,6 @@ func ParseStreamName(name string) (string, error) {
 	}
 	return strings.ToLower(name), nil
 }
+
+// MaxHops is the value of QueryHops at which a server refuses a viewer instead of redirecting it.
+const MaxHops = 3
