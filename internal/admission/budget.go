@@ -20,6 +20,7 @@ type Budget struct {
 	capacityBps            int64
 	load                   placement.ServerLoad // GetLoad computes the free rates.
 	isReservedForDisplaced bool
+	cpuLimit               cpuLimit
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
@@ -45,6 +46,9 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	limitBps := b.capacityBps*displacedTotalPercent/100 - b.load.CopyBps
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.capacityBps*newViewerPercent/100, b.capacityBps*newTotalPercent/100-b.load.CopyBps)
+		if b.cpuLimit.limitBps > 0 {
+			limitBps = min(limitBps, b.cpuLimit.limitBps)
+		}
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
 }

@@ -45,6 +45,7 @@ type fixture struct {
 	routeTarget cluster.NodeID
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
+	isIsolated      atomic.Bool
 }
 
 type testServer struct {
@@ -52,7 +53,8 @@ type testServer struct {
 	mux                *http.ServeMux
 	copyBps, repairBps atomic.Int64
 	// isCutOff stops segments and proofs.
-	isCutOff atomic.Bool
+	isCutOff    atomic.Bool
+	isSaturated atomic.Bool
 }
 
 type testBroadcast struct {
@@ -82,7 +84,7 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,
 			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
-			MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			IsSaturated: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)
@@ -121,6 +123,8 @@ func (f *fixture) RouteViewer(context.Context, placement.RouteRequest) (cluster.
 	}
 	return f.servers[f.routeTarget].options.Self, 0, nil
 }
+
+func (f *fixture) IsIsolated() bool { return f.isIsolated.Load() }
 
 func (f *fixture) setRouteTarget(target cluster.NodeID) {
 	f.mu.Lock()

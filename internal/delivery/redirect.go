@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	// maxHops is how many redirects servers issue for one join.
-	maxHops      = 3
 	routeTimeout = 400 * time.Millisecond
 	// maxResumeWait is the longest wait after which a displaced viewer is still redirected.
 	maxResumeWait = 500 * time.Millisecond
 	// maxRetryJitter spreads the retries of new viewers when the Router gives no hint.
 	maxRetryJitter = 3 * time.Second
+	// minEvacuationAge is the proof age from which a server of an isolated region gives up viewers.
+	// Its directory nodes detect the isolation at about that age.
+	minEvacuationAge = 2750 * time.Millisecond
 )
 
 // Redirect is the error that sends a viewer to another node.
@@ -59,7 +60,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	service := s.service
 	var target cluster.Member
 	var retryAfter time.Duration
-	if s.request.Hops < maxHops && !s.hasSpentResumeTime() {
+	if s.request.Hops < api.MaxHops && !s.hasSpentResumeTime() {
 		ctx, cancel := context.WithDeadline(ctx, s.limitWait(maxResponseTime))
 		defer cancel()
 		target, retryAfter = service.routeViewer(ctx, s.viewer)
@@ -80,6 +81,17 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	}
 	service.metrics.redirects.WithLabelValues(string(reason)).Inc()
 	return redirect
+}
+
+// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at
+// proofAge. An isolated region spreads its viewers evenly from minEvacuationAge to maxProofAge,
+// so that their reconnections do not overload the other regions.
+func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
+	evacuationAge := minEvacuationAge + time.Duration(s.viewer.claims.ViewerID%uint64(maxProofAge-minEvacuationAge))
+	if proofAge < evacuationAge || s.service.options.Router.IsIsolated() {
+		return evacuationAge
+	}
+	return maxProofAge
 }
 
 // hasSpentResumeTime reports whether a viewer that came from another server has waited here for
@@ -116,7 +128,7 @@ func (s *Service) routeViewer(ctx context.Context, viewer admissionRequest) (clu
 
 // followForward returns a Redirect if the token names this server and the slot has gone to another.
 func (s *Session) followForward() *Redirect {
-	if s.viewer.claims.Server != s.service.options.Self.ID || s.request.Hops >= maxHops {
+	if s.viewer.claims.Server != s.service.options.Self.ID || s.request.Hops >= api.MaxHops {
 		return nil
 	}
 	return s.redirectToSlot(s.service.slots.renewForward(s.receivedAt, s.viewer.claims.ViewerID), "forward")

@@ -31,6 +31,8 @@ const (
 type Router interface {
 	// RouteViewer returns a target with an empty ID, and a retry hint, for a refusal.
 	RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error)
+	// IsIsolated reports whether the server's region is cut off from all others.
+	IsIsolated() bool
 }
 
 // Options configures a Service.
@@ -46,6 +48,8 @@ type Options struct {
 	GetCopyBps func() int64
 	// GetRepairBps returns the rate that other servers need from this one for repair.
 	GetRepairBps func() int64
+	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
+	IsSaturated func() bool
 	// MaxSlotsPerAddress limits new viewers from one IPv4 address or IPv6 /64. 0 is unlimited,
 	// and loopback is exempt.
 	MaxSlotsPerAddress int
@@ -98,6 +102,7 @@ func (s *Service) Run(ctx context.Context) error {
 			copyBps := s.reserveOtherTraffic()
 			s.options.Scheduler.SetLiveBps(copyBps + s.slots.sumDeclaredBps())
 			s.metrics.expiredSlots.Add(float64(s.slots.expireIdle(time.Now())))
+			s.slots.updateCPULimit(time.Now(), s.options.IsSaturated())
 			s.requestMoves(ctx)
 		}
 		return nil

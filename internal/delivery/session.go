@@ -179,21 +179,21 @@ func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, erro
 
 // waitForProof implements WaitUntilCurrent. It also returns when the proof expires.
 func (s *Session) waitForProof(ctx context.Context, isFirstSegment bool) (*replica.Snapshot, time.Time, error) {
-	ageLimit := maxProofAge
-	if isFirstSegment {
-		ageLimit = maxJoinProofAge
-	}
 	for {
 		currentAt := s.audience.replica.GetCurrentAt()
 		snapshot := s.audience.replica.GetSnapshot()
 		now := time.Now()
-		expiresAt := currentAt.Add(ageLimit)
+		releaseAt := currentAt.Add(s.getReleaseAge(now.Sub(currentAt)))
+		expiresAt := releaseAt
+		if isFirstSegment {
+			expiresAt = currentAt.Add(maxJoinProofAge)
+		}
 		if now.Before(expiresAt) && (len(snapshot.Segments) > 0 || snapshot.Ended) {
 			return snapshot, expiresAt, s.followBitrate(ctx, snapshot)
 		}
 		waitDeadline := s.limitWait(startupTimeout)
 		if !currentAt.IsZero() {
-			waitDeadline = timing.GetEarlier(waitDeadline, currentAt.Add(maxProofAge))
+			waitDeadline = timing.GetEarlier(waitDeadline, releaseAt)
 		}
 		if !now.Before(waitDeadline) {
 			return nil, now, s.redirectOrRefuse(ctx, causeStale)

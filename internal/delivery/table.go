@@ -243,6 +243,12 @@ func (t *slotTable) sumDeclaredBps() (declaredBps int64) {
 	return declaredBps
 }
 
+func (t *slotTable) updateCPULimit(now time.Time, isSaturated bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.budget.UpdateCPULimit(now, isSaturated)
+}
+
 func (t *slotTable) startDraining() {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -184,17 +184,20 @@ type fixture struct {
 	directories map[cluster.NodeID]directoryNode
 	// unreachableServer is the cluster.NodeID of a server that can send but not receive.
 	unreachableServer atomic.Value
+	receivedByteCount atomic.Int64 // On the dialing side of all connections.
 }
 
 // blockableConn discards what it receives while isBlocked returns true.
 type blockableConn struct {
 	net.Conn
 	isBlocked func() bool
+	byteCount *atomic.Int64
 }
 
 func (c blockableConn) Read(buffer []byte) (int, error) {
 	for {
 		if count, err := c.Conn.Read(buffer); err != nil || !c.isBlocked() {
+			c.byteCount.Add(int64(count))
 			return count, err
 		}
 	}
@@ -221,7 +224,7 @@ func startFixture(t testing.TB) *fixture {
 		servers: make(map[cluster.NodeID]*fakeServer), directories: make(map[cluster.NodeID]directoryNode),
 	}
 	fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
-		return blockableConn{connection, func() bool { return f.unreachableServer.Load() == from }}
+		return blockableConn{connection, func() bool { return f.unreachableServer.Load() == from }, &f.receivedByteCount}
 	}
 	f.metadata.setStream("chess", true)
 	for _, member := range members {

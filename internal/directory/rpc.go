@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,9 +14,13 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 )
 
-// locateBarrierTimeout lets LocateStream answer for an ended stream, without etcd, before its
-// caller gives up.
-const locateBarrierTimeout = 800 * time.Millisecond
+const (
+	// locateBarrierTimeout lets LocateStream answer for an ended stream, without etcd, before its
+	// caller gives up.
+	locateBarrierTimeout = 800 * time.Millisecond
+	// routeBarrierTimeout is how long one stream that the watch lacks may delay a batch of routes.
+	routeBarrierTimeout = 150 * time.Millisecond
+)
 
 // rpcServer answers servers and other directory nodes.
 type rpcServer struct {
@@ -44,9 +49,20 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 	if err := waitForClose(ctx, r.reported); err != nil {
 		return nil, err
 	}
-	if err := r.checkRoutable(ctx, request.Stream, true); err != nil {
-		return nil, err
+	isUnknown := func(request *directorypb.RouteRequest) bool { return r.findLocation(request.Stream) == nil }
+	if isUnknown(request) || slices.ContainsFunc(request.Batch, isUnknown) {
+		ctx, cancel := context.WithTimeout(ctx, routeBarrierTimeout)
+		defer cancel()
+		_ = r.options.Metadata.WaitForStreamWatch(ctx) // The viewers of a stream that stays unknown are refused.
 	}
+	response := r.answerRouteRequest(request)
+	for _, batched := range request.Batch {
+		response.Batch = append(response.Batch, r.answerRouteRequest(batched))
+	}
+	return response, nil
+}
+
+func (r *rpcServer) answerRouteRequest(request *directorypb.RouteRequest) *directorypb.RouteResponse {
 	decision := r.routeViewer(time.Now(), placement.RouteRequest{
 		Stream:         request.Stream,
 		Region:         request.Region,
@@ -54,7 +70,7 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 		ViewerID:       request.ViewerId,
 		ExcludedServer: cluster.NodeID(request.ExcludedServer),
 	})
-	return &directorypb.RouteResponse{Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter)}, nil
+	return &directorypb.RouteResponse{Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter)}
 }
 
 func (r *rpcServer) ListReplicas(ctx context.Context, request *directorypb.ListRequest) (*directorypb.ListResponse, error) {

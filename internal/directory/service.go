@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
@@ -121,7 +122,8 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.pool.Close()
 	defer s.forwarder.transport.CloseIdleConnections()
 	s.planReplicas()
-	server, listener := s.options.Network.NewGRPCServer(wire.Protocol)
+	server, listener := s.options.Network.NewGRPCServer(wire.Protocol,
+		grpc.StaticStreamWindowSize(wire.WindowBytes), grpc.StaticConnWindowSize(wire.WindowBytes))
 	directorypb.RegisterDirectoryServer(server, &rpcServer{Service: s})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -46,14 +46,13 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	sender.Go(func() {
 		heartbeats := time.NewTicker(wire.HeartbeatInterval)
 		defer heartbeats.Stop()
-		heartbeat := &directorypb.Command{}
-		for command := heartbeat; stream.Send(command) == nil; { // Recv reports the same failure.
+		for command := new(directorypb.Command); stream.Send(command) == nil; { // Recv reports the same failure.
 			select {
 			case <-ctx.Done():
 				return
 			case command = <-current.commands:
 			case <-heartbeats.C:
-				command = heartbeat
+				command = &directorypb.Command{Isolated: r.options.Policy.IsIsolated(time.Now())}
 			}
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 )
 
@@ -34,11 +33,12 @@ func (m *member) registerMetrics() {
 	}
 }
 
-func (s *server) registerDrainMetric() {
-	s.addGauge("draining", "1 while the server is draining or drained.", nil, func() float64 {
-		if s.GetState() == api.NodeServing {
-			return 0
+// addFlagGauge adds a gauge that is 1 while isSet returns true.
+func (m *member) addFlagGauge(name, help string, isSet func() bool) {
+	m.addGauge(name, help, nil, func() float64 {
+		if isSet() {
+			return 1
 		}
-		return 1
+		return 0
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"bitlark.example/bitlark/internal/admin"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -18,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/hls/upload"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/segmentlog"
 )
@@ -87,10 +89,12 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err != nil {
 		return nil, err
 	}
+	cpuMonitor := saturation.NewMonitor(s.Logger)
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:       s.ingest.GetRepairBps,
+		IsSaturated:        cpuMonitor.IsSaturated,
 		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
@@ -106,12 +110,13 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
-	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain,
+	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, cpuMonitor.Run,
 		func(ctx context.Context) error { return directoryAgent.Run(ctx, hub, s.delivery) },
 	)
 	s.addInternalRoutes(directory.HTTPProtocol, mux)
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))
-	s.registerDrainMetric()
+	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return s.GetState() != api.NodeServing })
+	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
 	return mux, nil
 }
 

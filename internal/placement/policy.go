@@ -9,9 +9,9 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// Policy is the routing and planning state of one directory node. RouteViewer and ChooseSources
-// are safe for concurrent use with every method, given one random source per goroutine. The
-// caller serializes all other methods.
+// Policy is the routing and planning state of one directory node. RouteViewer, ChooseSources and
+// IsIsolated are safe for concurrent use with every method, given one random source per goroutine.
+// The caller serializes all other methods.
 type Policy interface {
 	// SetRoster replaces the membership.
 	SetRoster(now time.Time, roster *cluster.Roster)
@@ -27,6 +27,9 @@ type Policy interface {
 	SummarizeRegion(now time.Time, random *rand.Rand) RegionSummary
 	// ApplySummary records the summary of another region.
 	ApplySummary(now time.Time, summary RegionSummary)
+	// IsIsolated reports whether the region appears to be cut off: most of its replicas are stale,
+	// and the summaries of all other regions have stopped.
+	IsIsolated(now time.Time) bool
 	// RouteViewer chooses a server for one viewer of a stream that SetStream has recorded.
 	RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision
 	// ChooseSources returns the servers from which server should pull stream, best first.

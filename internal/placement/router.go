@@ -61,6 +61,11 @@ func (l *lookup) chooseTarget() Decision {
 	case ViewerDisplaced:
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
+		if l.policy.degraded.Load() {
+			if target := l.routeEvacuatedViewer(); target != "" {
+				return Decision{Target: target}
+			}
+		}
 		if target := l.chooseEarlyReturn(); target != "" {
 			return Decision{Target: target}
 		}
@@ -84,11 +89,7 @@ func (l *lookup) chooseTarget() Decision {
 // resort before a refusal uses reserves, doubts pending redirects, and accepts a degraded region:
 // if no other region is better, the cause is probably at the streams' owners.
 func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSummary bool) {
-	ownRegion := l.policy.self.Region
-	regions := l.topology.regionsByDistance[l.Region]
-	if regions == nil {
-		regions = l.topology.regionsByDistance[ownRegion]
-	}
+	ownRegion, regions := l.policy.self.Region, l.listRegions()
 	for index, region := range regions {
 		l.mode = l.selectMode(region.name == ownRegion, index == 0, lastResort)
 		if region.name != ownRegion {
@@ -109,6 +110,14 @@ func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSu
 		}
 	}
 	return decision, hasSummary
+}
+
+// listRegions returns all regions in order of their distance from the viewer.
+func (l *lookup) listRegions() []*regionState {
+	if regions := l.topology.regionsByDistance[l.Region]; regions != nil {
+		return regions
+	}
+	return l.topology.regionsByDistance[l.policy.self.Region]
 }
 
 // selectMode returns how the lookup estimates the free capacity of one region's servers.

@@ -46,6 +46,9 @@ func (p *regionPolicy) assignSources(now instant, topology *topology, location *
 	candidates := p.rankSources(now, newSourceTree(topology, location, replica.stream), replica)
 	if len(candidates) == 0 {
 		origins := topology.listOrigins(p.self.Region, location)
+		if nearest := topology.serversByID[origins[0]]; nearest != nil && !nearest.isAvailable(now) {
+			slices.Reverse(origins) // Trying a silent origin would cost the replica a timeout.
+		}
 		replica.source, replica.depth = origins[0], 1
 		return origins
 	}

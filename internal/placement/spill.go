@@ -92,6 +92,7 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 		server.displacedFreeBps.Store(offered.DisplacedFreeBps)
 	}
 	p.ensureRegion(summary.Region).offer.Store(offer)
+	p.offersExpireAt.Store(int64(offer.expiresAt))
 }
 
 // routeToOffer returns a target in another region, or "" if that region is full. A spilled viewer

@@ -24,6 +24,7 @@ type regionPolicy struct {
 	availableServerCount   atomic.Int32
 	prefetchCredits        atomic.Int32
 	refusesNewViewersUntil atomic.Int64 // An instant. See DisplacedPriorityDuration.
+	offersExpireAt         atomic.Int64 // An instant: the expiry of the newest summary, or 0.
 	// degraded is true while most replicas of the region cannot prove their freshness.
 	degraded      atomic.Bool
 	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.

@@ -19,7 +19,6 @@ import (
 	"bitlark.example/bitlark/internal/directory/wire"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/placement"
 )
 
 const (
@@ -51,6 +50,8 @@ type Agent struct {
 	options       Options
 	pool          *wire.Pool
 	order         atomic.Pointer[callOrder]
+	routeCalls    chan *routeCall
+	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
 	fallbackCount prometheus.Counter
 }
 
@@ -63,8 +64,9 @@ type callOrder struct {
 // New returns an Agent. It sends reports while Run is active.
 func New(options Options) *Agent {
 	return &Agent{
-		options: options,
-		pool:    wire.NewPool(options.Network),
+		options:    options,
+		pool:       wire.NewPool(options.Network),
+		routeCalls: make(chan *routeCall),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",
 			Help: "Streams located in etcd because no directory node answered.",
@@ -96,27 +98,11 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
 }
 
-// RouteViewer returns the node to which a viewer should be redirected. For a refusal the target's
-// ID is "" and retryAfter is the hint.
-func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
-	message := &directorypb.RouteRequest{
-		Stream:         request.Stream,
-		Region:         request.Region,
-		Kind:           uint32(request.Kind),
-		ViewerId:       request.ViewerID,
-		ExcludedServer: string(request.ExcludedServer),
-	}
-	if message.Region == "" {
-		message.Region = a.options.Self.Region
-	}
-	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
-		return client.RouteViewer(ctx, message)
-	})
-	if err != nil {
-		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, err)
-	}
-	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(response.Target))
-	return target, time.Duration(response.RetryNanoseconds), nil
+// IsIsolated reports whether a directory node has recently found the server's region cut off from
+// all others.
+func (a *Agent) IsIsolated() bool {
+	isolatedAt := a.isolatedAt.Load()
+	return isolatedAt != nil && time.Since(*isolatedAt) < heartbeatTimeout
 }
 
 // callDirectory asks the directory nodes in order. A node of the server's region that answers

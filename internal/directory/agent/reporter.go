@@ -61,9 +61,12 @@ func (a *Agent) Run(ctx context.Context, hub Hub, deliveryService Delivery) erro
 	defer a.pool.Close()
 	r := &reporter{Agent: a, hub: hub, delivery: deliveryService}
 	r.publishSample(deliveryService.GetLoad())
-	var sampler sync.WaitGroup
-	defer sampler.Wait()
-	sampler.Go(func() { r.sampleServer(ctx) })
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { r.sampleServer(ctx) })
+	for range maxConcurrentBatches {
+		loops.Go(func() { a.sendRouteBatches(ctx) })
+	}
 	cluster.RunPerKey(ctx, a.options.Metadata, r.listDirectories, r.maintainSession)
 	return nil
 }
@@ -154,6 +157,9 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 		if command.Location != nil {
 			r.executeCommand(command)
 			continue
+		}
+		if command.Isolated {
+			r.isolatedAt.Store(new(time.Now()))
 		}
 		notify.SendSignal(heartbeats)
 	}

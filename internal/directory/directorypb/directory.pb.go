@@ -387,8 +387,10 @@ type Command struct {
 	Location        *StreamLocation        `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	Sources         []string               `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	HoldNanoseconds int64                  `protobuf:"varint,4,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On a heartbeat: the result of Policy.IsIsolated.
+	Isolated      bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -447,6 +449,13 @@ func (x *Command) GetHoldNanoseconds() int64 {
 		return x.HoldNanoseconds
 	}
 	return 0
+}
+
+func (x *Command) GetIsolated() bool {
+	if x != nil {
+		return x.Isolated
+	}
+	return false
 }
 
 type LocateRequest struct {
@@ -561,8 +570,10 @@ type RouteRequest struct {
 	Kind           uint32                 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	ViewerId       uint64                 `protobuf:"varint,4,opt,name=viewer_id,json=viewerId,proto3" json:"viewer_id,omitempty"`
 	ExcludedServer string                 `protobuf:"bytes,5,opt,name=excluded_server,json=excludedServer,proto3" json:"excluded_server,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Further requests.
+	Batch         []*RouteRequest `protobuf:"bytes,6,rep,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteRequest) Reset() {
@@ -630,13 +641,22 @@ func (x *RouteRequest) GetExcludedServer() string {
 	return ""
 }
 
+func (x *RouteRequest) GetBatch() []*RouteRequest {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a refusal.
 	Target           string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	RetryNanoseconds int64  `protobuf:"varint,2,opt,name=retry_nanoseconds,json=retryNanoseconds,proto3" json:"retry_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The responses to a prefix of RouteRequest.batch. The caller repeats the remainder.
+	Batch         []*RouteResponse `protobuf:"bytes,3,rep,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteResponse) Reset() {
@@ -681,6 +701,13 @@ func (x *RouteResponse) GetRetryNanoseconds() int64 {
 		return x.RetryNanoseconds
 	}
 	return 0
+}
+
+func (x *RouteResponse) GetBatch() []*RouteResponse {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -982,27 +1009,30 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06backup\x18\x04 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vbitrate_bps\x18\x05 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
-	"\x04live\x18\x06 \x01(\bR\x04live\"\xa1\x01\n" +
+	"\x04live\x18\x06 \x01(\bR\x04live\"\xbd\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
-	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\"?\n" +
+	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x1a\n" +
+	"\bisolated\x18\x05 \x01(\bR\bisolated\"?\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\"i\n" +
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asources\"\x98\x01\n" +
+	"\asources\x18\x02 \x03(\tR\asources\"\xcf\x01\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x1b\n" +
 	"\tviewer_id\x18\x04 \x01(\x04R\bviewerId\x12'\n" +
-	"\x0fexcluded_server\x18\x05 \x01(\tR\x0eexcludedServer\"T\n" +
+	"\x0fexcluded_server\x18\x05 \x01(\tR\x0eexcludedServer\x125\n" +
+	"\x05batch\x18\x06 \x03(\v2\x1f.bitlark.directory.RouteRequestR\x05batch\"\x8c\x01\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
-	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\"\x0e\n" +
+	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
+	"\x05batch\x18\x03 \x03(\v2 .bitlark.directory.RouteResponseR\x05batch\"\x0e\n" +
 	"\fWatchRequest\"\xdc\x02\n" +
 	"\rRegionSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
@@ -1063,24 +1093,26 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	2,  // 1: bitlark.directory.ServerReport.replicas:type_name -> bitlark.directory.ReplicaReport
 	3,  // 2: bitlark.directory.Command.location:type_name -> bitlark.directory.StreamLocation
 	3,  // 3: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
-	13, // 4: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
-	14, // 5: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	2,  // 6: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 7: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 8: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 9: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 10: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	11, // 11: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	4,  // 12: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 13: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 14: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	10, // 15: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	12, // 16: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 4: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
+	8,  // 5: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
+	13, // 6: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
+	14, // 7: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
+	2,  // 8: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 9: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 10: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 11: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 12: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	11, // 13: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	4,  // 14: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 15: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 16: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	10, // 17: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	12, // 18: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }

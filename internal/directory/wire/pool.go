@@ -16,6 +16,10 @@ import (
 // Protocol is the peer protocol of the directory's gRPC service.
 const Protocol = "directory"
 
+// WindowBytes is the flow control window of the service. With a dynamic window, gRPC answers nearly
+// every report with a ping to measure the path, which triples the packets.
+const WindowBytes = 1 << 20
+
 // HeartbeatInterval separates the heartbeats of a directory node on a report session. A server
 // that misses three stops reporting, so one that can send but not receive gets no viewers.
 const HeartbeatInterval = 400 * time.Millisecond
@@ -48,7 +52,8 @@ func (p *Pool) GetClient(directory cluster.Member) (directorypb.DirectoryClient,
 	}
 	pooled, found := p.connections[directory.ID]
 	if !found || pooled.bootID != directory.BootID {
-		connection, err := p.network.DialGRPC(directory.ID, Protocol)
+		connection, err := p.network.DialGRPC(directory.ID, Protocol,
+			grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes))
 		if err != nil {
 			return nil, fmt.Errorf("connect to directory node %q: %w", directory.ID, err)
 		}

@@ -221,6 +221,9 @@ func (p *policy) ApplySummary(now time.Time, summary placement.RegionSummary) {
 	p.summaries[summary.Region] = summaryEntry{servers: summary.Servers, receivedAt: now}
 }
 
+// IsIsolated is always false, because the peers have no such signal.
+func (p *policy) IsIsolated(time.Time) bool { return false }
+
 // ChooseSources never returns a replica deeper than one hop, so sources cannot form a cycle.
 func (p *policy) ChooseSources(now time.Time, random *rand.Rand, stream string, id cluster.NodeID) []cluster.NodeID {
 	p.mu.Lock()

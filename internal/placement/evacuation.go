@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// journal/region-evacuation.md explains the rules in this file.
+const (
+	// evacuationRegionCount is the number of nearest regions that share the viewers of a degraded one.
+	evacuationRegionCount = 3
+	// lastSummaryLifetime is how long an isolated node spends the last summaries that it received.
+	// It covers the time in which the region's servers give up their viewers.
+	lastSummaryLifetime = 10 * time.Second
+)
+
+func (p *regionPolicy) IsIsolated(wallTime time.Time) bool {
+	return p.isIsolated(p.convertTime(wallTime))
+}
+
+func (p *regionPolicy) isIsolated(now instant) bool {
+	offersExpireAt := instant(p.offersExpireAt.Load())
+	return p.degraded.Load() && offersExpireAt != 0 && now >= offersExpireAt
+}
+
+// routeEvacuatedViewer returns a server of another region for a displaced viewer of a degraded
+// region, or "". All of the region's viewers arrive within seconds, so it spreads them over
+// several regions and spares them a second directory node.
+func (l lookup) routeEvacuatedViewer() cluster.NodeID {
+	if l.policy.isIsolated(l.now) {
+		lastSummaryAt := instant(l.policy.offersExpireAt.Load()) - SummaryTimeout
+		if l.now-lastSummaryAt > lastSummaryLifetime {
+			return ""
+		}
+		l.now = lastSummaryAt // Only on this copy of the lookup.
+	}
+	var offers []*regionOffer
+	for _, region := range l.listRegions() {
+		if offer := region.getOffer(l.now); offer != nil && offer.newViewerFreeBps > 0 {
+			offers = append(offers, offer)
+		}
+	}
+	if len(offers) == 0 {
+		return ""
+	}
+	// The viewers of a small stream stay together, so that they need one replica.
+	key := l.stream.hash
+	if l.stream.demand.replicaTarget.Load() > 1 {
+		key = mixHashes(key, l.ViewerID)
+	}
+	slices.Reverse(offers[:1+key%uint64(min(len(offers), evacuationRegionCount))])
+	l.mode = l.selectMode(false, false, false)
+	for _, offer := range offers {
+		if target := l.routeToOffer(offer, false); target != "" {
+			return target
+		}
+	}
+	return ""
+}

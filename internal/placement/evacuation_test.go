@@ -1,0 +1,64 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// newIsolatedFixture returns a region with viewerCount viewers, 2 s after it was cut off.
+func newIsolatedFixture(t *testing.T, viewerCount int, slotCount int64) *fixture {
+	f := newFixture(t, 1, DefaultSettings())
+	f.addSummary("near", slotCount)
+	f.addSummary("far", slotCount)
+	f.joinViewers(1, viewerCount)
+	f.advanceTime(5 * time.Second)
+	if f.policies[0].IsIsolated(f.now) {
+		t.Fatal("region is isolated before the cut")
+	}
+	f.summaries, f.servers[0].stale = nil, true
+	f.advanceTime(2 * time.Second)
+	if !f.policies[0].IsIsolated(f.now) {
+		t.Fatal("region is not isolated after the cut")
+	}
+	return f
+}
+
+func (f *fixture) countDisplacedTargets(viewerCount uint64) map[cluster.NodeID]int {
+	counts := make(map[cluster.NodeID]int)
+	for viewerID := range viewerCount {
+		counts[f.lookUp(RouteRequest{Kind: ViewerDisplaced, ViewerID: viewerID + 1, ExcludedServer: f.servers[0].id}).Target]++
+	}
+	return counts
+}
+
+func TestIsolatedRegionSpreadsLargeStreamOverServersOfOtherRegions(t *testing.T) {
+	if counts := newIsolatedFixture(t, 1000, 3000).countDisplacedTargets(1000); len(counts) != 2 || counts["near-server"] < 400 || counts["far-server"] < 400 {
+		t.Errorf("targets = %v, expected about 500 on the server of each other region", counts)
+	}
+}
+
+func TestIsolatedRegionKeepsSmallStreamTogether(t *testing.T) {
+	if counts := newIsolatedFixture(t, 10, 3000).countDisplacedTargets(10); counts["near-server"] != 10 && counts["far-server"] != 10 {
+		t.Errorf("targets = %v, expected all on one server of another region", counts)
+	}
+}
+
+func TestLastSummariesAreSpentOnceAndExpire(t *testing.T) {
+	counts := newIsolatedFixture(t, 1000, 300).countDisplacedTargets(1000)
+	if counts["near-server"] != 300 || counts["far-server"] != 300 || counts["near-directory"]+counts["far-directory"] != 400 {
+		t.Errorf("targets = %v, expected 300 on each server and the rest at directory nodes", counts)
+	}
+	f := newIsolatedFixture(t, 1000, 3000)
+	f.advanceTime(lastSummaryLifetime)
+	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1}, "near-directory", "far-directory")
+}
+
+func TestRegionWithCurrentReplicasIsNotIsolated(t *testing.T) {
+	f := newIsolatedFixture(t, 10, 3000)
+	f.servers[0].stale = false
+	if f.advanceTime(PlanInterval); f.policies[0].IsIsolated(f.now) {
+		t.Error("region is isolated although only the summaries have stopped")
+	}
+}

@@ -1,0 +1,65 @@
+// Package saturation detects that a process gets less CPU time than it needs.
+package saturation
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// A probe sleeps and then yields, so its delay includes the kernel's run queue and Go's. The share
+// of time in which a probe is delayed estimates the utilization, whatever limits the process: its
+// cores, a quota or other programs. journal/overload-recovery.md has the measurements behind the values.
+const (
+	probeInterval = 50 * time.Millisecond
+	// A delay below minCountedDelay is the normal jitter of a timer.
+	minCountedDelay = 10 * time.Millisecond
+	// maxProbeWeight keeps one stall, however long, from counting as saturation.
+	maxProbeWeight = 300 * time.Millisecond
+	// averagingTime is the time constant of the moving average, and the usual period of segments.
+	averagingTime = 2 * time.Second
+	enterShare    = 0.25
+	exitShare     = 0.12
+)
+
+// Monitor probes the scheduler while Run is active.
+type Monitor struct {
+	logger       *slog.Logger
+	delayedShare float64 // Owned by Run.
+	isSaturated  atomic.Bool
+}
+
+// NewMonitor returns a Monitor that logs each change of its state.
+func NewMonitor(logger *slog.Logger) *Monitor { return &Monitor{logger: logger} }
+
+// IsSaturated reports whether goroutines have had to wait for a core for a quarter of the last seconds.
+func (m *Monitor) IsSaturated() bool { return m.isSaturated.Load() }
+
+// Run returns nil when ctx ends.
+func (m *Monitor) Run(ctx context.Context) error {
+	for startedAt := time.Now(); timing.SleepFor(ctx, probeInterval); startedAt = time.Now() {
+		runtime.Gosched() // A goroutine that a timer wakes skips the run queue.
+		m.recordProbe(time.Since(startedAt) - probeInterval)
+	}
+	return nil
+}
+
+func (m *Monitor) recordProbe(delay time.Duration) {
+	duration, share := probeInterval+delay, 0.0
+	if delay >= minCountedDelay {
+		// The queue existed for about as long before the probe woke as after.
+		share = min(2*delay.Seconds()/duration.Seconds(), 1)
+	}
+	weight := 1 - math.Exp(-min(duration, maxProbeWeight).Seconds()/averagingTime.Seconds())
+	m.delayedShare += weight * (share - m.delayedShare)
+	if m.delayedShare >= enterShare && !m.isSaturated.Swap(true) {
+		m.logger.Warn("process lacks CPU time", "delayed_share", m.delayedShare)
+	} else if m.delayedShare <= exitShare && m.isSaturated.Swap(false) {
+		m.logger.Info("process has enough CPU time again")
+	}
+}
