@@ -34,8 +34,8 @@ func TestViewerMeetsDeadlineWhenTwoOfThreeRegionsFail(t *testing.T) {
 				for index, host := range hosts {
 					transport.setNode(host, map[bool]fakeNode{false: failedNode, true: newRedirectingNode("b")}[index >= 6])
 				}
-				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > remainingTime-minWait {
-					t.Errorf("%s regions: resume took %v, expected to leave %v of %v", name, elapsed, minWait, remainingTime)
+				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > remainingTime-api.MinWait {
+					t.Errorf("%s regions: resume took %v, expected to leave %v of %v", name, elapsed, api.MinWait, remainingTime)
 				}
 			})
 		}

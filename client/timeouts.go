@@ -12,8 +12,6 @@ const (
 	roundTripAllowance = DefaultStallTimeout - api.MaxHoldTime
 	// handshakeAllowance extends the timeout of a request that probably opens a connection.
 	handshakeAllowance = 300 * time.Millisecond
-	// minWait is the time that a server gets to start a replica, if the deadline leaves that much.
-	minWait = 500 * time.Millisecond
 	// A further directory node is asked after a delay between these.
 	minHedgeDelay = 100 * time.Millisecond
 	maxHedgeDelay = 700 * time.Millisecond
@@ -113,7 +111,7 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 		return api.MaxHoldTime, timeout
 	}
 	remainingTime, roundTripTime := p.dueAt.Sub(now), max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
-	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(minWait, remainingTime-handshakeAllowance), 0)
+	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(api.MinWait, remainingTime-handshakeAllowance), 0)
 	return wait, min(timeout, wait+roundTripTime+handshakeTime)
 }
 
@@ -131,7 +129,7 @@ func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline) time.Tim
 // getHedgeDelay returns how long attemptCount lookups stay the only ones, and false for no limit.
 func (p *timeoutPolicy) getHedgeDelay(now time.Time, attemptCount int) (time.Duration, bool) {
 	if p.isUrgent(now) {
-		return min(max((p.dueAt.Sub(now)-minWait)/urgentHedgeCount, minHedgeDelay), maxHedgeDelay), true
+		return min(max((p.dueAt.Sub(now)-api.MinWait)/urgentHedgeCount, minHedgeDelay), maxHedgeDelay), true
 	}
 	if p.hasToken && p.countStalls(now) == 1 {
 		return maxHedgeDelay, true

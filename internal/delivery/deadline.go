@@ -43,7 +43,9 @@ func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent 
 func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline) {
 	startedAt, slots, watched := time.Now(), s.service.slots, s.slot
 	delay, canAbort := slowTransferTime, !deadline.Abort.IsZero() && s.link.transferTime != 0
-	if canAbort {
+	if s.link.transferTime == 0 {
+		delay = fastTransferTime // The client's receive buffer hides the end of the transfer.
+	} else if canAbort {
 		delay = min(delay, deadline.Abort.Sub(startedAt))
 	}
 	httpserver.WatchProgress(ctx, size, delay, func(receivedBytes int) (isAborted bool) {

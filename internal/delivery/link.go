@@ -12,6 +12,8 @@ const (
 	defaultTransferTime = 300 * time.Millisecond
 	// slowTransferTime is the shortest transfer that counts as evidence of a slow link.
 	slowTransferTime = 2500 * time.Millisecond
+	// fastTransferTime is the longest transfer after which a slow sample is taken for a pause.
+	fastTransferTime = slowTransferTime / 2
 	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
 	maxPauseTransferTime = 4500 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
@@ -39,7 +41,7 @@ type linkEstimate struct {
 
 	pendingSince time.Time // The start of the transfer that no request has followed yet.
 	pendingSize  int
-	// hasBacklog is true if the kernel still had bytes of that transfer after slowTransferTime.
+	// hasBacklog is true if the kernel still had bytes of that transfer after fastTransferTime.
 	hasBacklog bool
 }
 
@@ -97,7 +99,7 @@ func (e *linkEstimate) isPause(transferTime time.Duration, bitrateBps int64) boo
 	switch {
 	case e.hasBacklog:
 		return false
-	case e.transferTime != 0 && e.transferTime < slowTransferTime/2:
+	case e.transferTime != 0 && e.transferTime < fastTransferTime:
 		return true
 	case transferTime >= slotIdleTimeout:
 		return isImplausible

@@ -138,6 +138,9 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 	if _, known := s.options.Metadata.GetRoster().GetCoordinates(route.Region); !known {
 		route.Region = s.options.Self.Region
 	}
+	if route.Kind == placement.ViewerDisplaced && api.ParseViewerHints(request.Header).IsLastAttempt() {
+		route.Region = s.options.Self.Region // A summary may not show yet that the viewer's region has failed.
+	}
 	return route, query, nil
 }
 
