@@ -179,17 +179,22 @@ func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 	})
 }
 
-// stopBothHolders stops the holders at one instant, and returns once another server has closed their
-// epoch although no client has asked for the stream.
-func (c *testCluster) stopBothHolders() (owner, backup, bystander *testServer) {
+// stopHoldersAtOnce stops both holders, so that neither can take over from the other.
+func (c *testCluster) stopHoldersAtOnce() (owner, backup, bystander *testServer) {
 	owner, backup = c.getHolders()
 	bystander = c.getBystander()
 	c.metadata.setDownSince(time.Now())
 	owner.stop()
 	backup.stop()
 	c.metadata.setDownSince(time.Time{})
-	time.Sleep(abandonedScanInterval + 12*time.Second)
 	return owner, backup, bystander
+}
+
+// stopHoldersUntilJump returns once another server has closed the epoch, although no client has
+// asked for the stream.
+func (c *testCluster) stopHoldersUntilJump() (owner, backup, bystander *testServer) {
+	defer time.Sleep(abandonedScanInterval + 12*time.Second)
+	return c.stopHoldersAtOnce()
 }
 
 func (s *testServer) expectRejected(t *testing.T, index, expectedStatus int, expectedType api.ProblemType) {
@@ -202,7 +207,7 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		ceiling := c.metadata.getRecord(testStream).Ceiling
-		owner, backup, server := c.stopBothHolders()
+		owner, backup, server := c.stopHoldersUntilJump()
 
 		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
@@ -227,7 +232,7 @@ func TestOwnerAloneRestoresItsLastSegmentAfterAJump(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		owner, _, server := c.stopBothHolders()
+		owner, _, server := c.stopHoldersUntilJump()
 		c.startServer(owner.index, owner.disk.SimulateRestart())
 		time.Sleep(5 * time.Second)
 		server.expectWindow(t, 4)
@@ -235,11 +240,30 @@ func TestOwnerAloneRestoresItsLastSegmentAfterAJump(t *testing.T) {
 	})
 }
 
+func TestPublisherThatRepeatsEvery503IsLiveAgainWithin30Seconds(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		ceiling, lostAt := c.metadata.getRecord(testStream).Ceiling, time.Now()
+		_, _, server := c.stopHoldersAtOnce()
+		for server.serveRequest(newUpload("a", 5, makeBody("a", 5))).Code == http.StatusServiceUnavailable && time.Since(lostAt) < time.Minute {
+			time.Sleep(time.Second)
+		}
+		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		if elapsed := time.Since(lostAt); elapsed > 30*time.Second {
+			t.Fatalf("the new broadcast began %v after the loss of both holders, expected at most 30 s", elapsed)
+		}
+		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+	})
+}
+
 func TestRetryIsUnknownUntilExpiryAfterTheLossOfBothDisks(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		owner, backup, server := c.stopBothHolders()
+		owner, backup, server := c.stopHoldersUntilJump()
 		c.startServer(owner.index, memfs.New())
 		c.startServer(backup.index, memfs.New())
 		time.Sleep(4 * time.Minute)
@@ -254,7 +278,7 @@ func TestRetryOfAnEndedBroadcastWaitsForRepair(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		c.servers[0].endBroadcast(t, "a")
-		_, backup, server := c.stopBothHolders()
+		_, backup, server := c.stopHoldersUntilJump()
 		time.Sleep(time.Minute)
 
 		server.expectRejected(t, 1, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)

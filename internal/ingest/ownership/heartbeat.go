@@ -20,6 +20,7 @@ type peer struct {
 	roundTrip      decayingMax
 	fetchedAt      time.Time // The last answer to a repair fetch.
 	repairRates    repairRates
+	appendedAt     time.Time // The last append that this server sent to the peer.
 	disconnected   bool
 }
 

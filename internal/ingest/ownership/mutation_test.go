@@ -36,7 +36,7 @@ func listMutations() []mutation {
 		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
 		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
 		{"date a proof before the append", "save.go", "validAt = timing.GetEarlier(validAt, s.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
-		{"no 409 for an unresolved range", "requests.go", "case isUnresolved || (", "case (isUnresolved && false) || (", "false rejection"},
+		{"no 409 for an unresolved range", "interruption.go", "return isUnresolved || (", "return (isUnresolved && false) || (", "false rejection"},
 		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation + "|false rejection"},
 		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},

@@ -160,13 +160,11 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
 func (s *stream) checkUpload(request *Request) *api.Problem {
-	now, isEnded := s.node.now, hasEnded(s.record, request.BroadcastID)
-	_, isUnresolved := s.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.BroadcastID == request.BroadcastID })
+	now := s.node.now
 	switch {
-	case isUnresolved || (isEnded && s.mayBeMissing(request)):
-		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted,
-			"broadcast %q has ended, and index %d may be saved on servers that have not answered yet", request.BroadcastID, request.Index)
-	case isEnded:
+	case s.isInterrupted(request):
+		return s.refuseInterrupted(request)
+	case hasEnded(s.record, request.BroadcastID):
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
 		duration := DefaultDuration

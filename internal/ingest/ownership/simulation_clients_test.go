@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -27,10 +28,12 @@ type broadcaster struct {
 	target    *server
 	// attempt identifies the request that the broadcaster waits for.
 	attempt int
+	// interruptedAt holds the first 503 broadcast-interrupted of each broadcast ID.
+	interruptedAt map[string]time.Time
 }
 
 func (sim *simulation) startBroadcaster(index int, isErratic bool) {
-	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer()}
+	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer(), interruptedAt: make(map[string]time.Time)}
 	b.scheduleUpload(sim.drawDuration(time.Second))
 }
 
@@ -93,8 +96,16 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 
 func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
 
+// hasIgnoredInterruption reports whether the documented exception applies: after 15 s of 503, the
+// upload that holds up a broadcaster gets 409 although it may be saved.
+func (b *broadcaster) hasIgnoredInterruption(broadcastID string) bool {
+	interruptedAt, found := b.interruptedAt[broadcastID]
+	return found && b.sim.now.Sub(interruptedAt) >= 15*time.Second
+}
+
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
-	upload := fmt.Sprintf("%s/%d", b.getBroadcastID(), index)
+	broadcastID, isCurrentIndex := b.getBroadcastID(), index == b.index
+	upload := fmt.Sprintf("%s/%d", broadcastID, index)
 	body := fmt.Appendf(nil, "%s:%d", upload, variant)
 	request := ownership.Request{Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
 	b.submitRequest(target, request, func(outcome ownership.Outcome) {
@@ -102,6 +113,9 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 		case outcome.Redirected:
 		case outcome.Problem == nil:
 			b.sim.checkAcknowledgement(target, outcome.Number, string(body))
+		case outcome.Problem.Type == api.ProblemBroadcastInterrupted:
+			b.interruptedAt[broadcastID] = cmp.Or(b.interruptedAt[broadcastID], b.sim.now)
+		case b.hasIgnoredInterruption(broadcastID) && isCurrentIndex:
 		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
 			b.sim.checkRejection(target, upload)
 		}

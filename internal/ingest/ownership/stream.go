@@ -35,8 +35,9 @@ type stream struct {
 	window window
 	repair repair
 
-	requests     []*queuedRequest
-	lastUploadAt time.Time
+	requests       []*queuedRequest
+	stalledUploads stalledUploads
+	lastUploadAt   time.Time
 	// paidUntil is the time at which the declared bitrate has paid for all accepted bytes.
 	paidUntil time.Time
 	pacing    savePacing

@@ -75,6 +75,8 @@ const (
 
 	// broadcastTimeout ends a broadcast that has stopped uploading.
 	broadcastTimeout = 90 * time.Second
+	// maxRetryGap is the longest time between two uploads of a publisher that is still retrying.
+	maxRetryGap = 10 * time.Second
 	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders.
 	resumeGrace = 30 * time.Second
 	// retention exceeds the window by the time that an acknowledgement may take to reach a client.
