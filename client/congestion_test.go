@@ -40,7 +40,7 @@ func TestViewerBacksOffFurtherFromCongestionThanFromOutage(t *testing.T) {
 func TestViewerKeepsStaleServerOnlyAfterRepeatedStalls(t *testing.T) {
 	refuse := newRejectingNode(http.StatusServiceUnavailable, api.ProblemStaleReplica, time.Second)
 	for _, test := range []struct{ stallCount, refusalCount, expectedLookupCount int }{
-		{urgentStallCount, 3, 3}, {urgentStallCount + 1, maxStayCount, 0}, {urgentStallCount + 1, maxStayCount + 1, 1},
+		{1, 3, 3}, {urgentStallCount, 3, 3}, {urgentStallCount + 1, maxStayCount, 0}, {urgentStallCount + 1, maxStayCount + 1, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server := newSequenceNode(slices.Concat([]fakeNode{serveNextSegment}, slices.Repeat([]fakeNode{hangRequest}, test.stallCount),
@@ -51,7 +51,7 @@ func TestViewerKeepsStaleServerOnlyAfterRepeatedStalls(t *testing.T) {
 			urls := transport.listURLs()
 			lookupCount := strings.Count(strings.Join(urls, " "), "http://d/") - 1 - test.stallCount
 			forbidsRedirects := strings.Contains(urls[len(urls)-1], api.QueryHops)
-			if lookupCount != test.expectedLookupCount || forbidsRedirects != (test.stallCount > urgentStallCount) {
+			if lookupCount != test.expectedLookupCount || forbidsRedirects != (test.stallCount > 1) {
 				t.Errorf("requests for %+v = %q", test, urls)
 			}
 		})

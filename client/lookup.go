@@ -94,7 +94,11 @@ func (l *hedgedLookup) startAttempt(ctx context.Context) {
 	attempt := &lookupAttempt{index: v.rotation.index, target: v.buildLiveURL(scheme, host), cancel: cancel}
 	l.attempts = append(l.attempts, attempt)
 	l.pendingCount++
-	wait, _ := v.timeouts.planPoll(time.Now(), true) // The URL may be a server's.
+	now := time.Now()
+	wait, _ := v.timeouts.planPoll(now, true) // The URL may be a server's.
+	if wait <= minWait || (v.slotURL != nil && v.hasLostTarget) {
+		attempt.target = forbidRedirects(attempt.target) // Excludes nodes that may be down.
+	}
 	request := v.newPollRequest(ctx, attempt.target, wait)
 	go func() {
 		attempt.response, attempt.err = v.options.Transport.RoundTrip(request) //nolint:bodyclose // The receiver closes it.

@@ -34,8 +34,8 @@ func TestViewerMeetsDeadlineWhenTwoOfThreeRegionsFail(t *testing.T) {
 				for index, host := range hosts {
 					transport.setNode(host, map[bool]fakeNode{false: failedNode, true: newRedirectingNode("b")}[index >= 6])
 				}
-				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > remainingTime-api.MinWait {
-					t.Errorf("%s regions: resume took %v, expected to leave %v of %v", name, elapsed, api.MinWait, remainingTime)
+				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > remainingTime-minWait {
+					t.Errorf("%s regions: resume took %v, expected to leave %v of %v", name, elapsed, minWait, remainingTime)
 				}
 			})
 		}
@@ -94,6 +94,24 @@ func TestRepeatedStallsLengthenTheTimeout(t *testing.T) {
 		}
 		if stallCount != urgentStallCount+1 {
 			t.Errorf("%d reconnects for 20 segments, expected %d", stallCount, urgentStallCount+1)
+		}
+	})
+}
+
+// TestViewerEscapesRedirectsToFailedRegions has a directory node that takes the failure of all
+// other regions for its own isolation.
+func TestViewerEscapesRedirectsToFailedRegions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{
+			"d": newRedirectingNode("a"), "a": addDeadline(serveNextSegment, 6*time.Second), "b": serveNextSegment, "failed": hangRequest,
+		}, "d")
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		transport.setNode("d", func(request *http.Request) (*http.Response, error) {
+			return newRedirectingNode(map[bool]string{false: "failed", true: "b"}[request.URL.Query().Has(api.QueryHops)])(request)
+		})
+		if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > 4*time.Second {
+			t.Errorf("resume took %v, expected one timeout", elapsed)
 		}
 	})
 }

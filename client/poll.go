@@ -193,6 +193,7 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 		return nil
 	}
 	wasJoining := isLookup || v.isRedirected
+	v.hasLostTarget = v.hasLostTarget || (v.isRedirected && !isProblem)
 	v.target, v.isRedirected = nil, false
 	v.failureCount++
 	delay := computeBackoff(v.failureCount)

@@ -12,11 +12,15 @@ const (
 	roundTripAllowance = DefaultStallTimeout - api.MaxHoldTime
 	// handshakeAllowance extends the timeout of a request that probably opens a connection.
 	handshakeAllowance = 300 * time.Millisecond
+	// minWait is the time that a server gets to start a replica, if the deadline leaves that much.
+	minWait = 500 * time.Millisecond
 	// A further directory node is asked after a delay between these.
-	minHedgeDelay = 100 * time.Millisecond
+	minHedgeDelay = 50 * time.Millisecond
 	maxHedgeDelay = 700 * time.Millisecond
-	// urgentHedgeCount is how many hedges fit before the deadline. The fourth node asked is the
-	// eighth in the list, which is in the third region.
+	// distantResumeTime is a lookup and a first response on new connections to a distant region.
+	distantResumeTime = time.Second
+	// urgentHedgeCount is how many lookups start before that time is needed. The fourth node asked
+	// is the eighth in the list, which is in the third region.
 	urgentHedgeCount = 4
 
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
@@ -111,7 +115,7 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 		return api.MaxHoldTime, timeout
 	}
 	remainingTime, roundTripTime := p.dueAt.Sub(now), max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
-	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(api.MinWait, remainingTime-handshakeAllowance), 0)
+	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(minWait, remainingTime-handshakeAllowance), 0)
 	return wait, min(timeout, wait+roundTripTime+handshakeTime)
 }
 
@@ -129,10 +133,11 @@ func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline) time.Tim
 // getHedgeDelay returns how long attemptCount lookups stay the only ones, and false for no limit.
 func (p *timeoutPolicy) getHedgeDelay(now time.Time, attemptCount int) (time.Duration, bool) {
 	if p.isUrgent(now) {
-		return min(max((p.dueAt.Sub(now)-api.MinWait)/urgentHedgeCount, minHedgeDelay), maxHedgeDelay), true
+		delay := (p.dueAt.Sub(now) - distantResumeTime) / urgentHedgeCount
+		return min(max(delay, minHedgeDelay<<(attemptCount/urgentHedgeCount*2)), maxHedgeDelay), true
 	}
-	if p.hasToken && p.countStalls(now) == 1 {
-		return maxHedgeDelay, true
+	if p.hasToken {
+		return maxHedgeDelay, p.countOverloadStalls(now) == 0
 	}
 	return maxHedgeDelay << (attemptCount - 1), p.countOverloadStalls(now) == 0
 }

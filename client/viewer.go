@@ -80,9 +80,10 @@ type Viewer struct {
 type retryState struct {
 	rotation        directoryRotation
 	failureCount    int
-	redirectCount   int // Restarts at each directory request.
-	failedJoinCount int // Attempts that a directory answered and no server served.
-	stayCount       int // See stayAtServer.
+	redirectCount   int  // Restarts at each directory request.
+	failedJoinCount int  // Attempts that a directory answered and no server served.
+	hasLostTarget   bool // The target of a redirect has not responded.
+	stayCount       int  // See stayAtServer.
 }
 
 // NewViewer validates options. It sends no request; the first call of ReceiveSegment joins.

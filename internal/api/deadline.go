@@ -14,8 +14,6 @@ const (
 	// ResumeReserve is how long before a deadline a viewer gives up its server. It covers a
 	// lookup, a handshake and the start of a replica.
 	ResumeReserve = 900 * time.Millisecond
-	// MinWait is the time that a server gets to start a replica, if the deadline leaves that much.
-	MinWait = 500 * time.Millisecond
 	// MaxHoldTime is the longest that a running server takes to send response headers.
 	MaxHoldTime = 2500 * time.Millisecond
 )
@@ -91,9 +89,6 @@ func ParseViewerHints(header http.Header) (hints ViewerHints) {
 
 // FollowsDeadlines reports whether the client has shown that it acts on HeaderDeadline.
 func (h ViewerHints) FollowsDeadlines() bool { return h.HasWait || h.Transfer.Size > 0 }
-
-// IsLastAttempt reports whether the client has no time to try another node after this request.
-func (h ViewerHints) IsLastAttempt() bool { return h.HasWait && h.Wait <= MinWait }
 
 func appendField(buffer []byte, name string, number int64) []byte {
 	if len(buffer) > 0 {

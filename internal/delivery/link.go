@@ -58,10 +58,9 @@ func restoreLinkEstimate(now time.Time, transferTime time.Duration, size int) li
 	return restored
 }
 
-// assumeHalfRateLink returns an estimate with which sample fits while it is fresh. It is a guess,
-// so it leads to no refusal.
+// assumeHalfRateLink returns an estimate with which sample fits while it is fresh.
 func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
-	return linkEstimate{transferTime: 2*sample.Duration + defaultTransferTime, sampleSize: len(sample.Body)}
+	return linkEstimate{transferTime: min(2*sample.Duration+defaultTransferTime, maxPauseTransferTime), sampleSize: len(sample.Body)}
 }
 
 // getTrustedSample returns what another server should know, which excludes a pause that it would

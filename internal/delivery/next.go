@@ -106,6 +106,8 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 	choice.now, choice.link = time.Now(), s.link
 	if s.link.transferTime == 0 && !s.hasSlot && choice.now.Sub(choice.candidates[0].SavedAt) > maxBlindResumeAge {
 		choice.link = assumeHalfRateLink(newest)
+		// A client that sends a wait limit omits its report only after a refusal for a slow link.
+		choice.link.isSlow = s.hints.HasWait
 	}
 	chosen := choice.selectSegment()
 	if chosen.isRefused {

@@ -138,7 +138,7 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 	if _, known := s.options.Metadata.GetRoster().GetCoordinates(route.Region); !known {
 		route.Region = s.options.Self.Region
 	}
-	if route.Kind == placement.ViewerDisplaced && api.ParseViewerHints(request.Header).IsLastAttempt() {
+	if route.IsLastAttempt = query.Get(api.QueryHops) == strconv.Itoa(api.MaxHops); route.IsLastAttempt {
 		route.Region = s.options.Self.Region // A summary may not show yet that the viewer's region has failed.
 	}
 	return route, query, nil

@@ -31,7 +31,7 @@ func (p *regionPolicy) isIsolated(now instant) bool {
 func (l lookup) routeEvacuatedViewer() cluster.NodeID {
 	if l.policy.isIsolated(l.now) {
 		lastSummaryAt := instant(l.policy.offersExpireAt.Load()) - SummaryTimeout
-		if l.now-lastSummaryAt > lastSummaryLifetime {
+		if l.IsLastAttempt || l.now-lastSummaryAt > lastSummaryLifetime {
 			return ""
 		}
 		l.now = lastSummaryAt // Only on this copy of the lookup.

@@ -55,6 +55,11 @@ func TestLastSummariesAreSpentOnceAndExpire(t *testing.T) {
 	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1}, "near-directory", "far-directory")
 }
 
+func TestLastAttemptStaysInIsolatedRegion(t *testing.T) {
+	f := newIsolatedFixture(t, 1000, 3000)
+	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, IsLastAttempt: true}, f.servers[0].id, "")
+}
+
 func TestRegionWithCurrentReplicasIsNotIsolated(t *testing.T) {
 	f := newIsolatedFixture(t, 10, 3000)
 	f.servers[0].stale = false

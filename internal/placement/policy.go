@@ -77,6 +77,9 @@ type RouteRequest struct {
 	// Forwarded is true if another directory node has redirected the viewer here. The target is
 	// then never a directory node, so redirects between directory nodes cannot loop.
 	Forwarded bool
+	// IsLastAttempt is true if the viewer has no time for a target that may be down. An isolated
+	// node cannot tell whether it is cut off or the other regions have failed.
+	IsLastAttempt bool
 }
 
 // Decision is the answer to a RouteRequest.

@@ -74,7 +74,7 @@ func (l *lookup) chooseTarget() Decision {
 	if decision.Target != "" {
 		return decision
 	}
-	if !hasSummary && !l.Forwarded && (l.policy.degraded.Load() || !l.hasReportingServer()) {
+	if !hasSummary && !l.Forwarded && !l.IsLastAttempt && (l.policy.degraded.Load() || !l.hasReportingServer()) {
 		if target := l.chooseOtherDirectory(); target != "" {
 			return Decision{Target: target}
 		}
