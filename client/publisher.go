@@ -114,7 +114,13 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	if segment.CompletedAt.IsZero() {
 		segment.CompletedAt = time.Now()
 	}
-	ctx, cancel := context.WithDeadlineCause(ctx, segment.CompletedAt.Add(p.options.MaxBacklog), ErrSegmentDropped)
+	timeout := p.options.MaxBacklog - time.Since(segment.CompletedAt)
+	if timeout > 0 {
+		// In a full queue each segment has only its own duration left. On a slower path every upload
+		// would be canceled with its connection, and the publisher would never catch up.
+		timeout = max(timeout, min(attemptTimeout, p.options.MaxBacklog))
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrSegmentDropped)
 	defer cancel()
 	if p.isInterrupted {
 		p.startBroadcast()

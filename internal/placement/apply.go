@@ -8,8 +8,13 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// contentionDuration is how long a refusal makes the estimate of a server's capacity strict.
-const contentionDuration = 5 * time.Second
+const (
+	// contentionDuration is how long a refusal makes the estimate of a server's capacity strict.
+	contentionDuration = 5 * time.Second
+	maxReportJitter    = 2 * time.Second
+	// jitterDecayRate forgets maxReportJitter in 8 s.
+	jitterDecayRate = 0.25
+)
 
 func (p *regionPolicy) ApplyReport(wallTime time.Time, report *ServerReport) {
 	now := p.convertTime(wallTime)
@@ -52,12 +57,22 @@ func (s *serverState) applyLoad(now instant, report *ServerReport) {
 	if !report.Complete && report.Load.RefusedCount > s.load.RefusedCount {
 		s.contendedUntil.Store(int64(now + contentionDuration))
 	}
+	if !report.Complete {
+		s.recordReportInterval(now - s.reportedAt)
+	}
 	s.reportedAt, s.load = now, report.Load
 	if report.Load.Draining || s.draining {
 		s.expiresAt.Store(0)
 	} else {
-		s.expiresAt.Store(int64(now + ReportTimeout))
+		s.expiresAt.Store(int64(now + max(ReportTimeout, s.reportJitter+s.reportJitter/2)))
 	}
+}
+
+// recordReportInterval extends the timeout of a server whose reports have recently been late. They
+// are late on a congested path, where treating the server as failed would only move its viewers.
+func (s *serverState) recordReportInterval(interval time.Duration) {
+	s.reportJitter -= min(time.Duration(float64(interval)*jitterDecayRate), s.reportJitter)
+	s.reportJitter = max(s.reportJitter, min(interval, maxReportJitter))
 }
 
 // applyReplicaReport records report. A complete report describes the past as well, so it does

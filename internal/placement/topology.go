@@ -61,7 +61,8 @@ type serverState struct {
 	replicas           map[string]*replicaState // The reported replicas by stream.
 	staleCount         int                      // The replicas of live streams that are not current.
 	reportedAt         instant
-	load               ServerLoad // As reported at reportedAt.
+	reportJitter       time.Duration // The decaying maximum of the intervals between reports.
+	load               ServerLoad    // As reported at reportedAt.
 	displacedOnlyUntil instant
 	draining           bool // According to the roster.
 }
