@@ -106,7 +106,7 @@ func (v *Viewer) exchangeRequest(ctx context.Context, cancel context.CancelCause
 
 func (v *Viewer) handleResponse(target *url.URL, response *http.Response, sentAt time.Time) (delivery Delivery, isDelivered bool, err error) {
 	now, deadline := time.Now(), api.ParseDeadline(response.Header.Get(api.HeaderDeadline), sentAt)
-	v.timeouts.hasResponse = true
+	v.timeouts.recordResponse(now, now.Sub(sentAt))
 	switch response.StatusCode {
 	case http.StatusOK:
 		abortAt := v.timeouts.beginBody(now, deadline)

@@ -75,6 +75,14 @@ func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
 	return rand.N(limit)
 }
 
+// recordResponse keeps the long timeouts for as long as responses need them.
+func (p *timeoutPolicy) recordResponse(now time.Time, responseTime time.Duration) {
+	p.hasResponse = true
+	if responseTime > p.stallTimeout && p.countOverloadStalls(now) > 0 {
+		p.stallsExpireAt = now.Add(stallMemory << maxTimeoutDoublings)
+	}
+}
+
 func (p *timeoutPolicy) countStalls(now time.Time) int {
 	if now.After(p.stallsExpireAt) {
 		return 0
