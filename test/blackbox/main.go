@@ -78,13 +78,13 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	defer func() { err = errors.Join(err, cluster.StopCluster()) }()
 	load, err := traffic.NewLoad(ctx, &cluster.Cluster, *options)
 	if err != nil {
 		return err
 	}
 	recorded := make(chan *history.History)
-	go func() { recorded <- load.Run(ctx) }()
+	go func() { recorded <- load.RunClients(ctx) }()
 	faultContext, cancel := context.WithTimeout(ctx, options.Duration-20*time.Second)
 	defer cancel()
 	injected, faultError := faults.InjectFaults(faultContext, cluster, load.ListContinuousStreams(), scenarios, options.Seed)
@@ -109,8 +109,8 @@ func recordHistory(ctx context.Context, flags *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
-	traffic.Sleep(ctx, time.Until(time.Unix(*startAt, 0)))
-	return load.Run(ctx).WriteFile(*outputPath)
+	traffic.WaitForDuration(ctx, time.Until(time.Unix(*startAt, 0)))
+	return load.RunClients(ctx).WriteFile(*outputPath)
 }
 
 // validateHistory checks a stored history.
@@ -139,7 +139,7 @@ func reportVerdict(record *history.History, exampleCount int) error {
 	}
 	report := validate.ValidateHistory(record)
 	report.WriteSummary(os.Stdout, exampleCount)
-	if report.EvaluationCounts["order/not-increasing"] == 0 {
+	if report.EvaluationCounts["order/not-increasing"] == (validate.ClientCounts{}) {
 		return errors.New("no viewer received two segments, so the history proves nothing")
 	}
 	if violationCount := report.CountViolations(); violationCount > 0 {

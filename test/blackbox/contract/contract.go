@@ -65,7 +65,7 @@ func CheckContract(ctx context.Context, cluster *deployment.Cluster) (int, error
 	return expectationCount, errors.Join(failures...)
 }
 
-func (p *probe) require(isSatisfied bool, format string, arguments ...any) {
+func (p *probe) checkCondition(isSatisfied bool, format string, arguments ...any) {
 	p.expectationCount++
 	if !isSatisfied {
 		p.failures = append(p.failures, fmt.Errorf("%s: %s", p.node.ID, fmt.Sprintf(format, arguments...)))
@@ -74,13 +74,13 @@ func (p *probe) require(isSatisfied bool, format string, arguments ...any) {
 
 func (p *probe) rotateKey(stream string) string {
 	key, err := p.cluster.RotateKey(p.ctx, stream)
-	p.require(err == nil, "create the key of %s: %v", stream, err)
+	p.checkCondition(err == nil, "create the key of %s: %v", stream, err)
 	return key
 }
 
-// send follows redirects of playback requests within the cluster. target is a path or an absolute
+// sendRequest follows redirects of playback requests within the cluster. target is a path or an absolute
 // URL, and headers alternates names and values.
-func (p *probe) send(method, target, body string, headers ...string) reply {
+func (p *probe) sendRequest(method, target, body string, headers ...string) reply {
 	if strings.HasPrefix(target, "/") {
 		target = p.node.URL + target
 	}
@@ -109,40 +109,40 @@ func (p *probe) send(method, target, body string, headers ...string) reply {
 	return reply{response.StatusCode, response.Header, string(content)}
 }
 
-// expect compares the status and, for an error, the problem type after "urn:bitlark:".
-func (p *probe) expect(description string, actual reply, status int, problem string) reply {
+// expectStatus compares the status and, for an error, the problem type after "urn:bitlark:".
+func (p *probe) expectStatus(description string, actual reply, status int, problem string) reply {
 	isExpected := actual.status == status
 	if status >= http.StatusBadRequest {
 		isExpected = isExpected && actual.header.Get("Content-Type") == "application/problem+json" &&
 			strings.Contains(actual.body, `"urn:bitlark:`+problem+`"`)
 	}
-	p.require(isExpected, "%s: status %d, body %.200q; expected %d %s", description, actual.status, actual.body, status, problem)
+	p.checkCondition(isExpected, "%s: status %d, body %.200q; expected %d %s", description, actual.status, actual.body, status, problem)
 	return actual
 }
 
 // expectPlayback also requires the CORS header.
 func (p *probe) expectPlayback(description string, actual reply, status int, problem string) reply {
 	p.expectHeader(description, actual, "Access-Control-Allow-Origin", "*")
-	return p.expect(description, actual, status, problem)
+	return p.expectStatus(description, actual, status, problem)
 }
 
 func (p *probe) expectHeader(description string, actual reply, name, expected string) {
-	p.require(actual.header.Get(name) == expected, "%s: %s is %q, expected %q", description, name, actual.header.Get(name), expected)
+	p.checkCondition(actual.header.Get(name) == expected, "%s: %s is %q, expected %q", description, name, actual.header.Get(name), expected)
 }
 
 func (p *probe) buildPath(suffix string) string { return "/v1/streams/" + p.stream + suffix }
 
-// upload declares a low bitrate, so that the probes' viewers fit on small servers.
-func (p *probe) upload(broadcast string, index int, body string, headers ...string) reply {
-	return p.send(http.MethodPut, p.buildPath("/broadcasts/"+broadcast+"/segments/"+strconv.Itoa(index)), body,
+// uploadSegment declares a low bitrate, so that the probes' viewers fit on small servers.
+func (p *probe) uploadSegment(broadcast string, index int, body string, headers ...string) reply {
+	return p.sendRequest(http.MethodPut, p.buildPath("/broadcasts/"+broadcast+"/segments/"+strconv.Itoa(index)), body,
 		append([]string{"Authorization", "Bearer " + p.key, "Bitlark-Bitrate", "80000"}, headers...)...)
 }
 
 func (p *probe) endBroadcast(broadcast, key string) reply {
-	return p.send(http.MethodDelete, p.buildPath("/broadcasts/"+broadcast), "", "Authorization", "Bearer "+key)
+	return p.sendRequest(http.MethodDelete, p.buildPath("/broadcasts/"+broadcast), "", "Authorization", "Bearer "+key)
 }
 
-func (p *probe) get(target string) reply { return p.send(http.MethodGet, target, "") }
+func (p *probe) sendGet(target string) reply { return p.sendRequest(http.MethodGet, target, "") }
 
 func (r reply) getLink() string {
 	return strings.TrimPrefix(strings.TrimSuffix(r.header.Get("Link"), `>; rel="next"`), "<")

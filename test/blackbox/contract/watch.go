@@ -7,78 +7,78 @@ import (
 )
 
 func probeMalformedPlayback(p *probe) {
-	p.expectPlayback("join of an unknown stream", p.get(p.buildPath("/live")), 404, "stream-offline")
-	p.expectPlayback("HLS entry of an unknown stream", p.get("/hls/"+p.stream+"/index.m3u8"), 404, "stream-offline")
-	p.expectPlayback("fetch from an unknown stream", p.get(p.buildPath("/segments/1")), 404, "segment-not-saved")
-	p.expectNumber("first upload", p.upload("a", 0, "zero"), 201, 1)
+	p.expectPlayback("join of an unknown stream", p.sendGet(p.buildPath("/live")), 404, "stream-offline")
+	p.expectPlayback("HLS entry of an unknown stream", p.sendGet("/hls/"+p.stream+"/index.m3u8"), 404, "stream-offline")
+	p.expectPlayback("fetch from an unknown stream", p.sendGet(p.buildPath("/segments/1")), 404, "segment-not-saved")
+	p.expectNumber("first upload", p.uploadSegment("a", 0, "zero"), 201, 1)
 	for _, path := range []string{
 		"/v1/streams/a.b/live", "/v1/streams/%E2%84%AA/live", "/v1/streams/" + strings.Repeat("a", 65) + "/live", "/hls/a%20b/index.m3u8",
 		p.buildPath("/live?after=x"), p.buildPath("/live?after=-1"),
 		p.buildPath("/segments/x"), p.buildPath("/segments/-1"), p.buildPath("/segments/18446744073709551616"),
 	} {
-		p.expectPlayback("GET "+path, p.get(path), 400, "invalid-request")
+		p.expectPlayback("GET "+path, p.sendGet(path), 400, "invalid-request")
 	}
-	p.expectPlayback("fetch of number 0", p.get(p.buildPath("/segments/0")), 410, "segment-expired")
-	p.expectPlayback("POST to the live endpoint", p.send(http.MethodPost, p.buildPath("/live"), ""), 405, "invalid-request")
-	p.expectPlayback("HLS session with a forged token", p.get("/hls/"+p.stream+"/s/AAAA/1/"+p.node.Region+"/media.m3u8"), 403, "unauthorized")
-	p.expect("unknown route", p.get("/v1/unknown"), 404, "not-found")
-	p.expectNumber("second upload", p.upload("a", 1, "one"), 201, 2)
+	p.expectPlayback("fetch of number 0", p.sendGet(p.buildPath("/segments/0")), 410, "segment-expired")
+	p.expectPlayback("POST to the live endpoint", p.sendRequest(http.MethodPost, p.buildPath("/live"), ""), 405, "invalid-request")
+	p.expectPlayback("HLS session with a forged token", p.sendGet("/hls/"+p.stream+"/s/AAAA/1/"+p.node.Region+"/media.m3u8"), 403, "unauthorized")
+	p.expectStatus("unknown route", p.sendGet("/v1/unknown"), 404, "not-found")
+	p.expectNumber("second upload", p.uploadSegment("a", 1, "one"), 201, 2)
 	for _, query := range []string{"token=garbage", "token=garbage&after=1", "after=1", "region=unknown", "region=%0d%0aInjected:1"} {
-		joined := p.expectBody("new join with "+query, p.get(p.buildPath("/live?"+query)), "one")
+		joined := p.expectBody("new join with "+query, p.sendGet(p.buildPath("/live?"+query)), "one")
 		p.expectHeader("new join with "+query, joined, "Injected", "")
-		p.leave(joined)
+		p.leaveStream(joined)
 	}
-	oversized := p.send(http.MethodGet, p.buildPath("/live"), "", "Padding", strings.Repeat("a", 64<<10))
-	p.require(oversized.status == http.StatusRequestHeaderFieldsTooLarge, "64 KiB of headers: status %d, expected 431", oversized.status)
-	preflight := p.send(http.MethodOptions, p.buildPath("/live"), "", "Origin", "http://viewer.example", "Access-Control-Request-Method", "DELETE")
+	oversized := p.sendRequest(http.MethodGet, p.buildPath("/live"), "", "Padding", strings.Repeat("a", 64<<10))
+	p.checkCondition(oversized.status == http.StatusRequestHeaderFieldsTooLarge, "64 KiB of headers: status %d, expected 431", oversized.status)
+	preflight := p.sendRequest(http.MethodOptions, p.buildPath("/live"), "", "Origin", "http://viewer.example", "Access-Control-Request-Method", "DELETE")
 	p.expectPlayback("CORS preflight of a leave", preflight, 204, "")
 }
 
 func probeLive(p *probe) {
-	p.expectNumber("first upload", p.upload("a", 0, "zero"), 201, 1)
-	joined := p.expectBody("join", p.get(p.buildPath("/live")), "zero")
-	held := p.expectPlayback("poll without a new segment", p.get(joined.getLink()), 204, "")
-	p.expectNumber("second upload", p.upload("a", 1, "one"), 201, 2)
-	p.expectNumber("upload after a lost one", p.upload("a", 3, "three"), 201, 3)
-	second := p.expectBody("poll with two new segments", p.get(held.getLink()), "one")
+	p.expectNumber("first upload", p.uploadSegment("a", 0, "zero"), 201, 1)
+	joined := p.expectBody("join", p.sendGet(p.buildPath("/live")), "zero")
+	held := p.expectPlayback("poll without a new segment", p.sendGet(joined.getLink()), 204, "")
+	p.expectNumber("second upload", p.uploadSegment("a", 1, "one"), 201, 2)
+	p.expectNumber("upload after a lost one", p.uploadSegment("a", 3, "three"), 201, 3)
+	second := p.expectBody("poll with two new segments", p.sendGet(held.getLink()), "one")
 	p.expectHeader("consecutive delivery", second, "Bitlark-Discontinuity", "")
 
 	// The viewer loses the response with the third segment, and resumes at the probed node.
-	p.expectBody("third delivery", p.get(second.getLink()), "three")
-	third := p.expectBody("resume after a lost response", p.get(parseURL(second.getLink()).RequestURI()), "three")
+	p.expectBody("third delivery", p.sendGet(second.getLink()), "three")
+	third := p.expectBody("resume after a lost response", p.sendGet(parseURL(second.getLink()).RequestURI()), "three")
 	p.expectHeader("delivery after a lost upload", third, "Bitlark-Discontinuity", "1")
 	p.expectHeader("delivery after a lost upload", third, "Bitlark-Gap", "")
 
-	p.expectNumber("last upload", p.upload("a", 4, "four"), 201, 4)
-	p.expect("DELETE", p.endBroadcast("a", p.key), 204, "")
-	last := p.expectBody("poll after the end, with one segment left", p.get(third.getLink()), "four")
-	p.expectPlayback("poll after the last segment", p.get(last.getLink()), 410, "broadcast-ended")
-	p.expectPlayback("join after the end", p.get(p.buildPath("/live")), 404, "stream-offline")
-	p.expectBody("fetch after the end", p.get(p.buildPath("/segments/1")), "zero")
-	p.expectNumber("new broadcast", p.upload("b", 0, "new"), 201, 5)
-	p.leave(p.expectBody("join of the new broadcast", p.get(p.buildPath("/live")), "new"))
+	p.expectNumber("last upload", p.uploadSegment("a", 4, "four"), 201, 4)
+	p.expectStatus("DELETE", p.endBroadcast("a", p.key), 204, "")
+	last := p.expectBody("poll after the end, with one segment left", p.sendGet(third.getLink()), "four")
+	p.expectPlayback("poll after the last segment", p.sendGet(last.getLink()), 410, "broadcast-ended")
+	p.expectPlayback("join after the end", p.sendGet(p.buildPath("/live")), 404, "stream-offline")
+	p.expectBody("fetch after the end", p.sendGet(p.buildPath("/segments/1")), "zero")
+	p.expectNumber("new broadcast", p.uploadSegment("b", 0, "new"), 201, 5)
+	p.leaveStream(p.expectBody("join of the new broadcast", p.sendGet(p.buildPath("/live")), "new"))
 }
 
 func probeSwitch(p *probe) {
-	p.expectNumber("first upload", p.upload("a", 0, "first"), 201, 1)
-	joined := p.expectBody("join", p.get(p.buildPath("/live")), "first")
+	p.expectNumber("first upload", p.uploadSegment("a", 0, "first"), 201, 1)
+	joined := p.expectBody("join", p.sendGet(p.buildPath("/live")), "first")
 	link := parseURL(joined.getLink())
 	link.RawQuery = url.Values{"token": {link.Query().Get("token")}}.Encode()
 
 	link.Path = p.buildPath("-offline/live")
-	p.expectPlayback("switch to an offline stream", p.get(link.String()), 404, "stream-offline")
+	p.expectPlayback("switch to an offline stream", p.sendGet(link.String()), 404, "stream-offline")
 	p.stream += "-second"
 	p.key = p.rotateKey(p.stream)
-	p.expectNumber("upload to the second stream", p.upload("a", 0, "second"), 201, 1)
+	p.expectNumber("upload to the second stream", p.uploadSegment("a", 0, "second"), 201, 1)
 	link.Path = p.buildPath("/live")
-	switched := p.expectBody("switch", p.get(link.String()), "second")
+	switched := p.expectBody("switch", p.sendGet(link.String()), "second")
 	p.expectHeader("switch", switched, "Bitlark-Discontinuity", "1")
 	p.expectHeader("switch", switched, "Bitlark-Server", joined.header.Get("Bitlark-Server"))
-	p.leave(switched)
+	p.leaveStream(switched)
 }
 
-func (p *probe) leave(delivery reply) {
-	p.expectPlayback("leave", p.send(http.MethodDelete, delivery.getLink(), ""), 204, "")
+func (p *probe) leaveStream(delivery reply) {
+	p.expectPlayback("leave", p.sendRequest(http.MethodDelete, delivery.getLink(), ""), 204, "")
 }
 
 // parseURL returns an empty URL for a malformed one, so that the next request fails.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,6 +83,11 @@ func (c *Cluster) FindNodeID(url string) string {
 		}
 	}
 	return ""
+}
+
+// IsServer reports whether the node with this ID is a server.
+func (c *Cluster) IsServer(id string) bool {
+	return slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.ID == id && node.Role == RoleServer })
 }
 
 // RotateKey creates a key for the stream.

@@ -40,7 +40,7 @@ func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
 	}
 	err = waitUntil(func() error { return history.ReadJSON(filepath.Join(dataDirectory, "cluster.json"), &local.Cluster) })
 	if err != nil {
-		return nil, errors.Join(err, local.Stop())
+		return nil, errors.Join(err, local.StopCluster())
 	}
 	for _, node := range local.Nodes {
 		local.processIDs[node.ID] = node.PID
@@ -48,8 +48,8 @@ func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
 	return local, nil
 }
 
-// Stop ends all processes of the cluster.
-func (l *Local) Stop() error {
+// StopCluster ends all processes of the cluster.
+func (l *Local) StopCluster() error {
 	for _, processID := range l.processIDs {
 		_ = syscall.Kill(processID, syscall.SIGKILL) // A node that has crashed is reported by CheckHealth.
 	}

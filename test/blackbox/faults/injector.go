@@ -37,7 +37,7 @@ func InjectFaults(ctx context.Context, cluster *deployment.Local, streams, names
 	scenarios := listScenarios()
 	for len(names) > 0 {
 		for _, index := range injector.random.Perm(len(names)) {
-			if !traffic.Sleep(ctx, injector.drawDuration(8, 20)) {
+			if !traffic.WaitForDuration(ctx, injector.drawDuration(8, 20)) {
 				return injector.faults, nil
 			}
 			if err := scenarios[names[index]](injector, ctx); err != nil {

@@ -50,12 +50,16 @@ func listScenarios() map[string]scenario {
 		"restart-cluster-and-wipe": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			err := i.killNodes(ctx, "restart-cluster-and-wipe", history.ScopeCluster, i.cluster.Nodes, 0,
 				func() error { return os.RemoveAll(holders[i.random.IntN(2)].DataDirectory) })
-			traffic.Sleep(ctx, redundancyTimeout)
+			traffic.WaitForDuration(ctx, redundancyTimeout)
 			return err
 		}),
 		"kill-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.killNodes(ctx, "kill-holders", history.ScopeHolders, holders, i.drawDuration(0, 25))
 		}),
+		"lose-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
+			return i.killNodes(ctx, "lose-holders", history.ScopeHolders, holders, 50*time.Second)
+		}),
+		"rolling-restart": (*Injector).restartNodesInTurn,
 		"pause-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.pauseNodes(ctx, "pause-holders", history.ScopeHolders, holders)
 		}),
@@ -93,7 +97,7 @@ func (i *Injector) killNodes(ctx context.Context, name string, scope history.Sco
 ) error {
 	steps = append([]func() error{func() error { return i.cluster.StopNodes(nodes, syscall.SIGKILL) }}, steps...)
 	return i.recordFault(name, scope, nodes, append(steps, func() error {
-		traffic.Sleep(ctx, downtime)
+		traffic.WaitForDuration(ctx, downtime)
 		return i.cluster.StartNodes(nodes)
 	})...)
 }
@@ -103,7 +107,7 @@ func (i *Injector) pauseNodes(ctx context.Context, name string, scope history.Sc
 	return i.recordFault(name, scope, nodes,
 		func() error { return i.cluster.SignalNodes(nodes, syscall.SIGSTOP) },
 		func() error {
-			traffic.Sleep(ctx, durations[i.random.IntN(len(durations))])
+			traffic.WaitForDuration(ctx, durations[i.random.IntN(len(durations))])
 			return i.cluster.SignalNodes(nodes, syscall.SIGCONT)
 		})
 }
@@ -124,12 +128,12 @@ func (i *Injector) pauseAndKillHolders(ctx context.Context, holders []deployment
 	return i.recordFault("pause-and-kill", history.ScopeHolders, holders,
 		func() error { return i.cluster.SignalNodes(paused, syscall.SIGSTOP) },
 		func() error {
-			traffic.Sleep(ctx, i.drawDuration(0.8, 3))
+			traffic.WaitForDuration(ctx, i.drawDuration(0.8, 3))
 			return i.cluster.StopNodes(killed, syscall.SIGKILL)
 		},
 		func() error { return i.cluster.StartNodes(killed) },
 		func() error {
-			traffic.Sleep(ctx, i.drawDuration(0, 20))
+			traffic.WaitForDuration(ctx, i.drawDuration(0, 20))
 			return i.cluster.SignalNodes(paused, syscall.SIGCONT)
 		})
 }
@@ -146,9 +150,27 @@ func (i *Injector) drainServer(ctx context.Context, servers []deployment.Node) e
 
 // terminateServer sends SIGTERM. Viewers for which no server has room lose their server, as in a crash.
 func (i *Injector) terminateServer(_ context.Context, servers []deployment.Node) error {
-	return i.recordFault("terminate", history.ScopeServer, servers,
-		func() error { return i.cluster.StopNodes(servers, syscall.SIGTERM) },
-		func() error { return i.cluster.StartNodes(servers) })
+	return i.terminateNodes(servers, history.ScopeServer)
+}
+
+func (i *Injector) terminateNodes(nodes []deployment.Node, scope history.Scope) error {
+	return i.recordFault("terminate", scope, nodes,
+		func() error { return i.cluster.StopNodes(nodes, syscall.SIGTERM) },
+		func() error { return i.cluster.StartNodes(nodes) })
+}
+
+// restartNodesInTurn follows the documented upgrade. A node starts whichever executable is at its path by then.
+func (i *Injector) restartNodesInTurn(ctx context.Context) error {
+	for _, node := range i.cluster.Nodes {
+		nodes, scope := []deployment.Node{node}, history.ScopeTransparent
+		if node.Role == deployment.RoleServer {
+			scope = history.ScopeServer
+		}
+		if err := i.terminateNodes(nodes, scope); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rollBackServer restarts a server on a copy of its disk that is 15 s old.
@@ -165,7 +187,7 @@ func (i *Injector) rollBackServer(ctx context.Context, servers []deployment.Node
 			return err
 		}
 	}
-	traffic.Sleep(ctx, 15*time.Second)
+	traffic.WaitForDuration(ctx, 15*time.Second)
 	return i.loseDisk(ctx, "roll-back", servers, func() error { return os.Rename(snapshotDirectory, dataDirectory) })
 }
 
@@ -188,6 +210,6 @@ func (i *Injector) loseDisk(ctx context.Context, name string, servers []deployme
 	if err := i.killNodes(ctx, name, history.ScopeServer, servers, downtime, steps...); err != nil {
 		return err
 	}
-	traffic.Sleep(ctx, time.Until(deadline))
+	traffic.WaitForDuration(ctx, time.Until(deadline))
 	return nil
 }

@@ -24,6 +24,14 @@ const (
 	KindHLSSegment Kind = "hls-segment"
 )
 
+// The outcomes that an application sees, each of any number of requests. They have no node and no status.
+const (
+	// KindPublishCall lasts from the encoder's completion of a segment to its number, or to an error.
+	KindPublishCall Kind = "publish-call"
+	// KindReceiveCall is a result of the client package's ReceiveSegment.
+	KindReceiveCall Kind = "receive-call"
+)
+
 // Exchange is one request and its response. Times are offsets from History.StartTime on one monotonic clock.
 type Exchange struct {
 	Kind Kind `json:"kind"`
@@ -31,14 +39,27 @@ type Exchange struct {
 	Client string `json:"client"`
 	Stream string `json:"stream"`
 	Region string `json:"region,omitempty"`
+	// UsesGoClient distinguishes the client package from a stock client, which knows only the first API.
+	UsesGoClient bool `json:"uses_go_client,omitempty"`
 	// Node is the ID of the node that was asked.
 	Node string `json:"node"`
 	// LinkRatio is the viewer's link rate divided by the stream's bitrate; 0 is unlimited.
 	LinkRatio float64 `json:"link_ratio,omitempty"`
 	// HasSlowLink reports that the link is not adequate, as docs/promises.md defines it.
-	HasSlowLink bool   `json:"has_slow_link,omitempty"`
-	Broadcast   string `json:"broadcast,omitempty"`
-	Index       uint64 `json:"index,omitempty"`
+	HasSlowLink bool `json:"has_slow_link,omitempty"`
+	// HasSmallBuffer reports that TCP flow control shows the limit of the link to the server.
+	HasSmallBuffer bool   `json:"has_small_buffer,omitempty"`
+	Broadcast      string `json:"broadcast,omitempty"`
+	Index          uint64 `json:"index,omitempty"`
+
+	// AtServer reports that a live request went to a server, not to a directory node.
+	AtServer bool `json:"at_server,omitempty"`
+	// After is the parameter of a live request.
+	After uint64 `json:"after,omitempty"`
+	// TokenAge is the time since the request that obtained this request's token; 0 without one.
+	TokenAge time.Duration `json:"token_age,omitempty"`
+	// Wait is the request's Bitlark-Wait.
+	Wait *time.Duration `json:"wait,omitempty"`
 
 	StartedAt  time.Duration `json:"started_at"`
 	HeadersAt  time.Duration `json:"headers_at,omitempty"`
@@ -61,6 +82,10 @@ type Exchange struct {
 	Gap           string    `json:"gap,omitempty"`
 	Discontinuity bool      `json:"discontinuity,omitempty"`
 	Playlist      *Playlist `json:"playlist,omitempty"`
+	// Deadlines holds the fields of Bitlark-Deadline, which count from StartedAt.
+	Deadlines map[string]time.Duration `json:"deadlines,omitempty"`
+	// HasLink reports a Link header.
+	HasLink bool `json:"has_link,omitempty"`
 }
 
 // Playlist is the parsed content of an HLS media playlist.

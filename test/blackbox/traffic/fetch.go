@@ -33,7 +33,7 @@ func (l *Load) observeSegment(stream *stream, number uint64) {
 // runRandomFetches fetches numbers across the window, and numbers after it.
 func (l *Load) runRandomFetches(ctx context.Context, stream *stream) {
 	random := l.newRandom(stream.profile + "-fetches")
-	for index := 0; Sleep(ctx, drawDuration(random, 4*time.Second)); index++ {
+	for index := 0; WaitForDuration(ctx, drawDuration(random, 4*time.Second)); index++ {
 		numbers := stream.listWindow()
 		if len(numbers) == 0 {
 			continue
@@ -82,7 +82,7 @@ func (l *Load) fetchSegment(ctx context.Context, stream *stream, number uint64, 
 			return true
 		}
 		url = result.nextURL
-		Sleep(ctx, max(result.retryAfter, 50*time.Millisecond))
+		WaitForDuration(ctx, max(result.retryAfter, 50*time.Millisecond))
 	}
 	return false
 }

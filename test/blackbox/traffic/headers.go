@@ -12,43 +12,46 @@ import (
 // findHeaderDefects compares a complete response with the headers and documents that the API requires.
 func findHeaderDefects(result *response) []string {
 	var defects []string
-	require := func(isSatisfied bool, defect string) {
+	checkCondition := func(isSatisfied bool, defect string) {
 		if !isSatisfied {
 			defects = append(defects, defect)
 		}
 	}
 	header, number := result.header, strconv.FormatUint(result.Number, 10)
 	if result.Status >= http.StatusBadRequest {
-		require(header.Get("Content-Type") == "application/problem+json" && result.Problem != "", "no problem document")
+		checkCondition(header.Get("Content-Type") == "application/problem+json" && result.Problem != "", "no problem document")
 	}
 	if result.HasStatus(http.StatusServiceUnavailable, http.StatusTooManyRequests) || result.Problem == "stream-busy" {
 		_, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32)
-		require(err == nil, "no Retry-After in whole seconds")
+		checkCondition(err == nil, "no Retry-After in whole seconds")
 	}
 	if result.Status/100 == 3 {
-		require(result.nextURL != "", "no Location")
+		checkCondition(result.nextURL != "", "no Location")
 	}
 	if result.Kind == history.KindUpload && result.Status/100 == 2 {
-		require(result.Number > 0 && len(result.uploadURLs) > 0, "no number or upload_urls")
+		checkCondition(result.Number > 0 && len(result.uploadURLs) > 0, "no number or upload_urls")
 	}
 	if result.Kind == history.KindUpload || result.Kind == history.KindEnd {
 		return defects
 	}
-	require(header.Get("Access-Control-Allow-Origin") == "*", "no Access-Control-Allow-Origin")
+	checkCondition(header.Get("Access-Control-Allow-Origin") == "*", "no Access-Control-Allow-Origin")
 	for _, name := range []string{"Bitlark-Segment", "Bitlark-Gap", "Bitlark-Discontinuity", "Bitlark-Server", "Repr-Digest", "Link", "Retry-After"} {
-		require(strings.Contains(header.Get("Access-Control-Expose-Headers"), name), name+" is not exposed")
+		checkCondition(strings.Contains(header.Get("Access-Control-Expose-Headers"), name), name+" is not exposed")
 	}
 	isLive := result.Kind == history.KindLive
 	if result.Status == http.StatusOK && (isLive || result.Kind == history.KindFetch) {
-		require(header.Get("Bitlark-Segment") == number, "wrong Bitlark-Segment")
-		require(header.Get("Repr-Digest") == "sha-256=:"+result.Digest+":", "wrong Repr-Digest")
+		checkCondition(header.Get("Bitlark-Segment") == number, "wrong Bitlark-Segment")
+		checkCondition(header.Get("Repr-Digest") == "sha-256=:"+result.Digest+":", "wrong Repr-Digest")
 	}
 	if isLive && result.Status/100 == 2 {
 		nextURL, err := url.Parse(result.nextURL)
-		require(err == nil && nextURL.Query().Get("token") != "", "no token in Link")
+		checkCondition(err == nil && nextURL.Query().Get("token") != "", "no token in Link")
+		_, hasNext := result.Deadlines["next"]
+		checkCondition(hasNext, "no next in Bitlark-Deadline")
+		checkCondition(strings.Contains(header.Get("Access-Control-Expose-Headers"), "Bitlark-Deadline"), "Bitlark-Deadline is not exposed")
 		if result.Status == http.StatusOK {
-			require(err == nil && nextURL.Query().Get("after") == number, "wrong after in Link")
-			require(header.Get("Bitlark-Server") == result.Node, "wrong Bitlark-Server")
+			checkCondition(err == nil && nextURL.Query().Get("after") == number, "wrong after in Link")
+			checkCondition(header.Get("Bitlark-Server") == result.Node, "wrong Bitlark-Server")
 		}
 	}
 	return defects

@@ -21,7 +21,7 @@ type hlsPlayer struct {
 }
 
 func (l *Load) runHLSPlayers(ctx context.Context, name string, stream *stream, region string) {
-	for sessionIndex := 0; Sleep(ctx, 2*time.Second); sessionIndex++ {
+	for sessionIndex := 0; WaitForDuration(ctx, 2*time.Second); sessionIndex++ {
 		player := &hlsPlayer{
 			Load: l, transport: &http.Transport{},
 			exchange: history.Exchange{Client: fmt.Sprintf("%s.%d", name, sessionIndex), Stream: stream.name, Region: region},
@@ -56,7 +56,7 @@ func (p *hlsPlayer) playStream(ctx context.Context, entryURL string) {
 			}
 			position = entry.Number
 		}
-		if result.Playlist.Ended || !Sleep(ctx, time.Second) {
+		if result.Playlist.Ended || !WaitForDuration(ctx, time.Second) {
 			return
 		}
 	}

@@ -1,5 +1,5 @@
 // Package traffic runs broadcasters, viewers, HLS players and window fetches, and records their exchanges.
-// The clients are written from the API documentation, and share no code with the product.
+// Half are stock clients, written from the API documentation; the others use the client package.
 package traffic
 
 import (
@@ -50,7 +50,7 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 	}
 	load.streams = []*stream{
 		{profile: "raid", segmentDuration: 2 * time.Second},
-		{profile: "steady", segmentDuration: 2 * time.Second},
+		{profile: "steady", segmentDuration: 2 * time.Second, retriesForever: true},
 		{profile: "short", segmentDuration: time.Second},
 		{profile: "long", segmentDuration: 4 * time.Second},
 		{profile: "restarting", segmentDuration: 2 * time.Second, broadcastLength: 12, idleTime: time.Second},
@@ -58,8 +58,8 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 		{profile: "abandoned", segmentDuration: 2 * time.Second, broadcastLength: 15, idleTime: 100 * time.Second, omitsDelete: true},
 	}
 	suffix := "-" + strconv.FormatInt(time.Now().Unix(), 36)
-	for _, stream := range load.streams {
-		stream.name = stream.profile + suffix
+	for index, stream := range load.streams {
+		stream.name, stream.usesGoClient = stream.profile+suffix, (options.Seed+uint64(index))%2 == 1
 		var err error
 		if stream.key, err = cluster.RotateKey(ctx, stream.name); err != nil {
 			return nil, err
@@ -79,8 +79,8 @@ func (l *Load) ListContinuousStreams() []string {
 	return names
 }
 
-// Run generates the load for Options.Duration, then fetches every segment that is still in the window.
-func (l *Load) Run(ctx context.Context) *history.History {
+// RunClients generates the load for Options.Duration, then fetches every segment that is still in the window.
+func (l *Load) RunClients(ctx context.Context) *history.History {
 	l.startTime = time.Now()
 	loadContext, cancel := context.WithTimeout(ctx, l.options.Duration)
 	defer cancel()
@@ -108,9 +108,9 @@ func (l *Load) runViewerSessions(ctx context.Context, viewerIndex int) {
 	name := fmt.Sprintf("viewer-%d", viewerIndex)
 	random := l.newRandom(name)
 	linkRatios := []float64{0.3, 0.5, 0.8, 1.2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
-	for sessionIndex := 0; Sleep(ctx, drawDuration(random, 4*time.Second)); sessionIndex++ {
+	for sessionIndex := 0; WaitForDuration(ctx, drawDuration(random, 4*time.Second)); sessionIndex++ {
 		sessionContext, cancel := context.WithTimeout(ctx, 10*time.Second+drawDuration(random, 200*time.Second))
-		l.runViewer(sessionContext, fmt.Sprintf("%s.%d", name, sessionIndex), drawElement(random, l.streams),
+		l.runViewer(sessionContext, fmt.Sprintf("%s.%d", name, sessionIndex), viewerIndex, drawElement(random, l.streams),
 			drawElement(random, l.listRegions()), drawElement(random, linkRatios))
 		cancel()
 	}
@@ -119,18 +119,18 @@ func (l *Load) runViewerSessions(ctx context.Context, viewerIndex int) {
 // runRaids sends the raid audience to the first stream within 5 s, for about 50 s of every 150 s.
 func (l *Load) runRaids(ctx context.Context) {
 	random := l.newRandom("raids")
-	for raidIndex := 0; Sleep(ctx, 20*time.Second+drawDuration(random, 60*time.Second)); raidIndex++ {
+	for raidIndex := 0; WaitForDuration(ctx, 20*time.Second+drawDuration(random, 60*time.Second)); raidIndex++ {
 		for index := range l.options.RaidViewerCount {
 			delay, region := drawDuration(random, 5*time.Second), drawElement(random, l.listRegions())
 			l.clients.Go(func() {
 				sessionContext, cancel := context.WithTimeout(ctx, 45*time.Second+2*delay)
 				defer cancel()
-				if Sleep(ctx, delay) {
-					l.runViewer(sessionContext, fmt.Sprintf("raider-%d.%d", index, raidIndex), l.streams[0], region, 0)
+				if WaitForDuration(ctx, delay) {
+					l.runViewer(sessionContext, fmt.Sprintf("raider-%d.%d", index, raidIndex), index, l.streams[0], region, 0)
 				}
 			})
 		}
-		Sleep(ctx, 100*time.Second)
+		WaitForDuration(ctx, 100*time.Second)
 	}
 }
 
@@ -155,7 +155,7 @@ func (l *Load) newRandom(clientName string) *rand.Rand {
 func measureTimerDelay(ctx context.Context) time.Duration {
 	const interval = 20 * time.Millisecond
 	var maxDelay time.Duration
-	for previous := time.Now(); Sleep(ctx, interval); previous = time.Now() {
+	for previous := time.Now(); WaitForDuration(ctx, interval); previous = time.Now() {
 		maxDelay = max(maxDelay, time.Since(previous)-interval)
 	}
 	return maxDelay

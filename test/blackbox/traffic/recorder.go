@@ -7,8 +7,8 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,10 +18,7 @@ import (
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
-var (
-	errStalled        = errors.New("no byte within the timeout")
-	errOutsideCluster = errors.New("the URL names no node of the cluster")
-)
+var errStalled = errors.New("no byte within the timeout")
 
 // recorder sends requests and stores each exchange. It never follows a redirect.
 type recorder struct {
@@ -43,6 +40,7 @@ type request struct {
 	stallTimeout time.Duration
 	// linkBps limits the rate at which a segment is read; 0 is unlimited.
 	linkBps float64
+	tokens  *tokenAges
 }
 
 type response struct {
@@ -57,67 +55,62 @@ type response struct {
 
 func (r *recorder) getOffset() time.Duration { return time.Since(r.startTime) }
 
-func (r *recorder) sendRequest(ctx context.Context, transport http.RoundTripper, request request) *response {
-	result := &response{Exchange: &request.exchange}
-	result.Node = r.cluster.FindNodeID(request.url)
-	result.StartedAt = r.getOffset()
-	err := errOutsideCluster
-	if result.Node != "" {
-		err = r.transferMessages(ctx, transport, &request, result)
-	}
-	result.FinishedAt = r.getOffset()
-	if err != nil {
-		result.Error, result.Canceled = err.Error(), ctx.Err() != nil
-	} else {
-		parseBody(result)
-		result.HeaderDefects = findHeaderDefects(result)
-	}
+func (r *recorder) addExchange(exchange history.Exchange) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	recorded := *result.Exchange // A copy, so that the history does not retain the request body.
-	r.exchanges = append(r.exchanges, &recorded)
-	return result
+	r.exchanges = append(r.exchanges, &exchange)
 }
 
-func (r *recorder) transferMessages(ctx context.Context, transport http.RoundTripper, request *request, result *response) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+// sendRequest performs and records one exchange of a stock client.
+func (r *recorder) sendRequest(ctx context.Context, transport http.RoundTripper, request request) *response {
+	var result *response
+	recording := &recordingTransport{
+		recorder: r, clientContext: ctx, next: transport, linkBps: request.linkBps, tokens: request.tokens,
+		describeRequest: func(*http.Request) history.Exchange { return request.exchange },
+		observeResponse: func(finished *response) { result = finished },
+	}
+	requestContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(request.stallTimeout, func() { cancel(errStalled) })
 	defer stallTimer.Stop()
 
-	httpRequest, err := http.NewRequestWithContext(ctx, request.method, request.url, bytes.NewReader(request.body))
+	httpRequest, err := http.NewRequestWithContext(requestContext, request.method, request.url, bytes.NewReader(request.body))
 	if err != nil {
-		return err
+		httpRequest = &http.Request{URL: &url.URL{}} // It is recorded as outside the cluster.
 	}
 	if request.header != nil {
 		httpRequest.Header = request.header
 	}
-	httpResponse, err := transport.RoundTrip(httpRequest)
+	httpResponse, err := recording.RoundTrip(httpRequest)
 	if err != nil {
-		return err
+		return result
 	}
 	defer httpResponse.Body.Close()
-	result.HeadersAt = r.getOffset()
-	parseHeaders(result, httpResponse)
-
-	buffer := make([]byte, 8<<10)
-	for {
+	for buffer := make([]byte, 8<<10); err == nil; {
 		stallTimer.Reset(request.stallTimeout)
-		byteCount, err := httpResponse.Body.Read(buffer)
-		result.body = append(result.body, buffer[:byteCount]...)
-		if request.linkBps > 0 && result.Status == http.StatusOK {
-			transferTime := time.Duration(float64(len(result.body)*8) / request.linkBps * float64(time.Second))
-			stallTimer.Stop()
-			if !Sleep(ctx, result.HeadersAt+transferTime-r.getOffset()) {
-				return context.Cause(ctx)
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
+		_, err = httpResponse.Body.Read(buffer)
+	}
+	return result
+}
+
+// parseLiveRequest leaves the field of an absent parameter or header empty.
+func parseLiveRequest(exchange *history.Exchange, request *http.Request) {
+	exchange.After, _ = strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)
+	if wait, err := time.ParseDuration(request.Header.Get("Bitlark-Wait") + "ms"); err == nil {
+		exchange.Wait = &wait
+	}
+}
+
+// parseDeadlines omits malformed fields, which findHeaderDefects reports.
+func parseDeadlines(header string) map[string]time.Duration {
+	deadlines := map[string]time.Duration{}
+	for field := range strings.SplitSeq(header, ",") {
+		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
+		if milliseconds, err := strconv.Atoi(value); err == nil {
+			deadlines[name] = time.Duration(milliseconds) * time.Millisecond
 		}
 	}
+	return deadlines
 }
 
 func parseHeaders(result *response, httpResponse *http.Response) {
@@ -127,6 +120,7 @@ func parseHeaders(result *response, httpResponse *http.Response) {
 	result.Discontinuity = header.Get("Bitlark-Discontinuity") == "1"
 	if result.Kind == history.KindLive {
 		result.Number, _ = strconv.ParseUint(header.Get("Bitlark-Segment"), 10, 64) // See findHeaderDefects.
+		result.Deadlines, result.HasLink = parseDeadlines(header.Get("Bitlark-Deadline")), header.Get("Link") != ""
 	}
 	seconds, _ := strconv.Atoi(header.Get("Retry-After")) // See findHeaderDefects.
 	result.retryAfter = time.Duration(seconds) * time.Second
@@ -166,8 +160,8 @@ func computeDigest(body []byte) string {
 	return base64.StdEncoding.EncodeToString(digest[:])
 }
 
-// Sleep waits for the duration, and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
+// WaitForDuration reports, after the duration or the end of ctx, whether ctx is still active.
+func WaitForDuration(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

@@ -19,6 +19,10 @@ type stream struct {
 	idleTime time.Duration
 	// omitsDelete makes a broadcast stop without its DELETE request.
 	omitsDelete bool
+	// usesGoClient selects the client package's publisher in place of the stock one.
+	usesGoClient bool
+	// retriesForever makes a stock publisher repeat an upload, once begun, beyond maxBacklog.
+	retriesForever bool
 
 	mu       sync.Mutex // Guards segments.
 	segments []savedSegment

@@ -12,7 +12,7 @@ import (
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
-// The timeouts of the documented viewer.
+// The timeouts of a stock viewer.
 const (
 	serverStallTimeout    = 2900 * time.Millisecond
 	directoryStallTimeout = 700 * time.Millisecond
@@ -21,20 +21,32 @@ const (
 // maxAdequateTransferSeconds is the longest that an adequate link takes for one segment.
 const maxAdequateTransferSeconds = 2.8
 
-// runViewer watches until ctx or the broadcast ends. It does not de-duplicate.
-func (l *Load) runViewer(ctx context.Context, name string, stream *stream, region string, linkRatio float64) {
-	transport := &http.Transport{}
+// runViewer watches until ctx or the broadcast ends. Viewers with an odd index use the client package.
+func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stream *stream, region string, linkRatio float64) {
+	exchange := history.Exchange{
+		Kind: history.KindLive, Client: name, Stream: stream.name, Region: region, LinkRatio: linkRatio, UsesGoClient: viewerIndex%2 == 1,
+		HasSlowLink:    linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds),
+		HasSmallBuffer: linkRatio > 0 && viewerIndex%4 >= 2,
+	}
+	transport := newViewerTransport(exchange.HasSmallBuffer)
 	defer transport.CloseIdleConnections()
-	exchange := history.Exchange{Kind: history.KindLive, Client: name, Stream: stream.name, Region: region, LinkRatio: linkRatio}
-	exchange.HasSlowLink = linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds)
-	directoryURLs := l.orderDirectoryURLs(region)
-	resumePath := "/v1/streams/" + stream.name + "/live?region=" + url.QueryEscape(region)
+	if exchange.UsesGoClient {
+		l.runGoViewer(ctx, exchange, stream, transport)
+	} else {
+		l.runStockViewer(ctx, exchange, stream, transport)
+	}
+}
+
+// runStockViewer does not de-duplicate, and ignores Bitlark-Deadline and the Link of a 503.
+func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper) {
+	directoryURLs, tokens := l.orderDirectoryURLs(exchange.Region), &tokenAges{}
+	resumePath := "/v1/streams/" + stream.name + "/live?region=" + url.QueryEscape(exchange.Region)
 	var nextURL, linkURL string
 	var directoryIndex, failureCount int
 	for ctx.Err() == nil {
 		poll := request{
 			exchange: exchange, method: http.MethodGet, url: nextURL,
-			stallTimeout: serverStallTimeout, linkBps: linkRatio * float64(l.options.BitrateBps),
+			stallTimeout: serverStallTimeout, linkBps: exchange.LinkRatio * float64(l.options.BitrateBps), tokens: tokens,
 		}
 		if nextURL == "" {
 			poll.url, poll.stallTimeout = directoryURLs[directoryIndex%len(directoryURLs)]+resumePath, directoryStallTimeout
@@ -59,7 +71,7 @@ func (l *Load) runViewer(ctx context.Context, name string, stream *stream, regio
 				directoryIndex++
 			}
 			nextURL = ""
-			Sleep(ctx, max(result.retryAfter, time.Duration(min(failureCount-1, 10))*50*time.Millisecond))
+			WaitForDuration(ctx, max(result.retryAfter, time.Duration(min(failureCount-1, 10))*50*time.Millisecond))
 		}
 	}
 	if linkURL != "" && rand.IntN(4) > 0 { // The other viewers leave their slots to expire.

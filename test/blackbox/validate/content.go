@@ -1,7 +1,9 @@
 package validate
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,9 +33,9 @@ func (v *validator) validateContent() {
 		if digests[key] == "" {
 			digests[key] = e.Digest
 		}
-		v.require(digests[key] == e.Digest, "one-content/conflict", e, "number %d has digests %s and %s", e.Number, digests[key], e.Digest)
+		v.checkCondition(digests[key] == e.Digest, "one-content/conflict", e, "number %d has digests %s and %s", e.Number, digests[key], e.Digest)
 		upload := v.uploads[streamDigest{e.Stream, e.Digest}]
-		v.require(upload != nil, "one-content/never-uploaded", e, "number %d has bytes that nobody uploaded to this stream", e.Number)
+		v.checkCondition(upload != nil, "one-content/never-uploaded", e, "number %d has bytes that nobody uploaded to this stream", e.Number)
 		if upload == nil {
 			continue
 		}
@@ -41,7 +43,7 @@ func (v *validator) validateContent() {
 		if numbers[id] == 0 {
 			numbers[id] = e.Number
 		}
-		v.require(numbers[id] == e.Number, "one-content/retry-renumbered", e, "upload %v has numbers %d and %d", id, numbers[id], e.Number)
+		v.checkCondition(numbers[id] == e.Number, "one-content/retry-renumbered", e, "upload %v has numbers %d and %d", id, numbers[id], e.Number)
 	}
 	for _, segments := range v.segments {
 		for index := 1; index < len(segments); index++ {
@@ -50,7 +52,7 @@ func (v *validator) validateContent() {
 				continue
 			}
 			isIndexReversed := lower.upload.Broadcast == higher.upload.Broadcast && lower.upload.Index > higher.upload.Index
-			v.require(!isIndexReversed && lower.upload.StartedAt < higher.availableAt, "order/numbering-reversed", higher.upload,
+			v.checkCondition(!isIndexReversed && lower.upload.StartedAt < higher.availableAt, "order/numbering-reversed", higher.upload,
 				"number %d was uploaded before number %d", higher.number, lower.number)
 		}
 	}
@@ -66,24 +68,32 @@ func (v *validator) validateUploads() {
 			}
 		}
 	}
-	deletedAt := map[uploadID]time.Duration{}
+	endTimes := map[uploadID]time.Duration{}
 	for _, e := range v.Exchanges {
 		broadcastID := uploadID{stream: e.Stream, broadcast: e.Broadcast}
-		if e.Kind == history.KindEnd && e.HasStatus(http.StatusNoContent) && deletedAt[broadcastID] == 0 {
-			deletedAt[broadcastID] = e.FinishedAt
+		hasEnded := e.Kind == history.KindEnd && e.HasStatus(http.StatusNoContent) ||
+			e.Kind == history.KindUpload && (e.Problem == "broadcast-ended" || e.Problem == "broadcast-interrupted")
+		if hasEnded && endTimes[broadcastID] == 0 {
+			endTimes[broadcastID] = e.FinishedAt
+		}
+		if e.Problem == "broadcast-interrupted" {
+			v.checkCondition(v.hasServerFault(0, e.FinishedAt), "api/false-interruption", e, "no server has failed")
 		}
 		if e.Kind != history.KindUpload || e.Error != "" || e.Status == http.StatusServiceUnavailable {
 			continue
 		}
-		v.require(e.Status != http.StatusTooManyRequests, "api/rate-refused", e, "the broadcaster is within its declared bitrate")
-		if endedAt := deletedAt[broadcastID]; endedAt > 0 && endedAt < e.StartedAt {
-			v.require(e.Status != http.StatusCreated, "api/saved-after-end", e, "the broadcast was deleted at %v", endedAt)
+		v.checkCondition(e.Status != http.StatusTooManyRequests, "api/rate-refused", e, "the broadcaster is within its declared bitrate")
+		if e.Status == http.StatusOK {
+			v.checkCondition(v.hasOtherAttempt(e), "api/first-upload-as-retry", e, "no other request had sent these bytes")
+		}
+		if endedAt := endTimes[broadcastID]; endedAt > 0 && endedAt < e.StartedAt {
+			v.checkCondition(e.Status != http.StatusCreated, "api/saved-after-end", e, "the broadcast ended at %v", endedAt)
 		}
 		if s := saved[uploadID{e.Stream, e.Broadcast, e.Index}]; s != nil && s.availableAt < e.StartedAt && e.FinishedAt < s.availableAt+windowDuration {
 			if s.digest == e.Digest {
-				v.require(e.Status == http.StatusOK, "one-content/retry-unrecognized", e, "these bytes are saved as number %d since %v", s.number, s.availableAt)
+				v.checkCondition(e.Status == http.StatusOK, "one-content/retry-unrecognized", e, "these bytes are saved as number %d since %v", s.number, s.availableAt)
 			} else {
-				v.require(e.Status == http.StatusConflict, "one-content/conflict-accepted", e, "other bytes are saved as number %d", s.number)
+				v.checkCondition(e.Status == http.StatusConflict, "one-content/conflict-accepted", e, "other bytes are saved as number %d", s.number)
 			}
 		}
 	}
@@ -92,9 +102,19 @@ func (v *validator) validateUploads() {
 	}
 }
 
+// hasOtherAttempt reports whether another request had begun to upload the same bytes when e finished.
+func (v *validator) hasOtherAttempt(e *history.Exchange) bool {
+	return v.uploads[streamDigest{e.Stream, e.Digest}] != e || slices.ContainsFunc(v.Exchanges, func(other *history.Exchange) bool {
+		return other != e && other.Kind == history.KindUpload && other.Digest == e.Digest && other.StartedAt < e.FinishedAt
+	})
+}
+
 // validatePublishing checks that a running broadcast survives each single fault, with a short delay.
 func (v *validator) validatePublishing(attempts []*history.Exchange, saved map[uploadID]*segment) {
-	first := v.uploads[streamDigest{attempts[0].Stream, attempts[0].Digest}]
+	first := slices.MinFunc(attempts, func(a, b *history.Exchange) int { return cmp.Compare(a.StartedAt, b.StartedAt) })
+	if duplicate := v.uploads[streamDigest{first.Stream, first.Digest}]; duplicate.StartedAt < first.StartedAt {
+		first = duplicate
+	}
 	previous := saved[uploadID{first.Stream, first.Broadcast, first.Index - 1}]
 	if !strings.HasPrefix(attempts[0].Client, "publish-") || previous == nil {
 		return
@@ -109,9 +129,9 @@ func (v *validator) validatePublishing(attempts []*history.Exchange, saved map[u
 	if last.Canceled || v.hasOutage(first.StartedAt, last.FinishedAt) {
 		return
 	}
-	v.require(last.Problem != "broadcast-ended", "target/broadcast-ended", last, "number %d of it was saved at %v", previous.number, previous.availableAt)
+	v.checkCondition(last.Problem != "broadcast-ended", "target/broadcast-ended", last, "number %d of it was saved at %v", previous.number, previous.availableAt)
 	if len(v.listFaults(first.StartedAt, last.FinishedAt, history.ScopePartition)) == 0 {
 		latency := last.FinishedAt - first.StartedAt
-		v.require(latency <= failoverTarget, "target/upload-latency", last, "answered after %v, expected at most %v", latency, failoverTarget)
+		v.checkCondition(latency <= failoverTarget, "target/upload-latency", last, "answered after %v, expected at most %v", latency, failoverTarget)
 	}
 }

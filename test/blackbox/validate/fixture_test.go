@@ -96,6 +96,44 @@ func (f *fixture) addBacklog() {
 // loseUpload renumbers the broadcaster's indexes so that the one before the last segment is missing.
 func (f *fixture) loseUpload() { f.uploads[fixtureSegmentCount].Index++ }
 
+// addCall adds the outcome of an encoder's segment, which is an error for number 0.
+func (f *fixture) addCall(index, number uint64, startedAt, finishedAt float64) *history.Exchange {
+	call := f.addExchange(history.KindPublishCall, "encoder", 0, number, finishedAt)
+	call.Index, call.StartedAt = index, convertSeconds(startedAt)
+	if number == 0 {
+		call.Error = "dropped"
+	}
+	return call
+}
+
+// addGoExchange adds an exchange or a call of a viewer that uses the client package.
+func (f *fixture) addGoExchange(kind history.Kind, status int, number uint64, finishedAt float64) *history.Exchange {
+	e := f.addExchange(kind, "go-viewer", status, number, finishedAt)
+	e.UsesGoClient = true
+	return e
+}
+
+// addLateResume adds a viewer whose request fails at 5 s, and which is refused 0.1 s too late.
+func (f *fixture) addLateResume(scope history.Scope, usesGoClient bool) {
+	failure, refusal := f.addResponse(0, "", 5), f.addResponse(503, "", 10.1)
+	failure.Error, failure.UsesGoClient, refusal.UsesGoClient = "silence", usesGoClient, usesGoClient
+	f.addFault(scope, "server-1", 4, 20)
+}
+
+// addServerResponse adds a response of a server to a request that began at 2.2 s.
+func (f *fixture) addServerResponse(status int, finishedAt float64) *history.Exchange {
+	e := f.addResponse(status, "", finishedAt)
+	e.AtServer, e.StartedAt = true, convertSeconds(2.2)
+	return e
+}
+
+// addRejectedUpload adds an attempt to upload the last segment in an earlier broadcast, which had ended.
+func (f *fixture) addRejectedUpload() *history.Exchange {
+	e := f.addUpload("rejected", 409, fixtureSegmentCount, 39.5)
+	e.Broadcast, e.Problem, e.Number = "earlier", "broadcast-ended", 0
+	return e
+}
+
 func moveExchange(e *history.Exchange, finishedAt float64) {
 	e.StartedAt, e.HeadersAt, e.FinishedAt = convertSeconds(finishedAt-0.05), convertSeconds(finishedAt), convertSeconds(finishedAt)
 }

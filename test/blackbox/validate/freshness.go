@@ -16,6 +16,8 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		// lagLimitedFrom is the end of the segment with which a viewer on a slow link became served.
 		lagLimitedFrom time.Duration
 		redirect       *history.Exchange // A redirect by the viewer's server that has no outcome yet.
+		// isResuming is true from the crash or pause of the viewer's server to its next complete response.
+		isResuming bool
 	)
 	checkLag := func(e *history.Exchange, instant time.Duration) {
 		if server == "" || len(v.listFaults(e.StartedAt, instant, history.ScopeCluster)) > 0 {
@@ -23,15 +25,20 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		}
 		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
 		check := "freshness/late"
-		if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
+		if isResuming && !e.UsesGoClient {
+			check = "freshness/stock-resume-late" // Its own timeouts decide when it asks again.
+		} else if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
 			check = "freshness/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
 		}
-		v.require(lag <= freshnessBound, check, e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
+		v.checkCondition(lag <= freshnessBound, check, e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
 	}
 	for _, e := range exchanges {
+		if e.Error != "" && e.Node == server && v.isNodeDown(server, e.StartedAt, e.FinishedAt) {
+			isResuming = true
+		}
 		if e.Status == http.StatusOK {
 			lag := v.measureLag(e.Stream, e.Number, e.HeadersAt)
-			v.require(lag <= freshnessBound, "freshness/stale-response", e, "sent number %d, and a newer one is %v old", e.Number, lag)
+			v.checkCondition(lag <= freshnessBound, "freshness/stale-response", e, "sent number %d, and a newer one is %v old", e.Number, lag)
 			if e.Gap != "" {
 				checkLag(e, e.HeadersAt)
 				position = e.Number - 1
@@ -46,7 +53,7 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 				delay = e.FinishedAt - redirect.FinishedAt
 			}
 			if !v.hasOutage(redirect.StartedAt, e.FinishedAt) {
-				v.require(delay <= freshnessBound, "freshness/redirect-unanswered", e, "%s redirected the viewer %v ago", redirect.Node, delay)
+				v.checkCondition(delay <= freshnessBound, "freshness/redirect-unanswered", e, "%s redirected the viewer %v ago", redirect.Node, delay)
 			}
 			redirect = nil
 		}
@@ -63,6 +70,9 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 			server, redirect = "", e
 		case e.HasStatus(http.StatusServiceUnavailable):
 			server = ""
+		}
+		if e.HasStatus(http.StatusOK, http.StatusNoContent, http.StatusServiceUnavailable) {
+			isResuming = false
 		}
 	}
 }

@@ -17,10 +17,13 @@ func (v *validator) validatePlayer(exchanges []*history.Exchange) {
 			continue
 		}
 		if !e.Canceled && !v.hasServerFault(e.StartedAt, e.FinishedAt) && (previous != nil && v.isBroadcastRunning(e) || e.Kind == history.KindHLSSegment) {
-			v.require(e.Error == "" && e.Status < http.StatusBadRequest, "hls/dropped", e, "no server is failing")
+			v.checkCondition(e.Error == "" && e.Status < http.StatusBadRequest, "hls/dropped", e, "no server is failing")
+		}
+		if duration := e.FinishedAt - e.StartedAt; !v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) {
+			v.checkCondition(duration <= freshnessBound, "hls/late", e, "a running server took %v", duration)
 		}
 		if e.Kind == history.KindHLSSegment {
-			v.require(!e.HasStatus(http.StatusNotFound, http.StatusGone), "hls/listed-segment-missing", e, "the playlist lists number %d", e.Number)
+			v.checkCondition(!e.HasStatus(http.StatusNotFound, http.StatusGone), "hls/listed-segment-missing", e, "the playlist lists number %d", e.Number)
 		} else if e.HasStatus(http.StatusOK) {
 			v.validatePlaylist(e, previous)
 			previous = e
@@ -30,36 +33,36 @@ func (v *validator) validatePlayer(exchanges []*history.Exchange) {
 
 func (v *validator) validatePlaylist(e, previous *history.Exchange) {
 	entries := e.Playlist.Entries
-	v.require(len(entries) > 0, "hls/wrong-sequence", e, "the playlist is empty")
+	v.checkCondition(len(entries) > 0, "hls/wrong-sequence", e, "the playlist is empty")
 	if len(entries) == 0 {
 		return
 	}
 	for index, entry := range entries {
 		expected := e.Playlist.MediaSequence + uint64(index)
-		v.require(entry.Number == expected, "hls/wrong-sequence", e, "number %d has media sequence number %d", entry.Number, expected)
+		v.checkCondition(entry.Number == expected, "hls/wrong-sequence", e, "number %d has media sequence number %d", entry.Number, expected)
 		if index == 0 {
 			continue
 		}
 		if continues, known := v.continuesContent(e.Stream, entries[index-1].Number, entry.Number); known && !continues {
-			v.require(entry.DiscontinuitySequence > entries[index-1].DiscontinuitySequence, "hls/missing-discontinuity", e, "before number %d", entry.Number)
+			v.checkCondition(entry.DiscontinuitySequence > entries[index-1].DiscontinuitySequence, "hls/missing-discontinuity", e, "before number %d", entry.Number)
 		}
 	}
 	last := entries[len(entries)-1]
 	lag := v.measureLag(e.Stream, last.Number, e.HeadersAt)
-	v.require(lag <= freshnessBound, "hls/stale-playlist", e, "it ends with number %d, and a newer one is %v old", last.Number, lag)
+	v.checkCondition(lag <= freshnessBound, "hls/stale-playlist", e, "it ends with number %d, and a newer one is %v old", last.Number, lag)
 	if e.Playlist.Ended {
-		v.require(!v.isBroadcastRunning(e), "hls/false-end", e, "a broadcast saved segments before and after EXT-X-ENDLIST")
+		v.checkCondition(!v.isBroadcastRunning(e), "hls/false-end", e, "a broadcast saved segments before and after EXT-X-ENDLIST")
 	}
 	if previous == nil || len(previous.Playlist.Entries) == 0 {
 		return
 	}
 	// RFC 8216 section 6.2.1: a live playlist only gains entries at its end and loses them at its start.
 	previousLast := previous.Playlist.Entries[len(previous.Playlist.Entries)-1]
-	v.require(last.Number >= previousLast.Number && e.Playlist.MediaSequence >= previous.Playlist.MediaSequence, "hls/playlist-regressed", e,
+	v.checkCondition(last.Number >= previousLast.Number && e.Playlist.MediaSequence >= previous.Playlist.MediaSequence, "hls/playlist-regressed", e,
 		"it lists %d-%d after %d-%d from %s", e.Playlist.MediaSequence, last.Number, previous.Playlist.MediaSequence, previousLast.Number, previous.Node)
 	for _, entry := range entries {
 		if entry.Number == previousLast.Number {
-			v.require(entry == previousLast, "hls/playlist-regressed", e, "the discontinuity sequence of number %d changed from %d to %d",
+			v.checkCondition(entry == previousLast, "hls/playlist-regressed", e, "the discontinuity sequence of number %d changed from %d to %d",
 				entry.Number, previousLast.DiscontinuitySequence, entry.DiscontinuitySequence)
 		}
 	}

@@ -40,16 +40,11 @@ type validator struct {
 
 func newValidator(record *history.History) *validator {
 	v := &validator{
-		History: record, report: &Report{EvaluationCounts: map[string]int{}},
+		History: record, report: &Report{EvaluationCounts: map[string]ClientCounts{}},
 		segments: map[string][]*segment{}, uploads: map[streamDigest]*history.Exchange{},
 	}
 	slices.SortStableFunc(v.Exchanges, func(a, b *history.Exchange) int { return cmp.Compare(a.FinishedAt, b.FinishedAt) })
-	for _, e := range v.Exchanges {
-		key := streamDigest{e.Stream, e.Digest}
-		if first := v.uploads[key]; e.Kind == history.KindUpload && (first == nil || e.StartedAt < first.StartedAt) {
-			v.uploads[key] = e
-		}
-	}
+	v.indexUploads()
 	isAdmitted := map[string]bool{}
 	for _, e := range v.Exchanges {
 		if !carriesSegment(e) || e.Kind == history.KindFetch {
@@ -64,6 +59,27 @@ func newValidator(record *history.History) *validator {
 		}
 	}
 	return v
+}
+
+// indexUploads finds the first attempt of the upload that may have saved each content. The client package
+// moves rejected bytes to another index or broadcast, so that upload is the first acknowledged, else the last.
+func (v *validator) indexUploads() {
+	outcomes := map[streamDigest]*history.Exchange{}
+	for _, e := range v.Exchanges {
+		key := streamDigest{e.Stream, e.Digest}
+		if e.Kind == history.KindUpload && (outcomes[key] == nil || !carriesSegment(outcomes[key])) {
+			outcomes[key] = e
+		}
+	}
+	for _, e := range v.Exchanges {
+		key := streamDigest{e.Stream, e.Digest}
+		if e.Kind != history.KindUpload || e.Broadcast != outcomes[key].Broadcast || e.Index != outcomes[key].Index {
+			continue
+		}
+		if first := v.uploads[key]; first == nil || e.StartedAt < first.StartedAt {
+			v.uploads[key] = e
+		}
+	}
 }
 
 // carriesSegment reports whether the exchange binds a number to a digest.
@@ -142,10 +158,38 @@ func (v *validator) hasServerFault(from, to time.Duration) bool {
 	return v.hasOutage(from, to) || len(v.listFaults(from, to, history.ScopeServer, history.ScopePartition)) > 0
 }
 
+// hasFault reports whether a fault of any scope overlaps [from, to].
+func (v *validator) hasFault(from, to time.Duration) bool {
+	return v.hasServerFault(from, to) || len(v.listFaults(from, to, history.ScopeTransparent)) > 0
+}
+
 // isNodeFailing reports whether a fault of any scope but transparent names the node in [from, to].
 func (v *validator) isNodeFailing(node string, from, to time.Duration) bool {
 	faults := v.listFaults(from, to, history.ScopeServer, history.ScopePartition, history.ScopeHolders, history.ScopeCluster)
 	return slices.ContainsFunc(faults, func(fault history.Fault) bool { return slices.Contains(fault.Nodes, node) })
+}
+
+// isNodeDown reports whether the node was killed or paused in [from, to]. A node that is cut off is running.
+func (v *validator) isNodeDown(node string, from, to time.Duration) bool {
+	return slices.ContainsFunc(v.Faults, func(fault history.Fault) bool {
+		return fault.Scope != history.ScopePartition && slices.Contains(fault.Nodes, node) &&
+			fault.StartTime.Sub(v.StartTime) <= to && from <= fault.EndTime.Sub(v.StartTime)
+	})
+}
+
+// removeLostHedges removes each lookup that a viewer abandoned because a concurrent one was answered.
+func removeLostHedges(exchanges []*history.Exchange) []*history.Exchange {
+	var result []*history.Exchange
+	var answered *history.Exchange
+	for _, e := range exchanges {
+		if e.Status != 0 {
+			answered = e
+		} else if !e.AtServer && answered != nil && e.StartedAt < answered.HeadersAt {
+			continue
+		}
+		result = append(result, e)
+	}
+	return result
 }
 
 // groupByClient returns each client's exchanges of the kinds, in the order of their completion.

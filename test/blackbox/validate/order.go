@@ -19,7 +19,7 @@ func (v *validator) validateOrder(exchanges []*history.Exchange) {
 			continue
 		}
 		if previous == nil {
-			v.require(e.Gap == "", "order/wrong-gap", e, "a first segment has gap %q", e.Gap)
+			v.checkCondition(e.Gap == "", "order/wrong-gap", e, "a first segment has gap %q", e.Gap)
 		} else {
 			v.validateSuccessor(previous, e)
 		}
@@ -28,18 +28,18 @@ func (v *validator) validateOrder(exchanges []*history.Exchange) {
 }
 
 func (v *validator) validateSuccessor(previous, e *history.Exchange) {
-	v.require(e.Number > previous.Number, "order/not-increasing", e, "number %d follows %d", e.Number, previous.Number)
+	v.checkCondition(e.Number > previous.Number, "order/not-increasing", e, "number %d follows %d", e.Number, previous.Number)
 	expectedGap := ""
 	if e.Number > previous.Number+1 {
 		expectedGap = fmt.Sprintf("%d-%d", previous.Number+1, e.Number-1)
 	}
-	v.require(e.Gap == expectedGap, "order/wrong-gap", e, "gap %q, expected %q", e.Gap, expectedGap)
+	v.checkCondition(e.Gap == expectedGap, "order/wrong-gap", e, "gap %q, expected %q", e.Gap, expectedGap)
 
 	continues, known := v.continuesContent(e.Stream, previous.Number, e.Number)
 	if expectedGap != "" || (known && !continues) {
-		v.require(e.Discontinuity, "order/missing-discontinuity", e, "number %d does not continue %d", e.Number, previous.Number)
+		v.checkCondition(e.Discontinuity, "order/missing-discontinuity", e, "number %d does not continue %d", e.Number, previous.Number)
 	} else if known {
-		v.require(!e.Discontinuity, "api/false-discontinuity", e, "number %d continues %d", e.Number, previous.Number)
+		v.checkCondition(!e.Discontinuity, "api/false-discontinuity", e, "number %d continues %d", e.Number, previous.Number)
 	}
 	// An outage between the two saves makes the numbering jump, which skips no segment.
 	later := v.listSegmentsAbove(e.Stream, previous.Number)
@@ -50,7 +50,7 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 		if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
 			check = "order/backlog-skipped"
 		}
-		v.require(expectedGap == "", check, e, "skipped %s, and no server is failing", expectedGap)
+		v.checkCondition(expectedGap == "", check, e, "skipped %s, and no server is failing", expectedGap)
 	}
 }
 
@@ -69,15 +69,15 @@ func (v *validator) hasBacklog(stream string, from, to time.Duration) bool {
 
 // validateEnd checks a 404 or 410 of the live endpoint. previous is the viewer's last delivery, or nil.
 func (v *validator) validateEnd(e, previous *history.Exchange) {
-	v.require(!v.isBroadcastRunning(e), "order/false-offline", e, "a broadcast saved segments before and after this response")
+	v.checkCondition(!v.isBroadcastRunning(e), "order/false-offline", e, "a broadcast saved segments before and after this response")
 	if previous == nil {
 		return
 	}
 	last, later := v.findSegment(e.Stream, previous.Number), v.listSegmentsAbove(e.Stream, previous.Number)
 	lacksSegment := len(later) > 0 && last.upload != nil && later[0].upload != nil && later[0].upload.Broadcast == last.upload.Broadcast
 	if e.Status == http.StatusGone {
-		v.require(!lacksSegment, "order/false-end", e, "the viewer has number %d, which is not its broadcast's last", previous.Number)
+		v.checkCondition(!lacksSegment, "order/false-end", e, "the viewer has number %d, which is not its broadcast's last", previous.Number)
 	} else if !v.hasOutage(previous.StartedAt, e.FinishedAt) {
-		v.require(!lacksSegment, "order/false-end", e, "the viewer has number %d, and gets no marker for the rest", previous.Number)
+		v.checkCondition(!lacksSegment, "order/false-end", e, "the viewer has number %d, and gets no marker for the rest", previous.Number)
 	}
 }

@@ -30,9 +30,9 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 		if served != nil && !v.isNodeFailing(served.Node, served.StartedAt, e.FinishedAt) && !v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) {
 			// Another server's fault may leave this one unable to prove freshness, but is no reason to make room.
 			if e.Problem == "no-capacity" && e.Node == served.Node || !v.hasServerFault(served.StartedAt, e.FinishedAt) {
-				v.require(!isDropped, "overload/dropped", e, "the viewer was served by %s", served.Node)
+				v.checkCondition(!isDropped, "overload/dropped", e, "the viewer was served by %s", served.Node)
 			} else if !v.hasOutage(served.StartedAt, e.FinishedAt) {
-				v.require(!isDropped, "target/bystander-dropped", e, "the viewer was served by %s, which is not failing", served.Node)
+				v.checkCondition(!isDropped, "target/bystander-dropped", e, "the viewer was served by %s, which is not failing", served.Node)
 			}
 		}
 		switch {
@@ -65,6 +65,6 @@ func (v *validator) validateRank(renewal, firstRefusal, lastRefusal *history.Exc
 	if lastRefusal.StartedAt >= renewal.StartedAt+tokenLifetime {
 		check = "overload/expired-token-outranked"
 	}
-	v.require(index < 0, check, lastRefusal, "refused since %v, and %s admitted %s at %v",
+	v.checkCondition(index < 0, check, lastRefusal, "refused since %v, and %s admitted %s at %v",
 		firstRefusal.FinishedAt, admission.Node, admission.Client, admission.HeadersAt)
 }

@@ -16,22 +16,22 @@ func (v *validator) validateFetches() {
 		}
 		age := last.StartedAt - saved.availableAt
 		if age < 0 {
-			v.require(!last.HasStatus(http.StatusGone), "saved/expired-before-saved", last, "number %d was saved %v later", saved.number, -age)
+			v.checkCondition(!last.HasStatus(http.StatusGone), "saved/expired-before-saved", last, "number %d was saved %v later", saved.number, -age)
 			continue
 		}
 		// The promise counts from the start of the fetch, and a 410 on a retry after the window is true.
 		if age > windowDuration && last.HasStatus(http.StatusGone) {
 			continue
 		}
-		v.require(!last.HasStatus(http.StatusNotFound, http.StatusGone), "saved/fetch-failed", last, "number %d is %v old", saved.number, age)
+		v.checkCondition(!last.HasStatus(http.StatusNotFound, http.StatusGone), "saved/fetch-failed", last, "number %d is %v old", saved.number, age)
 		if v.hasOutage(first.StartedAt, last.FinishedAt) {
 			continue
 		}
-		v.require(last.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusGone), "saved/fetch-unanswered", last,
+		v.checkCondition(last.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusGone), "saved/fetch-unanswered", last,
 			"number %d, %v old: no answer in %d attempts and %v", saved.number, age, len(attempts), last.FinishedAt-first.StartedAt)
 		if !v.hasServerFault(first.StartedAt, last.FinishedAt) {
 			for _, attempt := range attempts {
-				v.require(!attempt.HasStatus(http.StatusServiceUnavailable), "target/fetch-refused", attempt, "number %d, and no server is failing", saved.number)
+				v.checkCondition(!attempt.HasStatus(http.StatusServiceUnavailable), "target/fetch-refused", attempt, "number %d, and no server is failing", saved.number)
 			}
 		}
 	}

@@ -21,11 +21,23 @@ type Finding struct {
 	Message  string
 }
 
+// ClientCounts splits a count by the kind of client.
+type ClientCounts struct{ Stock, Go int }
+
+func (c ClientCounts) addExchange(e *history.Exchange) ClientCounts {
+	if e.UsesGoClient {
+		c.Go++
+	} else {
+		c.Stock++
+	}
+	return c
+}
+
 // Report is the verdict on a history.
 type Report struct {
 	Findings []Finding
 	// EvaluationCounts says how often each check applied, so that a vacuous pass is visible.
-	EvaluationCounts map[string]int
+	EvaluationCounts map[string]ClientCounts
 }
 
 // ValidateHistory runs all checks.
@@ -35,7 +47,14 @@ func ValidateHistory(record *history.History) *Report {
 	v.validateUploads()
 	v.validateFetches()
 	v.validateResponses()
+	for _, calls := range v.groupByClient(history.KindPublishCall) {
+		v.validatePublishCalls(calls)
+	}
+	for _, exchanges := range v.groupByClient(history.KindLive, history.KindReceiveCall) {
+		v.validateReceiveCalls(exchanges)
+	}
 	for _, exchanges := range v.groupByClient(history.KindLive) {
+		exchanges = removeLostHedges(exchanges)
 		v.validateOrder(exchanges)
 		v.validateFreshness(exchanges)
 		v.validateAdmission(exchanges)
@@ -62,20 +81,26 @@ func (r *Report) CountViolations() int {
 func (r *Report) WriteSummary(output io.Writer, exampleCount int) {
 	for _, check := range slices.Sorted(maps.Keys(r.EvaluationCounts)) {
 		findings := slices.DeleteFunc(slices.Clone(r.Findings), func(finding Finding) bool { return finding.Check != check })
-		fmt.Fprintf(output, "%-34s %7d evaluated %6d failed\n", check, r.EvaluationCounts[check], len(findings))
+		var failureCounts ClientCounts
+		for _, finding := range findings {
+			failureCounts = failureCounts.addExchange(finding.Exchange)
+		}
+		evaluationCounts := r.EvaluationCounts[check]
+		fmt.Fprintf(output, "%-34s %6d failed; stock %5d of %6d, Go client %5d of %6d\n", check, len(findings),
+			failureCounts.Stock, evaluationCounts.Stock, failureCounts.Go, evaluationCounts.Go)
 		printedCount := min(exampleCount, len(findings))
 		for index := range printedCount {
 			finding := findings[index*len(findings)/printedCount]
 			e := finding.Exchange
-			fmt.Fprintf(output, "    %.2f-%.2f s %s %s (link ratio %g) at %s: %d %s%s %q: %s\n", e.StartedAt.Seconds(), e.FinishedAt.Seconds(),
-				e.Client, e.Stream, e.LinkRatio, e.Node, e.Status, e.Problem, e.Error, e.Detail, finding.Message)
+			fmt.Fprintf(output, "    %.2f-%.2f s %s %s (link ratio %g, small buffer %t, Go client %t) at %s: %d %s%s %q: %s\n", e.StartedAt.Seconds(), e.FinishedAt.Seconds(),
+				e.Client, e.Stream, e.LinkRatio, e.HasSmallBuffer, e.UsesGoClient, e.Node, e.Status, e.Problem, e.Error, e.Detail, finding.Message)
 		}
 	}
 }
 
-// require counts one evaluation of the check, and reports the exchange unless isSatisfied.
-func (v *validator) require(isSatisfied bool, check string, exchange *history.Exchange, format string, arguments ...any) {
-	v.report.EvaluationCounts[check]++
+// checkCondition counts one evaluation of the check, and reports the exchange unless isSatisfied.
+func (v *validator) checkCondition(isSatisfied bool, check string, exchange *history.Exchange, format string, arguments ...any) {
+	v.report.EvaluationCounts[check] = v.report.EvaluationCounts[check].addExchange(exchange)
 	if !isSatisfied {
 		for index, argument := range arguments {
 			if duration, isDuration := argument.(time.Duration); isDuration {

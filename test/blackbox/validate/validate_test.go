@@ -3,6 +3,7 @@ package validate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
@@ -95,6 +96,52 @@ func listPlantedViolations() []plantedViolation {
 			f.addFault(history.ScopeServer, "server-2", 5, 20)
 		}},
 		{"freshness/late", func(f *fixture) { f.addResponse(503, "", 10.1); f.addFault(history.ScopeServer, "server-1", 5, 20) }},
+		{"freshness/stock-resume-late", func(f *fixture) { f.addLateResume(history.ScopeServer, false) }},
+		{"freshness/late", func(f *fixture) { f.addLateResume(history.ScopeServer, true) }},
+		{"freshness/late", func(f *fixture) { f.addLateResume(history.ScopePartition, false) }},
+		{"one-content/retry-renumbered", func(f *fixture) { e := f.addRejectedUpload(); e.Status, e.Problem, e.Number = 201, "", 21 }},
+		{"overload/displaced-outranked", func(f *fixture) {
+			f.addResponse(503, "no-capacity", 3)
+			f.addResponse(503, "no-capacity", 6)
+			f.addResponse(0, "", 6.01).Error = "a concurrent lookup was answered"
+			f.addResponse(503, "no-capacity", 9.1)
+			f.addExchange(history.KindLive, "joiner", 200, 3, 6.1)
+		}},
+		{"hls/late", func(f *fixture) { f.playlists[20].FinishedAt = convertSeconds(46.2) }},
+		{"api/headers-late", func(f *fixture) { f.addServerResponse(307, 5) }},
+		{"api/headers-late", func(f *fixture) {
+			f.addServerResponse(0, 5).Error = "silence"
+			f.addFault(history.ScopePartition, "server-1", 0, 9)
+		}},
+		{"api/wait-exceeded", func(f *fixture) { f.addServerResponse(204, 3).Wait = new(500 * time.Millisecond) }},
+		{"api/deadline-overstated", func(f *fixture) { f.deliveries[3].Deadlines = map[string]time.Duration{"body": 6 * time.Second} }},
+		{"api/deadline-overstated", func(f *fixture) { f.deliveries[3].Deadlines = map[string]time.Duration{"next": 8 * time.Second} }},
+		{"api/token-not-renewed", func(f *fixture) { f.addResponse(503, "stale-replica", 3).TokenAge = time.Second }},
+		{"api/idle-broadcast-live", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 200, 20, 141) }},
+		{"api/first-upload-as-retry", func(f *fixture) { f.uploads[3].Status = 200 }},
+		{"api/false-interruption", func(f *fixture) { f.addUpload("retry", 503, 21, 41).Problem = "broadcast-interrupted" }},
+		{"api/saved-after-end", func(f *fixture) { f.addUpload("retry", 503, 21, 9).Problem = "broadcast-interrupted" }},
+		{"api/upload-dropped", func(f *fixture) { f.addCall(0, 0, 2, 17) }},
+		{"api/upload-dropped", func(f *fixture) {
+			f.addCall(0, 1, 1.9, 2)
+			f.addCall(1, 0, 4, 19)
+			f.addFault(history.ScopeTransparent, "etcd", 0, 40)
+		}},
+		{"api/publisher-stuck", func(f *fixture) {
+			f.addCall(0, 0, 2, 17)
+			f.addCall(19, 20, 39.9, 40)
+			f.addFault(history.ScopeHolders, "server-1", 0, 50)
+		}},
+		{"client/wrong-number", func(f *fixture) { f.addCall(0, 1, 1.9, 2).Number = 2 }},
+		{"client/wrong-delivery", func(f *fixture) {
+			f.addGoExchange(history.KindLive, 200, 1, 2.1)
+			f.addGoExchange(history.KindReceiveCall, 0, 1, 2.2).Discontinuity = true
+		}},
+		{"client/dropped-delivery", func(f *fixture) {
+			f.addGoExchange(history.KindLive, 200, 1, 2.1)
+			f.addGoExchange(history.KindLive, 200, 2, 4.1)
+		}},
+		{"target/false-slow-link", func(f *fixture) { f.addResponse(503, "slow-link", 3) }},
 		{"target/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
 		{"target/bystander-dropped", func(f *fixture) {
 			f.addResponse(503, "stale-replica", 3)
@@ -133,14 +180,20 @@ func TestEachCheckHasAPlantedViolation(t *testing.T) {
 
 func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 	for name, modifyHistory := range map[string]func(*fixture){
-		"unchanged":              func(*fixture) {},
-		"skip in a fault":        func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
-		"skip on a slow link":    func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
-		"jump after an outage":   func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
-		"410 after the window":   func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
-		"404 before the save":    func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
-		"410 after the last one": func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
-		"recognized retry":       func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
+		"unchanged":                            func(*fixture) {},
+		"skip in a fault":                      func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
+		"skip on a slow link":                  func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
+		"jump after an outage":                 func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
+		"410 after the window":                 func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
+		"404 before the save":                  func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
+		"410 after the last one":               func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
+		"recognized retry":                     func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
+		"rejected bytes in the next broadcast": func(f *fixture) { f.addRejectedUpload() },
+		"new broadcast without etcd": func(f *fixture) {
+			f.addCall(0, 0, 2, 17)
+			f.addCall(19, 20, 39.9, 40)
+			f.addFault(history.ScopeTransparent, "etcd", 0, 39)
+		},
 		"refusal in time": func(f *fixture) {
 			f.addResponse(503, "stale-replica", 9.9)
 			f.addFault(history.ScopePartition, "server-1", 3, 20)

@@ -1,0 +1,147 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// packetBytes is the unit in which a limited link releases a body.
+const packetBytes = 1460
+
+var (
+	errOutsideCluster = errors.New("the URL names no node of the cluster")
+	errBodyAbandoned  = errors.New("the client closed the body before its end")
+)
+
+// recordingTransport stores every exchange of one client. It is safe for concurrent use.
+type recordingTransport struct {
+	*recorder
+	// clientContext ends with the client. A request that fails after that is recorded as canceled.
+	clientContext context.Context
+	next          http.RoundTripper
+	// describeRequest returns the fields of the exchange that identify the client and its purpose.
+	describeRequest func(*http.Request) history.Exchange
+	// observeResponse, if set, receives each finished exchange.
+	observeResponse func(*response)
+	// linkBps limits the rate at which a segment is read; 0 is unlimited.
+	linkBps float64
+	// tokens is nil for a client that uses none.
+	tokens *tokenAges
+}
+
+// tokenAges remembers when a viewer first received each of its tokens.
+type tokenAges struct{ receivedAt sync.Map }
+
+func (t *tokenAges) addToken(nextURL string, offset time.Duration) {
+	if parsed, err := url.Parse(nextURL); err == nil && t != nil && parsed.Query().Has("token") {
+		t.receivedAt.LoadOrStore(parsed.Query().Get("token"), offset)
+	}
+}
+
+// getAge returns 0 for an unknown token.
+func (t *tokenAges) getAge(token string, offset time.Duration) time.Duration {
+	if t == nil {
+		return 0
+	}
+	receivedAt, isKnown := t.receivedAt.Load(token)
+	if !isKnown {
+		return 0
+	}
+	return offset - receivedAt.(time.Duration)
+}
+
+// RoundTrip records a live segment when its last byte has been read, and any other response at once.
+func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	exchange := t.describeRequest(request)
+	exchange.Node, exchange.StartedAt = t.cluster.FindNodeID(request.URL.String()), t.getOffset()
+	if exchange.Kind == history.KindLive {
+		parseLiveRequest(&exchange, request)
+		exchange.TokenAge = t.tokens.getAge(request.URL.Query().Get("token"), exchange.StartedAt)
+		exchange.AtServer = t.cluster.IsServer(exchange.Node)
+	}
+	body := &recordingBody{transport: t, requestContext: request.Context(), result: &response{Exchange: &exchange}}
+	if exchange.Node == "" {
+		return nil, body.finishExchange(errOutsideCluster)
+	}
+	httpResponse, err := t.next.RoundTrip(request)
+	if err != nil {
+		return nil, body.finishExchange(err)
+	}
+	exchange.HeadersAt = t.getOffset()
+	parseHeaders(body.result, httpResponse)
+	t.tokens.addToken(body.result.nextURL, exchange.StartedAt)
+	body.source, body.contentLength, httpResponse.Body = httpResponse.Body, httpResponse.ContentLength, body
+	if exchange.Status != http.StatusOK || exchange.Kind == history.KindUpload {
+		// A client may close such a body unread, which is no failure of the exchange.
+		defer body.Close()
+		content, err := io.ReadAll(body)
+		if err != nil {
+			return nil, err
+		}
+		httpResponse.Body = io.NopCloser(bytes.NewReader(content))
+	}
+	return httpResponse, nil
+}
+
+// recordingBody limits the rate of a response body, and records the exchange when the body ends.
+type recordingBody struct {
+	transport      *recordingTransport
+	requestContext context.Context
+	result         *response
+	source         io.ReadCloser
+	contentLength  int64
+	finishOnce     sync.Once
+}
+
+func (b *recordingBody) Read(buffer []byte) (int, error) {
+	isLimited := b.transport.linkBps > 0 && b.result.Status == http.StatusOK
+	if isLimited {
+		buffer = buffer[:min(len(buffer), packetBytes)]
+	}
+	byteCount, err := b.source.Read(buffer)
+	b.result.body = append(b.result.body, buffer[:byteCount]...)
+	if isLimited {
+		transferTime := time.Duration(float64(len(b.result.body)*8) / b.transport.linkBps * float64(time.Second))
+		if !WaitForDuration(b.requestContext, b.result.HeadersAt+transferTime-b.transport.getOffset()) {
+			return 0, b.finishExchange(context.Cause(b.requestContext))
+		}
+	}
+	if errors.Is(err, io.EOF) || int64(len(b.result.body)) == b.contentLength {
+		_ = b.finishExchange(nil) // It returns its argument.
+	} else if err != nil {
+		return byteCount, b.finishExchange(err)
+	}
+	return byteCount, err
+}
+
+func (b *recordingBody) Close() error {
+	_ = b.finishExchange(errBodyAbandoned) // It returns its argument.
+	return b.source.Close()
+}
+
+// finishExchange records the exchange at its first call, and returns err.
+func (b *recordingBody) finishExchange(err error) error {
+	b.finishOnce.Do(func() {
+		result := b.result
+		result.FinishedAt = b.transport.getOffset()
+		if err != nil {
+			result.Error, result.Canceled = err.Error(), b.transport.clientContext.Err() != nil
+		} else {
+			parseBody(result)
+			result.HeaderDefects = findHeaderDefects(result)
+		}
+		b.transport.addExchange(*result.Exchange)
+		if b.transport.observeResponse != nil {
+			b.transport.observeResponse(result)
+		}
+	})
+	return err
+}

@@ -1,0 +1,69 @@
+package validate
+
+import (
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// maxOffAirTime is how long a publisher may get no segment saved while other servers are running.
+const maxOffAirTime = 30 * time.Second
+
+// validatePublishCalls checks the outcomes of one encoder's segments.
+func (v *validator) validatePublishCalls(calls []*history.Exchange) {
+	var lastSuccess, firstPending *history.Exchange
+	for _, call := range calls {
+		if firstPending == nil {
+			firstPending = call
+		}
+		if call.Number > 0 || call.Canceled {
+			v.validateOffAirTime(firstPending, call)
+			firstPending = nil
+		}
+		if call.Number > 0 {
+			saved := v.findSegment(call.Stream, call.Number)
+			v.checkCondition(saved != nil && saved.digest == call.Digest, "client/wrong-number", call, "number %d has other bytes", call.Number)
+			lastSuccess = call
+		}
+		// Only a new broadcast depends on etcd. A paced upload that its publisher must drop is a lost segment.
+		isRunning := lastSuccess != nil && lastSuccess.Index <= call.Index
+		if !call.Canceled && !v.hasServerFault(call.StartedAt, call.FinishedAt) && (isRunning || !v.hasFault(call.StartedAt, call.FinishedAt)) {
+			v.checkCondition(call.Error == "", "api/upload-dropped", call, "index %d, and no server is failing", call.Index)
+		}
+		if call.Index == 0 && call.Number == 0 {
+			lastSuccess = nil
+		}
+	}
+}
+
+// validateOffAirTime checks the time from the first unsaved segment to the next save. It counts from
+// the end of each fault that stops etcd or all servers, because no broadcast can start in one.
+func (v *validator) validateOffAirTime(first, last *history.Exchange) {
+	from := first.StartedAt
+	for _, fault := range v.listFaults(from, last.FinishedAt, history.ScopeCluster, history.ScopeHolders, history.ScopeTransparent) {
+		if fault.Scope != history.ScopeHolders || len(fault.Nodes) > 2 {
+			from = max(from, fault.EndTime.Sub(v.StartTime))
+		}
+	}
+	v.checkCondition(last.FinishedAt-from <= maxOffAirTime, "api/publisher-stuck", last, "nothing was saved since %v", from)
+}
+
+// validateReceiveCalls checks that the client package returns each delivery as the server sent it.
+func (v *validator) validateReceiveCalls(exchanges []*history.Exchange) {
+	var pending *history.Exchange // The delivery that no call has returned yet.
+	for _, e := range exchanges {
+		switch {
+		case !e.UsesGoClient:
+			return
+		case e.Kind == history.KindReceiveCall:
+			isEqual := pending != nil && e.Number == pending.Number && e.Digest == pending.Digest &&
+				e.Gap == pending.Gap && e.Discontinuity == pending.Discontinuity
+			v.checkCondition(isEqual, "client/wrong-delivery", e, "ReceiveSegment returned number %d, not what the server sent", e.Number)
+			pending = nil
+		case e.HasStatus(http.StatusOK):
+			v.checkCondition(pending == nil, "client/dropped-delivery", e, "ReceiveSegment did not return the previous delivery")
+			pending = e
+		}
+	}
+}
