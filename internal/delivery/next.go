@@ -53,7 +53,7 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 			transfer := egress.Transfer{Class: egress.ClassLive, Deadline: chosen.latestStart, FlushAt: holdUntil}
 			if isJoin {
 				transfer.Class = egress.ClassFirst
-			} else if !isLinkBusy && chosen.segment != getNewest(snapshot) && now.Before(s.pace.withinRateAt) {
+			} else if !isLinkBusy && chosen.segment != getNewest(snapshot) && s.exceedsReservation(now) {
 				// The viewer catches up faster than its reservation, which it may do only on spare
 				// link time. Otherwise the viewers of a recovered stream would starve the others.
 				deadline := timing.GetEarlier(timing.GetEarlier(s.pace.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))

@@ -13,6 +13,9 @@ const (
 	// earlySkipTime is how long after falling behind a viewer skips rather than stay behind. A later
 	// skip would no longer be part of the fault that caused the lag.
 	earlySkipTime = 3 * time.Second
+	// maxResumeBacklog is the backlog of the link up to which a displaced viewer gets the segments
+	// that it has missed. Each is a transfer beyond its reservation.
+	maxResumeBacklog = time.Second
 )
 
 // viewerPace compares the deliveries of one slot with its reserved bitrate.
@@ -46,6 +49,11 @@ func (p *viewerPace) chargeReservation(reservedTime time.Duration) {
 func (p *viewerPace) maySkipEarly(now time.Time, next, newest *segment.Segment) bool {
 	mediaTime := time.Duration(newest.Number-next.Number) * next.Duration
 	return p.behindSince.IsZero() || now.Sub(p.behindSince) < earlySkipTime || mediaTime > newest.SavedAt.Sub(next.SavedAt)+catchUpCredit
+}
+
+// exceedsReservation reports whether a segment other than the newest may use only spare link time.
+func (s *Session) exceedsReservation(now time.Time) bool {
+	return now.Before(s.pace.withinRateAt) || (!s.hasSlot && s.service.options.Scheduler.GetBacklog() > maxResumeBacklog)
 }
 
 func (a *audience) hasSegmentAbove(number uint64) bool {

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,4 +40,23 @@ func TestReservationHasABoundedCreditAndDebt(t *testing.T) {
 			t.Errorf("transfer %d is paid %v after its claim, expected %v", index, actual, expected)
 		}
 	}
+}
+
+func TestDisplacedViewerGetsMissedSegmentsOnlyWithoutBacklog(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		links := f.joinViewers("a", 2)
+		var measurements sync.WaitGroup // The tokens learn that the links are fast.
+		for index := range links {
+			measurements.Go(func() {
+				time.Sleep(100 * time.Millisecond)
+				links[index] = f.sendRequest(http.MethodGet, links[index]).next
+			})
+		}
+		measurements.Wait()
+		f.startBroadcast()
+		time.Sleep(5500 * time.Millisecond)
+		f.servers["b"].options.Scheduler.ChargeBytes(testCapacityBps / 8 * 3 / 2)
+		f.expectSegment(replaceServer(links[0], "c"), 2, "")
+		f.expectSegment(replaceServer(links[1], "b"), 3, "2-2")
+	})
 }

@@ -55,6 +55,7 @@ type Queue[T any] struct {
 	nanosecondsPerByte float64
 	heaps              [classCount]itemHeap[T]
 	itemCount          int
+	waitingBytes       [classCount]int
 	nextSequence       uint64
 	// Three token buckets, each stored as the time at which it is empty.
 	linkReadyAt       time.Duration
@@ -86,6 +87,7 @@ func (q *Queue[T]) Push(now time.Duration, item *Item[T]) {
 	item.sequence = q.nextSequence
 	q.nextSequence++
 	q.itemCount++
+	q.waitingBytes[item.Class] += item.Bytes * item.Count
 	heap.Push(&q.heaps[item.Class], item)
 }
 
@@ -93,6 +95,7 @@ func (q *Queue[T]) Push(now time.Duration, item *Item[T]) {
 func (q *Queue[T]) RemoveItem(item *Item[T]) {
 	heap.Remove(&q.heaps[item.Class], item.heapIndex)
 	q.itemCount--
+	q.waitingBytes[item.Class] -= item.Bytes * item.Count
 	item.Count = 0
 }
 
@@ -104,6 +107,11 @@ func (q *Queue[T]) ChargeBytes(now time.Duration, bytes int) {
 
 // CountItems returns the number of waiting items of class.
 func (q *Queue[T]) CountItems(class Class) int { return len(q.heaps[class]) }
+
+// GetBacklog returns how long the link needs for the first and live transfers that wait or have started.
+func (q *Queue[T]) GetBacklog(now time.Duration) time.Duration {
+	return max(q.linkReadyAt-now, 0) + q.computeLinkTime(q.waitingBytes[ClassFirst]+q.waitingBytes[ClassLive])
+}
 
 // Pop returns the next transfers that start at now. Call it until it returns false, and again
 // at GetNextPopTime.
@@ -189,6 +197,7 @@ func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[
 	if !grant.IsExpired() {
 		q.debitLink(now, q.computeLinkTime(item.Bytes)*time.Duration(count))
 	}
+	q.waitingBytes[item.Class] -= item.Bytes * count
 	if item.Count -= count; item.Count == 0 {
 		q.RemoveItem(item)
 	}

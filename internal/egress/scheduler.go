@@ -84,6 +84,13 @@ func (s *Scheduler) SetLiveBps(liveBps int64) {
 	s.queue.SetLiveBps(liveBps)
 }
 
+// GetBacklog returns how long the link needs for the first and live transfers that wait or have started.
+func (s *Scheduler) GetBacklog() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queue.GetBacklog(time.Since(s.origin))
+}
+
 // AcquireGrant blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
 // transfer starts whatever the load, and another fails with ErrLinkBusy.
 func (s *Scheduler) AcquireGrant(ctx context.Context, class Class, bytes int, deadline time.Time) error {

@@ -15,7 +15,8 @@ import (
 const (
 	// takeoverDelay is from an origin's failure to the next epoch.
 	takeoverDelay = 1300 * time.Millisecond
-	// staleProofTimeout is when an isolated server gives up its viewers.
+	// An isolated server gives up its viewers evenly from minEvacuationAge to staleProofTimeout.
+	minEvacuationAge  = 2750 * time.Millisecond
 	staleProofTimeout = 4500 * time.Millisecond
 	// leaseTimeout is how long the roster shows a failed node as live.
 	leaseTimeout = 5 * time.Second
@@ -159,7 +160,7 @@ func (s *server) displaceViewer(v *viewer, lastSegmentAt time.Duration) {
 	case nodePaused:
 		noticedAt = max(noticedAt, lastSegmentAt+client.DefaultStallTimeout)
 	case nodeIsolated:
-		noticedAt += staleProofTimeout
+		noticedAt += minEvacuationAge + r.drawDuration(staleProofTimeout-minEvacuationAge)
 	}
 	v.sendLookup(r, noticedAt)
 }
