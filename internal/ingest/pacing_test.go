@@ -41,3 +41,24 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairRateIsReportedFromTheFailureUntilTheRepairEnds(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].publishSegments(t, 0, 39)
+		owner, backup := c.getHolders()
+		if actual := backup.GetRepairBps(); actual != 0 {
+			t.Fatalf("GetRepairBps() before a failure = %d, expected 0", actual)
+		}
+		owner.stop()
+		time.Sleep(10 * time.Millisecond)
+		// The window has 40 segments, which must be sent in 40 s.
+		if actual, expected := backup.GetRepairBps(), int64(8*len(makeBody("a", 39))); actual != expected {
+			t.Errorf("GetRepairBps() before the takeover = %d, expected %d", actual, expected)
+		}
+		time.Sleep(10 * time.Second)
+		if actual := backup.GetRepairBps(); actual != 0 {
+			t.Errorf("GetRepairBps() after the repair = %d, expected 0", actual)
+		}
+	})
+}

@@ -52,6 +52,8 @@ type Node struct {
 	peers         map[cluster.NodeID]*peer
 	loopback      []envelope // Messages to this server, handled at the end of each event.
 	fetchCount    int        // Repair fetches in flight.
+	// expectedRepair is the recent peak of the rate that suspected partners will cause.
+	expectedRepair recentRate
 
 	draining  bool
 	disk      diskHealth

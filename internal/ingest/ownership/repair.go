@@ -122,8 +122,7 @@ func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 		s.sendMessage(from, message, nil)
 		return
 	}
-	rates := &s.node.openPeer(from).repairRates
-	rates.requestedBps, rates.requestedAt = request.NeededBps, now
+	s.node.openPeer(from).repairRates.requested = recentRate{request.NeededBps, now}
 	stored := s.window.entries[key]
 	answer.Segment = ingestpb.EncodeSegment(stored.SegmentRecord)
 	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(retention)
