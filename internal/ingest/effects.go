@@ -79,8 +79,10 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 		case !isReadable:
 		case to == s.options.Self.ID:
 			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
-		default:
+		case message.GetFetched() != nil: // Its grant has charged the bytes.
 			s.sendMessage(to, message, body)
+		default:
+			e.SendMessage(to, message, body)
 		}
 	})
 }

@@ -20,7 +20,7 @@ type peer struct {
 	roundTrip      decayingMax
 	fetchedAt      time.Time // The last answer to a repair fetch.
 	repairRates    repairRates
-	appendedAt     time.Time // The last append that this server sent to the peer.
+	bodySentAt     time.Time // The last segment that this server sent on the connection for saves.
 	disconnected   bool
 }
 
@@ -88,7 +88,7 @@ func (n *Node) sendPings() {
 		n.sendMessage(id, &ingestpb.Message{Kind: &ingestpb.Message_Ping{Ping: pings[id]}}, nil)
 	}
 	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
-		return n.now.Sub(timing.GetLater(p.lastPingAt, p.fetchedAt)) > idleStateLifetime
+		return n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
 	})
 }
 

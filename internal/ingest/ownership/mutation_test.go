@@ -21,7 +21,7 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	const anySafetyViolation = "two contents|two numbers|false proof|false absence|early expiry"
+	const anySafetyViolation = "two contents|two numbers|false proof|false absence|false rejection|early expiry"
 	return []mutation{
 		{"seal before the swap", "transition.go", "\t\ts.sealEpoch(reason)\n\t}\n", "\t}\n", anySafetyViolation},
 		{"keep the unacknowledged tail", "transition.go", "s.pending != nil && s.pending.replicating", "false", anySafetyViolation},
@@ -37,7 +37,7 @@ func listMutations() []mutation {
 		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
 		{"date a proof before the append", "save.go", "validAt = timing.GetEarlier(validAt, s.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
 		{"no 409 for an unresolved range", "interruption.go", "return isUnresolved || (", "return (isUnresolved && false) || (", "false rejection"},
-		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation + "|false rejection"},
+		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation},
 		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}

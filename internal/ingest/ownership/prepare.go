@@ -54,6 +54,7 @@ func (s *stream) selectCandidate(ranking []cluster.NodeID, tail *unsavedSegment)
 			} else {
 				c.askedTail = entryKey{}
 				s.sendPrepare(id, nil)
+				s.warmConnection(id)
 			}
 		}
 		hedgeDelay := prepareHedgeDelay
@@ -75,6 +76,18 @@ func (s *stream) sendPrepare(to cluster.NodeID, tail *unsavedSegment) {
 		prepare.TailAgeNanos = int64(s.node.now.Sub(tail.replicatingAt))
 	}
 	s.sendMessage(to, &ingestpb.Message{Kind: &ingestpb.Message_Prepare{Prepare: prepare}}, body)
+}
+
+// warmConnection sends one segment to the candidate of a failover, unless a recent body has opened
+// the congestion window. The first save would otherwise spend seven round trips in slow start.
+func (s *stream) warmConnection(to cluster.NodeID) {
+	n, newest := s.node, s.window.byNumber[s.tail.Number]
+	if newest == nil || to == n.self.ID || s.findReason() != ReasonFailover || n.now.Sub(n.openPeer(to).bodySentAt) <= idleStateLifetime {
+		return
+	}
+	n.openPeer(to).bodySentAt = n.now
+	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_Prepare{Prepare: &ingestpb.Prepare{Epoch: s.record.Epoch}}}
+	n.effects.SendStored(to, message, s.getLogKey(newest.getKey()))
 }
 
 func (s *stream) handlePrepare(from cluster.NodeID, prepare *ingestpb.Prepare, body []byte) {

@@ -159,19 +159,17 @@ func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) 
 		member, found := t.roster.GetMember(id)
 		return !found || !isAllowed(member)
 	})
-	var others, suspected []cluster.NodeID
+	var suspected []cluster.NodeID
 	for _, id := range getRanking(owner.holder.ID) {
 		switch {
 		case slices.Contains(backups, id):
 		case n.isSuspected(id) || (s.role != roleNone && id == s.getPartner().ID):
 			suspected = append(suspected, id)
-		case s.isFastReplacement(id):
-			backups = append(backups, id)
 		default:
-			others = append(others, id)
+			backups = append(backups, id)
 		}
 	}
-	backups = slices.Concat(backups, others, suspected)
+	backups = append(backups, suspected...)
 	if s.findReason() == ReasonRebalance && s.isRebalanceDue() {
 		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return shareRegion(t.roster, id, owner.holder.ID) })
 	}
@@ -179,14 +177,6 @@ func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) 
 		return nil, nil
 	}
 	return owner, backup
-}
-
-// isFastReplacement reports whether server id can replace a failed partner without slow start, which
-// costs a segment seven round trips, and from outside the region that may have failed with it.
-func (s *stream) isFastReplacement(id cluster.NodeID) bool {
-	n, roster := s.node, s.transition.roster
-	isWarm := n.peers[id] != nil && n.now.Sub(n.peers[id].appendedAt) <= idleStateLifetime
-	return isWarm && s.role != roleNone && s.hasPartnerFailed() && !shareRegion(roster, id, n.self.ID) && !shareRegion(roster, id, s.getPartner().ID)
 }
 
 // listPreferredHolders returns the responsive servers that probably store the window.
