@@ -22,7 +22,7 @@ const (
 
 // Request is a validated and authenticated upload, or the end of a broadcast.
 type Request struct {
-	// ID is the same in all repetitions of one client request by the nodes that forward it.
+	// ID is the same in all repetitions of one client request by the nodes that forward it. 0 matches no other request.
 	ID          uint64
 	Stream      string
 	BroadcastID string
@@ -152,10 +152,11 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
 			"index %d of broadcast %q is saved with other bytes", request.Index, request.BroadcastID)}
 	}
-	if request.assigned != (entryKey{saved.Epoch, saved.Number}) { // This may be the first acknowledgement that reaches the broadcaster.
+	isAssigned := request.assigned == entryKey{saved.Epoch, saved.Number}
+	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
 		s.retainSegment(saved.Number)
 	}
-	return &Outcome{Number: saved.Number, Created: saved.RequestID == request.ID}
+	return &Outcome{Number: saved.Number, Created: isAssigned || (request.ID != 0 && request.ID == saved.RequestID)}
 }
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.

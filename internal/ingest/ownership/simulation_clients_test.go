@@ -106,13 +106,16 @@ func (b *broadcaster) hasIgnoredInterruption(broadcastID string) bool {
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
 	broadcastID, isCurrentIndex := b.getBroadcastID(), index == b.index
 	upload := fmt.Sprintf("%s/%d", broadcastID, index)
-	body := fmt.Appendf(nil, "%s:%d", upload, variant)
+	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited
 	request := ownership.Request{Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
 	b.submitRequest(target, request, func(outcome ownership.Outcome) {
 		switch {
 		case outcome.Redirected:
 		case outcome.Problem == nil:
 			b.sim.checkAcknowledgement(target, outcome.Number, string(body))
+			if outcome.Created && wasExposed {
+				b.sim.reportViolation("false creation: the retry of upload %s got 201", upload)
+			}
 		case outcome.Problem.Type == api.ProblemBroadcastInterrupted:
 			b.interruptedAt[broadcastID] = cmp.Or(b.interruptedAt[broadcastID], b.sim.now)
 		case b.hasIgnoredInterruption(broadcastID) && isCurrentIndex:
