@@ -9,8 +9,12 @@ import (
 	"time"
 )
 
-// maxLookupAttempts limits the directory nodes that one lookup asks.
-const maxLookupAttempts = 8
+const (
+	// maxLookupAttempts limits the directory nodes that one lookup asks.
+	maxLookupAttempts = 8
+	// regionFailureAttempts is how many unanswered attempts suggest that a whole region has failed.
+	regionFailureAttempts = 2
+)
 
 // lookupAttempt is the request to one directory node.
 type lookupAttempt struct {
@@ -31,8 +35,8 @@ type hedgedLookup struct {
 	pendingCount int
 }
 
-// sendLookup returns the first response of any directory node, or the last failure, and selects
-// that node in v.rotation. Its goroutines have exited when it returns.
+// sendLookup returns the first response of any directory node, or the last failure. Its
+// goroutines have exited when it returns.
 func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, error) {
 	lookup := hedgedLookup{viewer: v, finished: make(chan *lookupAttempt)}
 	result := lookup.waitForResult(ctx)
@@ -47,7 +51,7 @@ func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, erro
 		}
 	}
 	if result.err == nil {
-		v.rotation.index = result.index
+		v.rotation.recordResponse(result.index)
 	}
 	return result.target, result.response, result.err
 }
@@ -56,7 +60,7 @@ func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 	v, directoryCount := l.viewer, len(l.viewer.options.DirectoryURLs)
 	// Only the first lookup of a resume passes failed nodes without a backoff.
 	isFirstResume := v.failureCount <= 1 && v.timeouts.isUrgent(time.Now())
-	l.startAttempt(ctx)
+	l.startAttempt(ctx, v.rotation.index)
 	for {
 		hasUnusedNode := len(l.attempts) < min(directoryCount, maxLookupAttempts) && ctx.Err() == nil
 		var hedgeTimeout <-chan time.Time
@@ -65,8 +69,7 @@ func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 		}
 		select {
 		case <-hedgeTimeout:
-			v.rotation.skipAhead(directoryCount)
-			l.startAttempt(ctx)
+			l.startAttempt(ctx, v.rotation.selectHedge(directoryCount, l.hasAsked))
 		case attempt := <-l.finished:
 			l.pendingCount--
 			isLast := l.pendingCount == 0 && (!hasUnusedNode || !isFirstResume)
@@ -76,27 +79,26 @@ func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 			v.failureCount++
 			v.reportRetry(v.wrapError(attempt.target, attempt.err), 0)
 			if hasUnusedNode {
-				v.rotation.skipAhead(directoryCount)
-				l.startAttempt(ctx)
+				l.startAttempt(ctx, v.rotation.selectHedge(directoryCount, l.hasAsked))
 			}
 		}
 	}
 }
 
-// startAttempt asks the selected directory node, or the next one that this lookup has not asked.
-func (l *hedgedLookup) startAttempt(ctx context.Context) {
+func (l *hedgedLookup) hasAsked(index int) bool {
+	return slices.ContainsFunc(l.attempts, func(attempt *lookupAttempt) bool { return attempt.index == index })
+}
+
+func (l *hedgedLookup) startAttempt(ctx context.Context, index int) {
 	v := l.viewer
-	for slices.ContainsFunc(l.attempts, func(attempt *lookupAttempt) bool { return attempt.index == v.rotation.index }) {
-		v.rotation.advanceIndex(len(v.options.DirectoryURLs))
-	}
-	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[v.rotation.index], ""), "://")
+	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[index], ""), "://")
 	ctx, cancel := context.WithCancel(ctx)
-	attempt := &lookupAttempt{index: v.rotation.index, target: v.buildLiveURL(scheme, host), cancel: cancel}
+	attempt := &lookupAttempt{index: index, target: v.buildLiveURL(scheme, host), cancel: cancel}
 	l.attempts = append(l.attempts, attempt)
 	l.pendingCount++
 	now := time.Now()
 	wait, _ := v.timeouts.planPoll(now, true) // The URL may be a server's.
-	if wait <= minWait || (v.slotURL != nil && v.hasLostTarget) {
+	if wait <= minWait || (v.slotURL != nil && (v.hasLostTarget || len(l.attempts) > regionFailureAttempts)) {
 		attempt.target = forbidRedirects(attempt.target) // Excludes nodes that may be down.
 	}
 	request := v.newPollRequest(ctx, attempt.target, wait)

@@ -115,3 +115,21 @@ func TestViewerEscapesRedirectsToFailedRegions(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedViewerKeepsAskingTheOnlyLiveRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []string{"d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8"}
+		viewer, transport := startViewer(t, map[string]fakeNode{"d0": newRedirectingNode("a"), "a": serveNextSegment, "b": serveNextSegment}, hosts...)
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		for _, host := range hosts {
+			transport.setNode(host, hangRequest)
+		}
+		const outage = 30 * time.Second
+		transport.setNode("d3", newRejectingNode(http.StatusServiceUnavailable, api.ProblemNoCapacity, time.Second))
+		time.AfterFunc(outage, func() { transport.setNode("d3", newRedirectingNode("b")) })
+		if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > outage+2*time.Second {
+			t.Errorf("resume took %v, expected at most 2s more than the outage of %v", elapsed, outage)
+		}
+	})
+}
