@@ -153,7 +153,7 @@ func (v *Viewer) followLink(target *url.URL, header http.Header, deadline api.De
 	}
 	v.setSlotURL(link)
 	v.target, v.isRedirected = link, false
-	v.retryState, v.timeouts.dueAt, v.timeouts.stalledSince = retryState{}, deadline.Next, time.Time{}
+	v.retryState, v.timeouts.dueAt, v.timeouts.congestedSince = retryState{}, deadline.Next, time.Time{}
 	return nil
 }
 
@@ -226,6 +226,8 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 		v.rotation.advanceIndex(directoryCount)
 	case wasJoining && isRefusal && v.slotURL == nil && problem.Type == api.ProblemNoCapacity:
 		// The directory has already considered every region for this new viewer.
+	case wasJoining && !isRefusal && v.suspectsCongestion(time.Now()):
+		v.rotation = directoryRotation{} // A directory of another region would add a connection.
 	case wasJoining:
 		// The directory responds, but it may be cut off together with its servers.
 		if v.failedJoinCount++; v.failedJoinCount > 1 {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -30,8 +31,10 @@ const (
 	stallMemory = 15 * time.Second
 	// stallBackoff is the longest delay after the first overload stall. It doubles like a timeout.
 	stallBackoff = 500 * time.Millisecond
-	// maxCongestionBackoff is below the lifetime of a token. See journal/overload-recovery.md.
-	maxCongestionBackoff = 20 * time.Second
+	// In a congested cluster the longest delay is congestionBackoffFactor times the duration of the
+	// congestion so far. journal/overload-recovery.md has the measurements.
+	congestionBackoffFactor = 3
+	maxCongestionBackoff    = time.Minute
 )
 
 // timeoutPolicy decides how long a viewer waits for a node. It gives a node up early enough to
@@ -48,8 +51,8 @@ type timeoutPolicy struct {
 	// stallCount outlives a successful resume, until stallsExpireAt.
 	stallCount     int
 	stallsExpireAt time.Time
-	// stalledSince is the first stall since a server last served the viewer, or zero.
-	stalledSince time.Time
+	// congestedSince is the first overload stall after a response since the viewer was served, or zero.
+	congestedSince time.Time
 	// hasResponse is true if any node has answered since the last stall.
 	hasResponse bool
 }
@@ -58,9 +61,6 @@ type timeoutPolicy struct {
 func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
 	p.stallCount = min(p.countStalls(now)+1, urgentStallCount+maxTimeoutDoublings+2)
 	p.stallsExpireAt = now.Add(stallMemory << min(p.stallCount-1, maxTimeoutDoublings))
-	if p.stalledSince.IsZero() {
-		p.stalledSince = now
-	}
 	overloadCount, hadResponse := p.countOverloadStalls(now), p.hasResponse
 	p.hasResponse = false
 	if overloadCount == 0 {
@@ -70,7 +70,8 @@ func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
 	if hadResponse {
 		// A cluster that is down answers nothing, and must be tried again soon. One that answers
 		// some requests is congested, and recovers only if the attempts become rarer.
-		limit = max(limit, min(2*now.Sub(p.stalledSince), maxCongestionBackoff))
+		p.congestedSince = cmp.Or(p.congestedSince, now)
+		limit = max(limit, min(congestionBackoffFactor*now.Sub(p.congestedSince), maxCongestionBackoff))
 	}
 	return rand.N(limit)
 }

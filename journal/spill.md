@@ -48,7 +48,8 @@ it ran out of hops. Now the nodes aim at the smaller budget for new viewers whil
 larger one, and the difference absorbs the error. The larger budget is used only before a refusal.
 
 The resume time includes the 4.5 s until a cut-off server gives up its viewers. The promise, a redirect or a
-refusal within 6 s, is met by that step.
+refusal within 6 s, is met by that step. On real hosts this burst dropped packets, and
+[region-evacuation.md](region-evacuation.md) replaced it.
 
 Counting displaced viewers conflicts with "a replayed token takes one slot": replays would fill the estimate of
 their server and then move to the next. A direct-mapped table of recent viewer IDs lets a replay pass uncounted.

@@ -1,0 +1,63 @@
+# Evacuating a cut-off region
+
+## Problem
+
+At scale 0.1, a region's partition left 2 to 51 segments 6 to 10 s late, and three shorter runs with full histories
+had not reproduced it. A full history of 300,000 viewers is too large to collect, so the lab now keeps each viewer's
+last 8 exchanges and attaches them to a violation. It also records each host's packets, retransmits and drops.
+
+The first run with both showed the cause. It had 120,000 viewers, 48 servers and 5 regions on 14 hosts of 8 cores. The cut
+was at 5 s.
+
+| Viewer | Time, s | Exchange |
+|---|---|---|
+| A | 7.08 to 9.99 | Its own server is silent, instead of redirecting it at 9.2 |
+| | to 10.81 | Three redirects: its directory node, a neighbor's directory node, a server of that region |
+| | 12.97 | The gap marker, 6.4 s after the save |
+| B | 8.79 to 10.01 | Its server redirects it to a neighbor's directory node, which redirects it to host 0 |
+| | 10.01 to 13.21 | Host 0 is silent. The viewer starts again at its own directory node |
+
+Host 0 went from 50,000 to 132,000 packets a second, and dropped 4,952. Four things added up:
+
+1. Every proof of the region stopped within 0.5 s, so all 24,000 viewers were given up within 0.5 s.
+2. Each cost its server one gRPC call, and a call slower than 60 ms went to up to four more directory nodes.
+3. An isolated directory node had no current summary, so it sent every viewer through a second directory node.
+4. Both neighbors' directory nodes filled the nearest region first, so a few hosts got all new connections.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Give viewers up earlier whenever a proof is old | Rejected. A takeover leaves proofs 2.5 to 3.3 s old on every replica, where a move gains nothing |
+| Let a server infer isolation from its share of stale replicas | Rejected. In a cluster of three servers one pause makes two thirds of them stale |
+| **The directory node declares isolation**: most replicas are stale and all summaries have stopped | Chosen. It knows after about 2.3 s, which leaves 1.75 s for the release |
+| Push a list of foreign servers to each server, which then needs no call | Rejected. It would be a second router |
+| **Batch the calls** | Chosen. Four messages are in flight, and none waits for more requests, so a single call is as fast as before |
+| **Spend the last summaries** | Chosen. Only the region's own three nodes spend them and no newer one resets the count, so the estimate is better than that of six neighbors |
+| **Three regions, by hash** | Chosen. A small stream stays together and needs one replica. Its viewers may get a longer round trip than the nearest region has |
+
+A viewer is never sent to another server of the isolated region while another region has capacity. That was true before.
+
+## Result
+
+The same workload and host count, one run each, on different machines. One host of the second run had 50% steal time.
+
+| | Before | After |
+|---|---|---|
+| Late segments; longest lag | 6; 7.6 s | 0; 4.5 s |
+| Skipped segments, with markers | 24,863 | 842 |
+| Refusals of the region's viewers | 8,392 | 4 |
+| Timeouts of viewers | 268 | 85 |
+| Packets a second of the busiest host | 132,670 | 88,213 |
+| Retransmits; dropped packets | 14,775; 4,952 | 2,644; 0 |
+| Background join p99 during the cut | 2,022 ms | 1,370 ms |
+
+The changes were made together, and were not measured apart on these hosts. By construction, the release is 3.5 times
+longer, a viewer opens one connection instead of two, and three regions share them. The skips fell because
+a viewer that leaves earlier still finds its next segment in time. [scale-runs.md](scale-runs.md) has the later, larger runs.
+
+## What it costs
+
+A partition of 2.75 to 4.5 s now moves some viewers that would have stayed. A region that survives all others takes itself for
+isolated and sends viewers to dead servers, as it sent them to dead directory nodes before. A viewer's last attempt is therefore
+always routed in the region that answers it ([client-failover.md](client-failover.md)).
