@@ -153,7 +153,8 @@ func (v *Viewer) followLink(target *url.URL, header http.Header, deadline api.De
 	}
 	v.setSlotURL(link)
 	v.target, v.isRedirected = link, false
-	v.retryState, v.timeouts.dueAt, v.timeouts.congestedSince = retryState{}, deadline.Next, time.Time{}
+	v.retryState = retryState{}
+	v.timeouts.recordService(time.Now(), deadline.Next)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -29,6 +30,9 @@ const (
 	maxTimeoutDoublings = 2
 	// stallMemory is how long one stall is remembered. Each further stall doubles it.
 	stallMemory = 15 * time.Second
+	// recoveryTime of service ends the memory of the few stalls that one fault can cause. Forgetting
+	// more stalls that early makes a congested cluster relapse.
+	recoveryTime = 20 * time.Second
 	// stallBackoff is the longest delay after the first overload stall. It doubles like a timeout.
 	stallBackoff = 500 * time.Millisecond
 	// In a congested cluster the longest delay is congestionBackoffFactor times the duration of the
@@ -81,6 +85,14 @@ func (p *timeoutPolicy) recordResponse(now time.Time, responseTime time.Duration
 	p.hasResponse = true
 	if responseTime > p.stallTimeout && p.countOverloadStalls(now) > 0 {
 		p.stallsExpireAt = now.Add(stallMemory << maxTimeoutDoublings)
+	}
+}
+
+// recordService notes a 200 or 204, after which the next segment is owed at dueAt.
+func (p *timeoutPolicy) recordService(now, dueAt time.Time) {
+	p.dueAt, p.congestedSince = dueAt, time.Time{}
+	if p.stallCount <= urgentStallCount+1 {
+		p.stallsExpireAt = timing.GetEarlier(p.stallsExpireAt, now.Add(recoveryTime))
 	}
 }
 
