@@ -137,7 +137,10 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 	}
 	remainingTime, roundTripTime := p.dueAt.Sub(now), max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
 	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(minWait, remainingTime-handshakeAllowance), 0)
-	return wait, min(timeout, wait+roundTripTime+handshakeTime)
+	if shortTimeout := wait + roundTripTime + handshakeTime; shortTimeout < remainingTime || !isNewConnection {
+		return wait, min(timeout, shortTimeout)
+	}
+	return wait, timeout // No other server could answer sooner than the one just chosen.
 }
 
 // beginBody applies the headers of a 200. It returns when to give the body up, or the zero time.
