@@ -130,6 +130,8 @@ type Fault struct {
 	Nodes     []string  `json:"nodes"`
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`
+	// IsPermanent reports that Nodes never return. The others must still recover by EndTime.
+	IsPermanent bool `json:"is_permanent,omitempty"`
 }
 
 // History is the record of one run.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,10 @@ import (
 // fetchTimeout is how long one fetch follows redirects and retries. It is shorter than the longest
 // pause of a server, so a fetch that depends on a paused holder fails.
 const fetchTimeout = 15 * time.Second
+
+// finalFetchChunkSize is the number of segments that one goroutine fetches after the load. Each request
+// to a destroyed host costs a timeout.
+const finalFetchChunkSize = 25
 
 // observeSegment schedules two fetches of a new number: at once, and at the end of its window.
 func (l *Load) observeSegment(stream *stream, number uint64) {
@@ -49,17 +54,19 @@ func (l *Load) runRandomFetches(ctx context.Context, stream *stream) {
 func (l *Load) fetchWindows(ctx context.Context) {
 	var workers sync.WaitGroup
 	for _, stream := range l.streams {
-		workers.Go(func() {
-			failureCount := 0
-			for _, number := range stream.listWindow() {
-				if !l.fetchSegment(ctx, stream, number, "final") {
-					failureCount++
+		for numbers := range slices.Chunk(stream.listWindow(), finalFetchChunkSize) {
+			workers.Go(func() {
+				failureCount := 0
+				for _, number := range numbers {
+					if !l.fetchSegment(ctx, stream, number, "final") {
+						failureCount++
+					}
+					if failureCount == 3 { // Each failure can take fetchTimeout, and the run has failed anyway.
+						return
+					}
 				}
-				if failureCount == 3 { // Each failure can take fetchTimeout, and the run has failed anyway.
-					return
-				}
-			}
-		})
+			})
+		}
 	}
 	workers.Wait()
 }

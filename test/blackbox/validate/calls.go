@@ -7,7 +7,7 @@ import (
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
-// maxOffAirTime is how long a publisher may get no segment saved while other servers are running.
+// maxOffAirTime is how long a publisher may get no acknowledgement while other servers are running.
 const maxOffAirTime = 30 * time.Second
 
 // validatePublishCalls checks the outcomes of one encoder's segments.
@@ -18,7 +18,11 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 			firstPending = call
 		}
 		if call.Number > 0 || call.Canceled {
-			v.validateOffAirTime(firstPending, call)
+			from := firstPending.StartedAt
+			if lastSuccess != nil {
+				from = max(from, lastSuccess.FinishedAt)
+			}
+			v.validateOffAirTime(from, call)
 			firstPending = nil
 		}
 		if call.Number > 0 {
@@ -37,16 +41,16 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 	}
 }
 
-// validateOffAirTime checks the time from the first unsaved segment to the next save. It counts from
+// validateOffAirTime checks the time for which an encoder had a segment and got no acknowledgement.
+// It counts from
 // the end of each fault that stops etcd or all servers, because no broadcast can start in one.
-func (v *validator) validateOffAirTime(first, last *history.Exchange) {
-	from := first.StartedAt
+func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchange) {
 	for _, fault := range v.listFaults(from, last.FinishedAt, history.ScopeCluster, history.ScopeHolders, history.ScopeTransparent) {
 		if fault.Scope != history.ScopeHolders || len(fault.Nodes) > 2 {
 			from = max(from, fault.EndTime.Sub(v.StartTime))
 		}
 	}
-	v.checkCondition(last.FinishedAt-from <= maxOffAirTime, "api/publisher-stuck", last, "nothing was saved since %v", from)
+	v.checkCondition(last.FinishedAt-from <= maxOffAirTime, "api/publisher-stuck", last, "nothing was acknowledged since %v", from)
 }
 
 // validateReceiveCalls checks that the client package returns each delivery as the server sent it.

@@ -169,11 +169,11 @@ func (v *validator) isNodeFailing(node string, from, to time.Duration) bool {
 	return slices.ContainsFunc(faults, func(fault history.Fault) bool { return slices.Contains(fault.Nodes, node) })
 }
 
-// isNodeDown reports whether the node was killed or paused in [from, to]. A node that is cut off is running.
+// isNodeDown reports whether the server was killed or paused in [from, to]. A node that is cut off is running.
 func (v *validator) isNodeDown(node string, from, to time.Duration) bool {
 	return slices.ContainsFunc(v.Faults, func(fault history.Fault) bool {
-		return fault.Scope != history.ScopePartition && slices.Contains(fault.Nodes, node) &&
-			fault.StartTime.Sub(v.StartTime) <= to && from <= fault.EndTime.Sub(v.StartTime)
+		return fault.Scope != history.ScopePartition && fault.Scope != history.ScopeTransparent && slices.Contains(fault.Nodes, node) &&
+			fault.StartTime.Sub(v.StartTime) <= to && (fault.IsPermanent || from <= fault.EndTime.Sub(v.StartTime))
 	})
 }
 
