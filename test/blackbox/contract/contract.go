@@ -39,7 +39,7 @@ type reply struct {
 func CheckContract(ctx context.Context, cluster *deployment.Cluster) (int, error) {
 	probeFunctions := []func(*probe){
 		probeMalformedUploads, probeTruncatedUploads, probeUploadStatuses, probeRateLimit, probeKeyRotation,
-		probeAdmin, probeMalformedPlayback, probeLive, probeSwitch, probeFFmpegIngest,
+		probeAdmin, probeMalformedPlayback, probeLive, probeDeadlineHeaders, probeSwitch, probeFFmpegIngest,
 	}
 	region := cluster.ListNodes(deployment.RoleDirectory)[0].Region
 	nodes := cluster.FilterNodes(func(node deployment.Node) bool { return node.Region == region && node.Role != deployment.RoleMetadata })
