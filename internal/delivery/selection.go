@@ -80,7 +80,8 @@ func (s *selector) selectSegment() selection {
 	if !s.link.isSlow {
 		waitUntil = timing.GetEarlier(waitUntil, nextSavedAt.Add(uploadJitter))
 	}
-	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= deliveryBudget
+	// A client that resumes needs some time for that even after a body that misses its budget.
+	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= min(s.getBudget(newest)+api.ResumeReserve-jitterMargin, deliveryBudget)
 	expectsFresher := !s.isFreshest && nextSavedAt.Add(usualArrivalAge).Before(waitUntil)
 	switch {
 	case s.now.Before(waitUntil) && (expectsFresher || !isInTime):

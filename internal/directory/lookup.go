@@ -23,8 +23,12 @@ const (
 // handleLookup redirects a viewer. For a live stream it makes no network call, and takes a lock
 // only when it adds a replica.
 func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request) {
+	isLive := request.Pattern == api.RouteLive
+	if isLive {
+		s.renewRetriedToken(request)
+	}
 	location, err := s.resolveLookup(request)
-	if err != nil && request.Pattern == api.RouteLive {
+	if err != nil && isLive {
 		s.options.Signer.RenewOnRefusal(writer.Header(), request, err)
 	}
 	s.writeLookup(writer, location, err)

@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -22,6 +23,26 @@ func TestRefusalRenewsValidToken(t *testing.T) {
 		_, signed, _ = strings.Cut(path, "token=")
 		if claims, err := f.signer.VerifyToken(signed, time.Now()); err != nil || claims.ViewerID != 7 || claims.Server != "lost" {
 			t.Errorf("renewed token has the claims %+v and the error %v, expected viewer 7 of server lost", claims, err)
+		}
+	})
+}
+
+func TestRepeatedTokenKeepsItsRankOnlyWhileItsViewerRetries(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		signed := f.signer.SignToken(token.Claims{ViewerID: 7, Stream: "chess", Server: "lost", ExpiresAt: time.Now().Add(token.Lifetime)})
+		verifyRedirect := func() error {
+			_, err := f.signer.VerifyToken(checkMatch(t, f.lookUp(chessURL+"?token="+signed, http.StatusTemporaryRedirect), `.*token=(.+)`), time.Now())
+			return err
+		}
+		for index := range 8 {
+			time.Sleep(token.Lifetime * 3 / 4)
+			if err := verifyRedirect(); err != nil {
+				t.Fatalf("token of redirect %d: %v", index, err)
+			}
+		}
+		time.Sleep(token.Lifetime + time.Second)
+		if err := verifyRedirect(); !errors.Is(err, token.ErrExpired) {
+			t.Errorf("token after a break in the retries: error = %v, expected ErrExpired", err)
 		}
 	})
 }

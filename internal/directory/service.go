@@ -72,6 +72,7 @@ type Service struct {
 	reported  chan struct{} // Closed when the node knows its own region.
 	warm      chan struct{} // Closed when it knows the other regions too.
 	locations sync.Map      // Stream name to *cluster.StreamLocation.
+	retries   retryLog
 
 	// mutex serializes the calls of the policy that need it, and guards the fields below and the
 	// state of each session. A lookup takes it only to send a command.

@@ -1,0 +1,51 @@
+package directory
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// retryLog keeps the rank of a displaced viewer that repeats one token instead of following the
+// Link of its refusals. It remembers who has asked with a valid token, for token.Lifetime after
+// each request.
+type retryLog struct {
+	mu sync.Mutex // Guards the fields below.
+	// current and previous hold the time of each viewer's last lookup. They rotate at rotatesAt.
+	current, previous map[uint64]time.Time
+	rotatesAt         time.Time
+}
+
+// recordLookup reports whether the viewer has the displaced rank, and if so extends it.
+func (l *retryLog) recordLookup(now time.Time, viewerID uint64, isTokenValid bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !now.Before(l.rotatesAt) {
+		l.current, l.previous, l.rotatesAt = make(map[uint64]time.Time), l.current, now.Add(token.Lifetime)
+	}
+	if !isTokenValid && now.Sub(l.current[viewerID]) > token.Lifetime && now.Sub(l.previous[viewerID]) > token.Lifetime {
+		return false
+	}
+	l.current[viewerID] = now
+	return true
+}
+
+// renewRetriedToken replaces the token in request if it has expired while its viewer kept asking.
+func (s *Service) renewRetriedToken(request *http.Request) {
+	if !strings.Contains(request.URL.RawQuery, api.QueryToken+"=") {
+		return
+	}
+	query, now := request.URL.Query(), time.Now()
+	claims, err := s.options.Signer.VerifyToken(query.Get(api.QueryToken), now)
+	if errors.Is(err, token.ErrInvalid) || !s.retries.recordLookup(now, claims.ViewerID, err == nil) || err == nil {
+		return
+	}
+	claims.ExpiresAt, claims.TransferTime = now.Add(token.Lifetime), 0 // The link is measured again.
+	query.Set(api.QueryToken, s.options.Signer.SignToken(claims))
+	request.URL.RawQuery = query.Encode()
+}
