@@ -12,6 +12,10 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
+// minAllowedTime is what a body on a fast link may take. The estimate knows neither the slow start
+// of a new connection nor the queue that overdue transfers form in the network.
+const minAllowedTime = 1500 * time.Millisecond
+
 // limitWait returns the instant that is limit after the request, or the end of the client's own
 // limit if that is earlier.
 func (s *Session) limitWait(limit time.Duration) time.Time {
@@ -87,13 +91,13 @@ func (s *Session) boundNextSave(after uint64) time.Time {
 // planBody returns the deadlines of a body that starts by latestStart, and the scheduling deadline
 // of its later chunks. The client keeps api.ResumeReserve unless the body needs that time.
 func planBody(sent *segment.Segment, link *linkEstimate, latestStart time.Time) (api.Deadline, time.Time) {
-	allowedTime := link.predictTransferTime(len(sent.Body))
-	if link.isAdequate(sent) {
-		allowedTime += allowedTime / 4 // A needless abort would make this viewer skip.
+	allowedTime, earliestAbort := link.predictTransferTime(len(sent.Body)), latestStart
+	if link.isAdequate(sent) { // A needless abort would make this viewer skip.
+		allowedTime, earliestAbort = allowedTime+allowedTime/4, latestStart.Add(minAllowedTime)
 	}
 	latestStart = timing.GetLater(latestStart, sent.SavedAt.Add(resumableBudget-allowedTime))
 	deadline := api.Deadline{Body: sent.SavedAt.Add(api.FreshnessBound)}
-	if abortAt := latestStart.Add(allowedTime + jitterMargin); abortAt.Before(deadline.Body) {
+	if abortAt := timing.GetLater(latestStart.Add(allowedTime+jitterMargin), earliestAbort); abortAt.Before(deadline.Body) {
 		deadline.Abort = abortAt
 	}
 	return deadline, latestStart

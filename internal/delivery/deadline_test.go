@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -238,4 +239,15 @@ func TestTransferThatOutlastsItsSlotIsMeasured(t *testing.T) {
 		f.saveSegment(testStream, testBitrateBps/2)
 		f.expectStatus(link, http.StatusServiceUnavailable)
 	})
+}
+
+func TestBodyOnFastLinkHasTimeForSlowStart(t *testing.T) {
+	now := time.Now()
+	link := newLinkEstimate(now, 150*time.Millisecond, segmentSize)
+	for age := time.Duration(0); age < api.FreshnessBound; age += 100 * time.Millisecond {
+		sent := &segment.Segment{SavedAt: now.Add(-age), Body: make([]byte, segmentSize), Info: segment.Info{Duration: segmentDuration}}
+		if deadline, _ := planBody(sent, &link, now); !deadline.Abort.IsZero() && deadline.Abort.Sub(now) < time.Second {
+			t.Errorf("abort %v after the start at age %v, expected at least 1s", deadline.Abort.Sub(now), age)
+		}
+	}
 }
