@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -54,4 +55,15 @@ func (l *lookup) chooseReturnTarget() cluster.NodeID {
 		}
 	}
 	return ""
+}
+
+// countFloodedRegions returns how many of regions, the nearest first, a displaced viewer passes over.
+// If it has spilled to this region and met a full server, other displaced viewers are probably
+// filling the last free servers faster than they report, and it has few redirects left.
+func (l *lookup) countFloodedRegions(regions []*regionState) int {
+	server := l.topology.serversByID[l.ExcludedServer]
+	if l.Kind != ViewerDisplaced || server == nil || !server.isContended(l.now) || regions[0].name == l.policy.self.Region {
+		return 0
+	}
+	return 1 + slices.IndexFunc(regions, func(region *regionState) bool { return region.name == l.policy.self.Region })
 }

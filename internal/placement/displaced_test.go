@@ -93,3 +93,16 @@ func TestRestartedServerAdmitsItsFormerViewersFirst(t *testing.T) {
 	f.advanceTime(PlanInterval)
 	f.checkTarget(RouteRequest{}, server.id)
 }
+
+func TestSpilledDisplacedViewerLeavesARegionThatTurnedItAway(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.addSummary("far", 100)
+	f.advanceTime(PlanInterval)
+	request := RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, Region: "near", ExcludedServer: f.servers[0].id}
+	f.checkTarget(request, f.servers[1].id)
+	f.servers[0].refusedCount++
+	f.advanceTime(PlanInterval)
+	f.checkTarget(request, "far-server")
+	request.Region = "home"
+	f.checkTarget(request, f.servers[1].id)
+}

@@ -90,7 +90,11 @@ func (l *lookup) chooseTarget() Decision {
 // if no other region is better, the cause is probably at the streams' owners.
 func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSummary bool) {
 	ownRegion, regions := l.policy.self.Region, l.listRegions()
+	floodedCount := l.countFloodedRegions(regions)
 	for index, region := range regions {
+		if index < floodedCount && !lastResort {
+			continue
+		}
 		l.mode = l.selectMode(region.name == ownRegion, index == 0, lastResort)
 		if region.name != ownRegion {
 			if offer := region.getOffer(l.now); offer != nil {
