@@ -89,6 +89,7 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sent *segment.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	attached.slot.sentNumber = sent.Number
 	attached.slot.pace.chargeReservation(min(timing.ComputeTransferTime(len(sent.Body), attached.bitrateBps), sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {

@@ -58,7 +58,7 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 				// link time. Otherwise the viewers of a recovered stream would starve the others.
 				deadline := timing.GetEarlier(timing.GetEarlier(s.pace.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
 				if s.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(chosen.segment.Body), deadline) != nil {
-					if isLinkBusy = true; s.pace.maySkipEarly(now, chosen.segment, getNewest(snapshot)) {
+					if isLinkBusy = true; s.pace.maySkipEarly(time.Now(), chosen.segment, getNewest(snapshot)) {
 						queueTime = busyQueueTime
 					}
 					continue

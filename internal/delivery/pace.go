@@ -44,9 +44,12 @@ func (p *viewerPace) chargeReservation(reservedTime time.Duration) {
 }
 
 // maySkipEarly reports whether a viewer that finds no spare link time for next skips before its
-// deadline forces it to. It does if it has just fallen behind, or if the segments up to newest were
-// saved too closely for the reserved bitrate.
+// deadline forces it to. It does if next is older than paced saves explain, and it has just fallen
+// behind or the segments up to newest were saved too closely for the reserved bitrate.
 func (p *viewerPace) maySkipEarly(now time.Time, next, newest *segment.Segment) bool {
+	if now.Sub(next.SavedAt) < busyQueueTime {
+		return false
+	}
 	mediaTime := time.Duration(newest.Number-next.Number) * next.Duration
 	return p.behindSince.IsZero() || now.Sub(p.behindSince) < earlySkipTime || mediaTime > newest.SavedAt.Sub(next.SavedAt)+catchUpCredit
 }

@@ -18,8 +18,11 @@ func TestOnlyARecentOrUnsustainableLagIsSkippedEarly(t *testing.T) {
 	var pace viewerPace
 	pace.recordClaim(start, true)
 	pace.recordClaim(start.Add(time.Second), true)
-	if !pace.maySkipEarly(start.Add(2*time.Second), next, spacedNewest) {
-		t.Error("a viewer that fell behind 2s ago may not skip early, expected that it may")
+	if !pace.maySkipEarly(start.Add(busyQueueTime), next, spacedNewest) {
+		t.Errorf("a viewer that fell behind %v ago may not skip early, expected that it may", busyQueueTime)
+	}
+	if pace.maySkipEarly(start.Add(2*time.Second), next, spacedNewest) {
+		t.Error("a viewer may skip a segment that is 2s old, expected that it may not")
 	}
 	later := start.Add(earlySkipTime)
 	if pace.maySkipEarly(later, next, spacedNewest) {

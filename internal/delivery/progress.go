@@ -12,6 +12,9 @@ const (
 	// adequateLinkLifetime is how long a link counts as adequate despite slow transfers, which this
 	// server's own load may have caused.
 	adequateLinkLifetime = 10 * time.Second
+	// maxOverlappedTransferTime is the longest transfer during which the next segment may be saved.
+	// That keeps a slow link busy, and its viewer under 4 s behind.
+	maxOverlappedTransferTime = 1800 * time.Millisecond
 )
 
 // isLinkAdequate reports whether the link estimate carries the declared bitrate.
@@ -29,6 +32,19 @@ func (s *slot) recordProgress(now time.Time) {
 	if newest := getNewest(s.audience.replica.GetSnapshot()); newest != nil && s.receivedNumber != 0 && s.isLinkAdequate(newest) {
 		s.adequateAt = now
 	}
+}
+
+// waitsForSegment reports whether the viewer needs more time before the segment after number is saved.
+func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Segment) bool {
+	isMeasuredAdequate := now.Sub(s.adequateAt) < adequateLinkLifetime
+	switch {
+	case s.highestNumber == 0 || s.receivedNumber >= number:
+		return false
+	case s.sentNumber >= number && isMeasuredAdequate && s.link.predictTransferTime(len(newest.Body)) <= maxOverlappedTransferTime:
+		return false
+	}
+	isActive := s.sessionCount > 0 || now.Sub(s.idleSince) < s.audience.computeDeclaredTime(newest)+adequateTolerance
+	return isActive && (isMeasuredAdequate || s.isLinkAdequate(newest))
 }
 
 // WaitForViewers returns once no viewer of stream on an adequate link still waits for segment
@@ -50,21 +66,12 @@ func (t *slotTable) hasWaitingViewer(now time.Time, stream string, number uint64
 	if newest == nil {
 		return false
 	}
-	declaredTime := watching.computeDeclaredTime(newest)
 	// An HLS player requests a segment when it chooses to, so it is assumed to have the segment
 	// once the link could have carried one for every reservation.
-	playerTime := time.Duration(float64(declaredTime) * t.budget.GetReservedShare())
+	playerTime := time.Duration(float64(watching.computeDeclaredTime(newest)) * t.budget.GetReservedShare())
 	hasServedPlayers := newest.Number >= number && now.Sub(newest.SavedAt) >= playerTime
 	for candidate := range watching.slots {
-		if candidate.namesSegments {
-			if !hasServedPlayers {
-				return true
-			}
-			continue
-		}
-		isActive := candidate.sessionCount > 0 || now.Sub(candidate.idleSince) < declaredTime+adequateTolerance
-		if candidate.highestNumber != 0 && candidate.receivedNumber < number && isActive &&
-			(now.Sub(candidate.adequateAt) < adequateLinkLifetime || candidate.isLinkAdequate(newest)) {
+		if (candidate.namesSegments && !hasServedPlayers) || (!candidate.namesSegments && candidate.waitsForSegment(now, number, newest)) {
 			return true
 		}
 	}

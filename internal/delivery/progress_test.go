@@ -26,7 +26,11 @@ func TestDeliveryIsConfirmedByTheNextRequest(t *testing.T) {
 		if actual := f.measureWait(1); actual < transferTime || actual > transferTime+pollInterval {
 			t.Errorf("confirmation took %v, expected the transfer time %v", actual, transferTime)
 		}
+		f.saveSegment(testStream, testBitrateBps)
 		<-polled
+		if actual := f.measureWait(2); actual != 0 {
+			t.Errorf("confirmation of a transfer that has started on a measured link took %v, expected 0", actual)
+		}
 	})
 }
 

@@ -47,6 +47,8 @@ type slot struct {
 
 	// highestNumber is the highest segment of audience.stream whose transfer has been claimed.
 	highestNumber uint64
+	// sentNumber is the last segment that has left the egress queue.
+	sentNumber uint64
 	// receivedNumber is the value of highestNumber at the viewer's latest request.
 	receivedNumber uint64
 	// adequateAt is the latest request before which the link carried the declared bitrate.
