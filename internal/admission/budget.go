@@ -17,10 +17,10 @@ const (
 
 // Budget is the egress reservations of one server. It is not safe for concurrent use.
 type Budget struct {
-	capacityBps            int64
-	load                   placement.ServerLoad // GetLoad computes the free rates.
-	isReservedForDisplaced bool
-	cpuLimit               cpuLimit
+	capacityBps int64
+	load        placement.ServerLoad // GetLoad computes the free rates.
+	displaced   displacedDemand
+	cpuLimit    cpuLimit
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
@@ -34,13 +34,10 @@ func (b *Budget) SetCopyBps(copyBps int64) { b.load.CopyBps = copyBps }
 // SetDraining makes the Budget refuse every further reservation while draining is true.
 func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
 
-// SetReservedForDisplaced makes the Budget admit only displaced viewers while isReserved is true.
-func (b *Budget) SetReservedForDisplaced(isReserved bool) { b.isReservedForDisplaced = isReserved }
-
 // GetFreeBps returns what viewers of kind can still reserve. A placement.ViewerMoving has a
 // working slot elsewhere, so it does not use the reserve for displaced viewers.
 func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
-	if b.load.Draining || b.isReservedForDisplaced && kind != placement.ViewerDisplaced {
+	if b.load.Draining || b.displaced.isExclusive() && kind != placement.ViewerDisplaced {
 		return 0
 	}
 	limitBps := b.capacityBps*displacedTotalPercent/100 - b.load.CopyBps
@@ -49,6 +46,7 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 		if b.cpuLimit.limitBps > 0 {
 			limitBps = min(limitBps, b.cpuLimit.limitBps)
 		}
+		limitBps -= b.displaced.getExpectedBps()
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
 }
@@ -66,7 +64,11 @@ func (b *Budget) GetReservedShare() float64 {
 
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.
 func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
-	if max(bitrateBps, 1) > b.GetFreeBps(kind) {
+	isAdmitted := max(bitrateBps, 1) <= b.GetFreeBps(kind)
+	if kind == placement.ViewerDisplaced {
+		b.displaced.recordRequest(bitrateBps, isAdmitted)
+	}
+	if !isAdmitted {
 		b.load.RefusedCount++
 		return false
 	}
@@ -92,6 +94,7 @@ func (b *Budget) ForceBitrate(oldBps, newBps int64) { b.load.ViewerBps += newBps
 
 // ReleaseViewer frees the reservation of one admitted viewer.
 func (b *Budget) ReleaseViewer(bitrateBps int64) {
+	b.displaced.recordRelease(bitrateBps)
 	b.load.ViewerCount--
 	b.load.ViewerBps -= bitrateBps
 }

@@ -5,7 +5,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 // attachment links one session to a slot. It keeps the audience's replica alive, even if the
@@ -90,7 +89,7 @@ func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sen
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	attached.slot.sentNumber = sent.Number
-	attached.slot.pace.chargeReservation(min(timing.ComputeTransferTime(len(sent.Body), attached.bitrateBps), sent.Duration))
+	attached.slot.pace.chargeReservation(min(attached.slot.computeReservedTime(sent), sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {
 		attached.slot.link.startTransfer(startedAt, len(sent.Body))

@@ -30,7 +30,7 @@ type reservation struct {
 // requestMoves asks other servers to reserve slots for the viewers that should move. Each viewer
 // is redirected at its first request after the reply.
 func (s *Service) requestMoves(ctx context.Context) {
-	moves := s.slots.listMoves(time.Now())
+	moves := s.slots.listMoves(time.Now(), s.options.GetRepairBps() > 0)
 	if len(moves) == 0 {
 		return
 	}

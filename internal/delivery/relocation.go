@@ -19,7 +19,8 @@ const (
 
 // listMoves marks and returns the viewers that should move: all on a draining server, those of
 // draining replicas, and enough others to end an excess of reservations.
-func (t *slotTable) listMoves(now time.Time) []admissionRequest {
+// While isRepairing, the excess may use the reserve for displaced viewers: repair has a deadline too.
+func (t *slotTable) listMoves(now time.Time, isRepairing bool) []admissionRequest {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	isServerDraining, excessBps := t.budget.GetLoad().Draining, t.budget.GetExcessBps()
@@ -46,7 +47,7 @@ func (t *slotTable) listMoves(now time.Time) []admissionRequest {
 			continue
 		}
 		kind := placement.ViewerMoving
-		if isServerDraining {
+		if isServerDraining || (isRepairing && excessBps > 0) {
 			kind = placement.ViewerDisplaced
 		} else if excessBps <= 0 && !drainingAudiences[candidate.audience] {
 			continue

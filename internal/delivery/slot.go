@@ -51,7 +51,7 @@ type slot struct {
 	sentNumber uint64
 	// receivedNumber is the value of highestNumber at the viewer's latest request.
 	receivedNumber uint64
-	// adequateAt is the latest request before which the link carried the declared bitrate.
+	// adequateAt is the latest request before which the link carried the reserved bitrate.
 	adequateAt time.Time
 	// namesSegments is true for an HLS player.
 	namesSegments bool

@@ -32,8 +32,6 @@ type slotTable struct {
 	audiences     map[string]*audience
 	addressCounts map[netip.Addr]int
 	forwards      map[uint64]forward
-	// displacedRefusedAt is when a displaced viewer last did not fit.
-	displacedRefusedAt time.Time
 }
 
 // forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
@@ -142,10 +140,6 @@ func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBp
 		}
 	}
 	if !t.budget.AdmitViewer(viewer.kind, bitrateBps) {
-		if viewer.kind == placement.ViewerDisplaced {
-			t.displacedRefusedAt = now
-			t.budget.SetReservedForDisplaced(true)
-		}
 		return nil, errServerFull
 	}
 	if created.address.IsValid() {
@@ -212,7 +206,7 @@ func (t *slotTable) releaseAudience(released *audience) {
 func (t *slotTable) expireIdle(now time.Time) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.budget.SetReservedForDisplaced(now.Sub(t.displacedRefusedAt) < placement.DisplacedPriorityDuration)
+	t.budget.UpdateDisplacedDemand(now)
 	slotCount := len(t.slots)
 	for _, candidate := range t.slots {
 		if candidate.sessionCount == 0 && now.Sub(candidate.idleSince) >= slotIdleTimeout {

@@ -91,6 +91,13 @@ func (s *Scheduler) GetBacklog() time.Duration {
 	return s.queue.GetBacklog(time.Since(s.origin))
 }
 
+// GetBusyTime returns how long live deliveries have waited without a break.
+func (s *Scheduler) GetBusyTime() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queue.GetBusyTime(time.Since(s.origin))
+}
+
 // AcquireGrant blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
 // transfer starts whatever the load, and another fails with ErrLinkBusy.
 func (s *Scheduler) AcquireGrant(ctx context.Context, class Class, bytes int, deadline time.Time) error {

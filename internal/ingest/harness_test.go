@@ -143,6 +143,7 @@ func (m *fakeMetadata) LocateStream(_ context.Context, stream string) (cluster.S
 // fakeOrigin keeps the newest segment and proof.
 type fakeOrigin struct {
 	confirmationTime atomic.Int64
+	isOverloaded     atomic.Bool
 
 	mu     sync.Mutex
 	newest segment.Info
@@ -164,6 +165,8 @@ func (o *fakeOrigin) PublishProof(_ cluster.StreamLocation, proof segment.Proof)
 func (o *fakeOrigin) WaitForDelivery(ctx context.Context, _ cluster.StreamLocation, _ uint64) {
 	timing.SleepFor(ctx, time.Duration(o.confirmationTime.Load()))
 }
+
+func (o *fakeOrigin) IsOverloaded(string) bool { return o.isOverloaded.Load() }
 
 func (o *fakeOrigin) WithdrawOrigin(stream string) {
 	o.PublishProof(cluster.StreamLocation{Stream: stream}, segment.Proof{})

@@ -45,6 +45,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 		Body:        request.Body,
 		Digest:      sha256.Sum256(request.Body),
 		Deadline:    time.Now().Add(queueTimeout),
+		Canceled:    ctx.Done(),
 		Respond:     func(outcome ownership.Outcome) { outcomes <- outcome },
 	}
 	if err := ctx.Err(); err != nil {

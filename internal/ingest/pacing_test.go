@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strconv"
 	"testing"
@@ -45,20 +46,52 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 func TestRepairRateIsReportedFromTheFailureUntilTheRepairEnds(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
-		c.servers[0].publishSegments(t, 0, 39)
+		c.servers[0].publishSegments(t, 0, 47)
 		owner, backup := c.getHolders()
 		if actual := backup.GetRepairBps(); actual != 0 {
 			t.Fatalf("GetRepairBps() before a failure = %d, expected 0", actual)
 		}
 		owner.stop()
 		time.Sleep(10 * time.Millisecond)
-		// The window has 40 segments, which must be sent in 40 s.
-		if actual, expected := backup.GetRepairBps(), int64(8*len(makeBody("a", 39))); actual != expected {
+		// The window has 48 segments, which must be sent in 48 s.
+		if actual, expected := backup.GetRepairBps(), int64(8*len(makeBody("a", 47))); actual != expected {
 			t.Errorf("GetRepairBps() before the takeover = %d, expected %d", actual, expected)
 		}
 		time.Sleep(10 * time.Second)
 		if actual := backup.GetRepairBps(); actual != 0 {
 			t.Errorf("GetRepairBps() after the repair = %d, expected 0", actual)
 		}
+	})
+}
+
+func TestStreamAboveItsBitratePassesInRealTimeUnlessAServerIsOverloaded(t *testing.T) {
+	// Each segment of 2 s needs 2.4 s at the declared bitrate.
+	for isOverloaded, expected := range map[bool]time.Duration{false: 17500 * time.Millisecond, true: 21100 * time.Millisecond} {
+		runInBubble(t, func(t *testing.T) {
+			server := startCluster(t, 1, 2).servers[0]
+			server.origin.confirmationTime.Store(int64(time.Minute))
+			server.origin.isOverloaded.Store(isOverloaded)
+			startedAt := time.Now()
+			for index := range 10 {
+				if response := server.serveRequest(newUpload("a", index, bytes.Repeat([]byte{byte(index)}, 1200))); response.Code != http.StatusCreated {
+					t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
+				}
+			}
+			if actual := time.Since(startedAt); actual < expected || actual > expected+200*time.Millisecond {
+				t.Errorf("overloaded %v: 10 uploads took %v, expected %v", isOverloaded, actual, expected)
+			}
+		})
+	}
+}
+
+func TestUploadThatIsCanceledWhileItWaitsIsNotSaved(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 1, 2).servers[0]
+		server.origin.confirmationTime.Store(int64(time.Minute))
+		server.serveRequest(newUpload("a", 0, make([]byte, 1000)))
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		server.serveRequest(newUpload("a", 1, make([]byte, 1000)).WithContext(ctx))
+		server.expectSaved(t, "a", 2, http.StatusCreated, 2)
 	})
 }

@@ -40,3 +40,16 @@ func TestDeliveryIsConfirmedByTheWholeTree(t *testing.T) {
 		})
 	}
 }
+
+func TestOverloadReachesTheOwnerThroughTheBackupAndExpires(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.startReplica("a", "backup")
+		leaf := c.startReplica("b", "a")
+		time.Sleep(segmentDuration)
+		leaf.ReportOverload()
+		time.Sleep(time.Second)
+		assertEqual(t, "overload after a report", c.hubs["owner"].IsOverloaded(testStream), true)
+		time.Sleep(overloadLifetime)
+		assertEqual(t, "overload without further reports", c.hubs["owner"].IsOverloaded(testStream), false)
+	})
+}

@@ -61,6 +61,8 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		}
 	case *replicapb.Control_DeliveryQueryNumber:
 		h.updateReplica(stream, func(r *Replica) { r.handleDeliveryQuery(from, kind.DeliveryQueryNumber) })
+	case *replicapb.Control_Overload:
+		h.updateReplica(stream, func(r *Replica) { r.forwardOverload(now) })
 	case *replicapb.Control_DeliveredNumber:
 		h.updateReplica(stream, func(r *Replica) { r.recordDelivery(from, kind.DeliveredNumber) })
 	case *replicapb.Control_FetchFailedNumber:

@@ -74,6 +74,7 @@ type Replica struct {
 	fetches      map[uint64]*fetch
 
 	deliveryQueries []*deliveryQuery
+	overloadedAt    time.Time
 }
 
 func newReplica(hub *Hub, stream string) *Replica {

@@ -17,6 +17,8 @@ type Origin interface {
 	PublishSegment(location cluster.StreamLocation, saved *segment.Segment)
 	PublishProof(location cluster.StreamLocation, proof segment.Proof)
 	WithdrawOrigin(stream string)
+	// IsOverloaded reports whether a server cannot carry more than the declared bitrate of stream.
+	IsOverloaded(stream string) bool
 }
 
 // Effects starts the I/O of a Node. No method blocks or calls the Node before it returns.

@@ -3,18 +3,19 @@ package ownership
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// maxSaveLead is how far saves may run ahead of the declared bitrate without a confirmation. It
+// maxSaveLead is how far saves may run ahead of the reserved bitrate without a confirmation. It
 // absorbs upload jitter and the round trip of a confirmation, and adds to every server's queue.
 const maxSaveLead = 500 * time.Millisecond
 
 // savePacing spaces the saves of an owner. Each save starts a deadline for every viewer, but
-// servers reserve only the declared bitrate, and a viewer's link need not carry more.
+// servers reserve only the stream's bitrate, and a viewer's link need not carry more.
 // journal/save-backpressure.md explains the rules in this file.
 type savePacing struct {
-	// deliveredAt is when a viewer that receives the declared bitrate has every saved segment.
+	// deliveredAt is when a viewer that receives the reserved bitrate has every saved segment.
 	deliveredAt time.Time
 	// queriedNumber is the newest segment for which ConfirmDelivery has been called.
 	queriedNumber uint64
@@ -25,7 +26,7 @@ type savePacing struct {
 func (s *stream) reserveDelivery(request *Request) bool {
 	now, pacing := s.node.now, &s.pacing
 	if pacing.deliveredAt.Sub(now) <= maxSaveLead {
-		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(timing.ComputeTransferTime(len(request.Body), s.record.BitrateBps))
+		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(s.computeDeliveryTime(request))
 		return true
 	}
 	if pacing.queriedNumber != s.tail.Number {
@@ -33,6 +34,25 @@ func (s *stream) reserveDelivery(request *Request) bool {
 		s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number)
 	}
 	return false
+}
+
+// dropCanceled returns nil while the broadcaster still waits for request. Saving what it has given up
+// would delay its later uploads past their own limits.
+func (s *stream) dropCanceled(request *Request) *Outcome {
+	if !notify.IsClosed(request.Canceled) {
+		return nil
+	}
+	return &Outcome{Problem: newUnavailable("upload %d of stream %q was canceled while it waited for viewers", request.Index, s.name)}
+}
+
+// computeDeliveryTime returns how long request takes at the rate that servers reserve. That follows
+// a stream above its declared bitrate, so such a stream passes in real time unless a server has no room.
+func (s *stream) computeDeliveryTime(request *Request) time.Duration {
+	declaredTime := timing.ComputeTransferTime(len(request.Body), s.record.BitrateBps)
+	if declaredTime <= request.Duration || s.node.effects.IsOverloaded(s.name) {
+		return declaredTime
+	}
+	return max(request.Duration, time.Duration(float64(declaredTime)/rateTolerance))
 }
 
 // HandleDelivery records that no viewer on an adequate link still waits for segment number.

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// repairTargetTime leaves the rest of the promised 60 s for a takeover and for retries.
-	repairTargetTime = 40 * time.Second
+	repairTargetTime = 48 * time.Second
 	// minRepairTimeLeft bounds the rate of a repair that is late.
 	minRepairTimeLeft = 5 * time.Second
 	// repairRateLifetime covers the pauses of a requester, and the time until its first Fetch.

@@ -36,6 +36,8 @@ type Request struct {
 	Digest      segment.Digest
 	// Deadline is the time after which the request is answered with an unknown outcome.
 	Deadline time.Time
+	// Canceled, unless nil, is closed once nobody waits for the outcome.
+	Canceled <-chan struct{}
 	// Respond is called exactly once. It must not block or call the Node.
 	Respond func(Outcome)
 }
@@ -130,8 +132,10 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	if problem := s.checkUpload(&request.Request); problem != nil {
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() &&
-		s.reserveDelivery(&request.Request) {
+	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() {
+		if !s.reserveDelivery(&request.Request) {
+			return s.dropCanceled(&request.Request)
+		}
 		s.paidUntil = s.chargeUpload(&request.Request)
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()

@@ -68,6 +68,7 @@ func (s *server) listReplicas() []*replica {
 }
 
 func (s *server) sendReportIfDue(at time.Duration) {
+	s.budget.UpdateDisplacedDemand(convertTime(s.region.now))
 	load := s.budget.GetLoad()
 	isDue := at-s.reportedAt >= placement.ReportInterval || s.hasRunCommand || load.RefusedCount > s.reportedLoad.RefusedCount ||
 		load.AdmittedCount-s.reportedLoad.AdmittedCount >= earlyReportAdmissionCount

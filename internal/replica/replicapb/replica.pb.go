@@ -107,6 +107,7 @@ type Control struct {
 	//	*Control_FetchFailedNumber
 	//	*Control_DeliveryQueryNumber
 	//	*Control_DeliveredNumber
+	//	*Control_Overload
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,6 +247,15 @@ func (x *Control) GetDeliveredNumber() uint64 {
 	return 0
 }
 
+func (x *Control) GetOverload() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Overload); ok {
+			return x.Overload
+		}
+	}
+	return false
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -297,6 +307,11 @@ type Control_DeliveredNumber struct {
 	DeliveredNumber uint64 `protobuf:"varint,21,opt,name=delivered_number,json=deliveredNumber,proto3,oneof"`
 }
 
+type Control_Overload struct {
+	// Subscriber to source, and backup to owner: a link cannot carry more than the declared bitrate.
+	Overload bool `protobuf:"varint,22,opt,name=overload,proto3,oneof"`
+}
+
 func (*Control_SubscribeAfter) isControl_Kind() {}
 
 func (*Control_Unsubscribe) isControl_Kind() {}
@@ -316,6 +331,8 @@ func (*Control_FetchFailedNumber) isControl_Kind() {}
 func (*Control_DeliveryQueryNumber) isControl_Kind() {}
 
 func (*Control_DeliveredNumber) isControl_Kind() {}
+
+func (*Control_Overload) isControl_Kind() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -646,7 +663,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
-	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xd3\x03\n" +
+	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xf1\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -659,7 +676,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\ffetch_number\x18\b \x01(\x04H\x00R\vfetchNumber\x120\n" +
 	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumber\x124\n" +
 	"\x15delivery_query_number\x18\x14 \x01(\x04H\x00R\x13deliveryQueryNumber\x12+\n" +
-	"\x10delivered_number\x18\x15 \x01(\x04H\x00R\x0fdeliveredNumberB\x06\n" +
+	"\x10delivered_number\x18\x15 \x01(\x04H\x00R\x0fdeliveredNumber\x12\x1c\n" +
+	"\boverload\x18\x16 \x01(\bH\x00R\boverloadB\x06\n" +
 	"\x04kind\"d\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
@@ -739,6 +757,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 		(*Control_FetchFailedNumber)(nil),
 		(*Control_DeliveryQueryNumber)(nil),
 		(*Control_DeliveredNumber)(nil),
+		(*Control_Overload)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
