@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,4 +63,34 @@ func TestRepairRateIsReservedUpToTheBackgroundShare(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAnOvercommittedBusyServerReportsOverload(t *testing.T) {
+	for copyPercent, expected := range map[int64]bool{0: false, 20: true} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			const declaredBps = testBitrateBps * 100 / 125
+			server := f.servers["a"]
+			f.saveSegment(testStream, declaredBps)
+			var viewers sync.WaitGroup
+			for _, link := range f.joinViewers("a", 88) {
+				viewers.Go(func() {
+					for range 5 {
+						link = f.sendRequest(http.MethodGet, link).next
+					}
+				})
+			}
+			server.copyBps.Store(testCapacityBps * copyPercent / 100)
+			actual := false
+			for range 8 {
+				time.Sleep(segmentDuration)
+				server.options.Scheduler.ChargeBytes(int(server.copyBps.Load() / 4))
+				f.saveSegment(testStream, declaredBps)
+				actual = actual || server.options.Hub.IsOverloaded(testStream)
+			}
+			viewers.Wait()
+			if actual != expected {
+				t.Errorf("copying at %d%%: overload = %v, expected %v", copyPercent, actual, expected)
+			}
+		})
+	}
 }
