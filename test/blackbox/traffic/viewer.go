@@ -25,8 +25,9 @@ const maxAdequateTransferSeconds = 2.8
 func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stream *stream, region string, linkRatio float64) {
 	exchange := history.Exchange{
 		Kind: history.KindLive, Client: name, Stream: stream.name, Region: region, LinkRatio: linkRatio, UsesGoClient: viewerIndex%2 == 1,
-		HasSlowLink:    linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds),
-		HasSmallBuffer: linkRatio > 0 && viewerIndex%4 >= 2,
+		HasSlowLink:           linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds),
+		HasSmallBuffer:        linkRatio > 0 && viewerIndex%4 >= 2,
+		IsLinkBelowUploadRate: stream == l.streams[0] && linkRatio > 0 && linkRatio < l.options.UploadRateRatio,
 	}
 	transport := newViewerTransport(exchange.HasSmallBuffer)
 	defer transport.CloseIdleConnections()

@@ -7,7 +7,7 @@ import (
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
-// maxOffAirTime is how long a publisher may get no acknowledgement while other servers are running.
+// maxOffAirTime is how long a publisher may get no segment saved while other servers are running.
 const maxOffAirTime = 30 * time.Second
 
 // validatePublishCalls checks the outcomes of one encoder's segments.
@@ -41,7 +41,7 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 	}
 }
 
-// validateOffAirTime checks the time for which an encoder had a segment and got no acknowledgement.
+// validateOffAirTime checks the time for which an encoder had a segment and the stream saved none.
 // It counts from
 // the end of each fault that stops etcd or all servers, because no broadcast can start in one.
 func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchange) {
@@ -50,7 +50,15 @@ func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchang
 			from = max(from, fault.EndTime.Sub(v.StartTime))
 		}
 	}
-	v.checkCondition(last.FinishedAt-from <= maxOffAirTime, "api/publisher-stuck", last, "nothing was acknowledged since %v", from)
+	// An upload can be saved after its publisher has given it up.
+	var offAirTime time.Duration
+	for _, saved := range v.segments[last.Stream] {
+		if from < saved.availableAt && saved.availableAt < last.FinishedAt {
+			offAirTime, from = max(offAirTime, saved.availableAt-from), saved.availableAt
+		}
+	}
+	offAirTime = max(offAirTime, last.FinishedAt-from)
+	v.checkCondition(offAirTime <= maxOffAirTime, "api/publisher-stuck", last, "nothing was saved for %v", offAirTime)
 }
 
 // validateReceiveCalls checks that the client package returns each delivery as the server sent it.

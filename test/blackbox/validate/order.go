@@ -47,7 +47,9 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 		v.hasOutage(v.findSegment(e.Stream, previous.Number).availableAt, later[0].availableAt)
 	if !e.HasSlowLink && !isNumberJump && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
 		check := "order/skipped"
-		if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
+		if e.IsLinkBelowUploadRate {
+			check = "order/over-rate-skipped"
+		} else if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
 			check = "order/backlog-skipped"
 		}
 		v.checkCondition(expectedGap == "", check, e, "skipped %s, and no server is failing", expectedGap)

@@ -85,6 +85,7 @@ func listPlantedViolations() []plantedViolation {
 		{"api/rate-refused", func(f *fixture) { f.addUpload("retry", 429, 21, 41) }},
 		{"api/saved-after-end", func(f *fixture) { f.addExchange(history.KindEnd, "end", 204, 0, 9).Broadcast = "run" }},
 		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
+		{"order/over-rate-skipped", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].IsLinkBelowUploadRate = true }},
 		{"order/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
 		{"order/skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(8) }},
 		{"freshness/slow-resume-late", func(f *fixture) {
@@ -128,9 +129,10 @@ func listPlantedViolations() []plantedViolation {
 			f.addFault(history.ScopeTransparent, "etcd", 0, 40)
 		}},
 		{"api/publisher-stuck", func(f *fixture) {
-			f.addCall(0, 0, 2, 17)
-			f.addCall(19, 20, 39.9, 40)
-			f.addFault(history.ScopeHolders, "server-1", 0, 50)
+			f.addCall(20, 0, 42, 57)
+			f.addUpload("publish-2001", 201, 2001, 73)
+			f.addCall(21, 2001, 72.9, 73)
+			f.addFault(history.ScopeHolders, "server-1", 41, 90)
 		}},
 		{"client/wrong-number", func(f *fixture) { f.addCall(0, 1, 1.9, 2).Number = 2 }},
 		{"client/wrong-delivery", func(f *fixture) {
@@ -190,9 +192,10 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"recognized retry":                     func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
 		"rejected bytes in the next broadcast": func(f *fixture) { f.addRejectedUpload() },
 		"new broadcast without etcd": func(f *fixture) {
-			f.addCall(0, 0, 2, 17)
-			f.addCall(19, 20, 39.9, 40)
-			f.addFault(history.ScopeTransparent, "etcd", 0, 39)
+			f.addCall(0, 0, 42, 57)
+			f.addUpload("publish-21", 201, 21, 80)
+			f.addCall(19, 21, 79.9, 80)
+			f.addFault(history.ScopeTransparent, "etcd", 41, 79)
 		},
 		"refusal in time": func(f *fixture) {
 			f.addResponse(503, "stale-replica", 9.9)
