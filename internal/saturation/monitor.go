@@ -3,16 +3,15 @@ package saturation
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
-	"runtime"
+	"os"
 	"sync/atomic"
 	"time"
-
-	"bitlark.example/bitlark/internal/timing"
 )
 
-// A probe sleeps and then yields, so its delay includes the kernel's run queue and Go's. The share
+// A probe is a byte that a timer writes to a pipe, so it waits in the same queues as a request. The share
 // of time in which a probe is delayed estimates the utilization, whatever limits the process: its
 // cores, a quota or other programs. journal/overload-recovery.md has the measurements behind the values.
 const (
@@ -40,10 +39,20 @@ func NewMonitor(logger *slog.Logger) *Monitor { return &Monitor{logger: logger} 
 // IsSaturated reports whether goroutines have had to wait for a core for a quarter of the last seconds.
 func (m *Monitor) IsSaturated() bool { return m.isSaturated.Load() }
 
-// Run returns nil when ctx ends.
+// Run returns nil within one probe of the end of ctx.
 func (m *Monitor) Run(ctx context.Context) error {
-	for startedAt := time.Now(); timing.SleepFor(ctx, probeInterval); startedAt = time.Now() {
-		runtime.Gosched() // A goroutine that a timer wakes skips the run queue.
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return fmt.Errorf("open the pipe for CPU probes: %w", err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	for signal := make([]byte, 1); ctx.Err() == nil; {
+		startedAt := time.Now()
+		time.AfterFunc(probeInterval, func() { _, _ = writer.Write([]byte{0}) }) // An empty pipe takes one byte.
+		if _, err := reader.Read(signal); err != nil {
+			return fmt.Errorf("read a CPU probe: %w", err)
+		}
 		m.recordProbe(time.Since(startedAt) - probeInterval)
 	}
 	return nil
