@@ -9,8 +9,9 @@ import (
 
 // journal/region-evacuation.md explains the rules in this file.
 const (
-	// evacuationRegionCount is the number of nearest regions that share the viewers of a degraded one.
-	evacuationRegionCount = 3
+	// The viewers of a degraded region are shared by the nearest regions that together have
+	// evacuationServerRatio times its servers, so each server gains a fraction of a server's viewers.
+	evacuationServerRatio = 5
 	// lastSummaryLifetime is how long an isolated node spends the last summaries that it received.
 	// It covers the time in which the region's servers give up their viewers.
 	lastSummaryLifetime = 10 * time.Second
@@ -37,12 +38,16 @@ func (l lookup) routeEvacuatedViewer() cluster.NodeID {
 		l.now = lastSummaryAt // Only on this copy of the lookup.
 	}
 	var offers []*regionOffer
+	sharingServerCount := 0
 	for _, region := range l.listRegions() {
 		if offer := region.getOffer(l.now); offer != nil && offer.newViewerFreeBps > 0 {
 			offers = append(offers, offer)
+			if sharingServerCount < evacuationServerRatio*len(l.topology.servers) {
+				sharingServerCount += len(offer.servers)
+			}
 		}
 	}
-	if len(offers) == 0 {
+	if sharingServerCount == 0 {
 		return ""
 	}
 	// The viewers of a small stream stay together, so that they need one replica.
@@ -50,7 +55,12 @@ func (l lookup) routeEvacuatedViewer() cluster.NodeID {
 	if l.stream.demand.replicaTarget.Load() > 1 {
 		key = mixHashes(key, l.ViewerID)
 	}
-	slices.Reverse(offers[:1+key%uint64(min(len(offers), evacuationRegionCount))])
+	position := int(key % uint64(sharingServerCount))
+	chosenIndex := slices.IndexFunc(offers, func(offer *regionOffer) bool {
+		position -= len(offer.servers)
+		return position < 0
+	})
+	offers[0], offers[chosenIndex] = offers[chosenIndex], offers[0]
 	l.mode = l.selectMode(false, false, false)
 	for _, offer := range offers {
 		if target := l.routeToOffer(offer, false); target != "" {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,20 @@ func (f *fixture) countDisplacedTargets(viewerCount uint64) map[cluster.NodeID]i
 func TestIsolatedRegionSpreadsLargeStreamOverServersOfOtherRegions(t *testing.T) {
 	if counts := newIsolatedFixture(t, 1000, 3000).countDisplacedTargets(1000); len(counts) != 2 || counts["near-server"] < 400 || counts["far-server"] < 400 {
 		t.Errorf("targets = %v, expected about 500 on the server of each other region", counts)
+	}
+}
+
+func TestEvacuationGivesEachServerOfTheNearestRegionsAnEqualShare(t *testing.T) {
+	for nearServerCount, expectedFarCount := range map[int]int{3: 250, evacuationServerRatio: 0} {
+		f := newIsolatedFixture(t, 1000, 3000)
+		f.addSummary("near", 3000)
+		f.addSummary("far", 3000)
+		near := &f.summaries[0]
+		near.Servers, near.ServerBudgets = slices.Repeat(near.Servers, nearServerCount), slices.Repeat(near.ServerBudgets, nearServerCount)
+		f.advanceTime(PlanInterval)
+		if actual := f.countDisplacedTargets(1000)["far-server"]; actual < expectedFarCount*8/10 || actual > expectedFarCount*12/10 {
+			t.Errorf("far server got %d viewers beside %d near servers, expected about %d", actual, nearServerCount, expectedFarCount)
+		}
 	}
 }
 
