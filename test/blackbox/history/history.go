@@ -47,7 +47,7 @@ type Exchange struct {
 	LinkRatio float64 `json:"link_ratio,omitempty"`
 	// HasSlowLink reports that the link is not adequate, as docs/promises.md defines it.
 	HasSlowLink bool `json:"has_slow_link,omitempty"`
-	// IsLinkBelowUploadRate reports that the stream's real peak rate exceeds the link, whatever it declares.
+	// IsLinkBelowUploadRate reports that the stream's real mean rate exceeds the link, whatever it declares.
 	IsLinkBelowUploadRate bool `json:"is_link_below_upload_rate,omitempty"`
 	// HasSmallBuffer reports that TCP flow control shows the limit of the link to the server.
 	HasSmallBuffer bool   `json:"has_small_buffer,omitempty"`

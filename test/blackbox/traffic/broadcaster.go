@@ -16,6 +16,9 @@ import (
 // uploadTimeout outlasts every pause, so that a resumed server's late acknowledgement is recorded.
 const uploadTimeout = 35 * time.Second
 
+// minSizeRatio is the smallest segment as a share of the largest. Sizes are uniform in between.
+const minSizeRatio = 0.8
+
 // segmentPublisher sends one run of an encoder to the cluster.
 type segmentPublisher interface {
 	// publishSegment returns the number of the segment at this index of the run.
@@ -136,13 +139,13 @@ func (b *broadcaster) sendUpload(ctx context.Context, purpose, baseURL string, s
 	return result
 }
 
-// generateBody returns unique random bytes: 80 to 100% of the peak size.
+// generateBody returns unique random bytes.
 func (b *broadcaster) generateBody() []byte {
 	peakSize := float64(b.options.BitrateBps) / 8 * b.stream.segmentDuration.Seconds()
 	if b.stream == b.streams[0] {
 		peakSize *= b.options.UploadRateRatio
 	}
-	body := make([]byte, int(peakSize*(0.8+0.2*b.random.Float64())))
+	body := make([]byte, int(peakSize*(minSizeRatio+(1-minSizeRatio)*b.random.Float64())))
 	cryptorand.Read(body)
 	return body
 }

@@ -27,7 +27,7 @@ func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stre
 		Kind: history.KindLive, Client: name, Stream: stream.name, Region: region, LinkRatio: linkRatio, UsesGoClient: viewerIndex%2 == 1,
 		HasSlowLink:           linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds),
 		HasSmallBuffer:        linkRatio > 0 && viewerIndex%4 >= 2,
-		IsLinkBelowUploadRate: stream == l.streams[0] && linkRatio > 0 && linkRatio < l.options.UploadRateRatio,
+		IsLinkBelowUploadRate: stream == l.streams[0] && linkRatio > 0 && linkRatio < l.options.UploadRateRatio*(minSizeRatio+1)/2,
 	}
 	transport := newViewerTransport(exchange.HasSmallBuffer)
 	defer transport.CloseIdleConnections()

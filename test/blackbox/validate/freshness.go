@@ -26,7 +26,7 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
 		check := "freshness/late"
 		if isResuming && !e.UsesGoClient {
-			check = "freshness/stock-resume-late" // Its own timeouts decide when it asks again.
+			check = "target/stock-resume-late" // Promise 4 covers this resume only for the client package.
 		} else if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
 			check = "freshness/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
 		}

@@ -48,7 +48,7 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 	if !e.HasSlowLink && !isNumberJump && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
 		check := "order/skipped"
 		if e.IsLinkBelowUploadRate {
-			check = "order/over-rate-skipped"
+			check = "target/over-rate-skipped"
 		} else if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
 			check = "order/backlog-skipped"
 		}

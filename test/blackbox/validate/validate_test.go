@@ -85,7 +85,7 @@ func listPlantedViolations() []plantedViolation {
 		{"api/rate-refused", func(f *fixture) { f.addUpload("retry", 429, 21, 41) }},
 		{"api/saved-after-end", func(f *fixture) { f.addExchange(history.KindEnd, "end", 204, 0, 9).Broadcast = "run" }},
 		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
-		{"order/over-rate-skipped", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].IsLinkBelowUploadRate = true }},
+		{"target/over-rate-skipped", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].IsLinkBelowUploadRate = true }},
 		{"order/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
 		{"order/skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(8) }},
 		{"freshness/slow-resume-late", func(f *fixture) {
@@ -97,7 +97,7 @@ func listPlantedViolations() []plantedViolation {
 			f.addFault(history.ScopeServer, "server-2", 5, 20)
 		}},
 		{"freshness/late", func(f *fixture) { f.addResponse(503, "", 10.1); f.addFault(history.ScopeServer, "server-1", 5, 20) }},
-		{"freshness/stock-resume-late", func(f *fixture) { f.addLateResume(history.ScopeServer, false) }},
+		{"target/stock-resume-late", func(f *fixture) { f.addLateResume(history.ScopeServer, false) }},
 		{"freshness/late", func(f *fixture) { f.addLateResume(history.ScopeServer, true) }},
 		{"freshness/late", func(f *fixture) { f.addLateResume(history.ScopePartition, false) }},
 		{"one-content/retry-renumbered", func(f *fixture) { e := f.addRejectedUpload(); e.Status, e.Problem, e.Number = 201, "", 21 }},
