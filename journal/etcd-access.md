@@ -57,3 +57,52 @@ every region in turn deaf for 14 s, on a machine at a load of about 100), a cut 
 The shorter timeout gained nothing by itself. Requests had tried every member once, got "no leader" from two, and then waited for
 the deaf one until their 3 s timeout. A leader that sends but cannot hear costs two timeouts, one to step down and one for the
 election, so viewers in other regions can still be refused as stale for a few seconds.
+
+## Shortening the election
+
+The scale runs still had stale refusals outside a cut region. A lab workload cuts each of three regions in turn for 8 s, twelve times: in
+both directions, inbound, outbound and inbound again (12 servers of 2.5 Gbit/s, 200 streams, data on tmpfs). Cuts that miss the leader end their
+takeovers within 1.8 s, apart from a few at 2.5 s. For the others, the time from the cut to the last takeover was:
+
+CUTTABLE
+
+Three changes were measured together: an election timeout of 500 ms, a hedge after 400 instead of 600 to 800 ms, and requests that no longer
+demand a leader. Such a request failed at once during an election, and was repeated only by the next hedge or after a backoff of 250 to
+500 ms. Now the member holds it, and it is repeated once, when the leader changes.
+
+The shorter timeout costs an election whenever the leader stalls for 0.5 to 1 s, on a slow `fsync` for example. That delays new
+broadcasts and takeovers by about a second, and nothing else. PreVote and CheckQuorum were already on.
+
+Rejected without being built:
+
+| Option | Why |
+|---|---|
+| Proofs without etcd, from a witness in a third region | The survivor must know that its partner cannot take over, so every takeover would need the witness too: a second consensus protocol for each stream. Proofs already continue between seal and swap, by reads of the record |
+| A different election timeout for each member, against split votes | A member refuses votes until its own timeout has passed, so the longest one decides |
+| Reading the record before the partner's timeout | It gains about 100 ms, and turns every late ping into a read just when the fleet is overloaded |
+
+## Thousands of takeovers at once
+
+The loss of a region at full scale starts 7,000 takeovers on about 140 servers. Each was a read and a swap of its own, and the
+new owner read the stream key too. A client now collects requests for 5 ms and sends up to 32 in one transaction. Each swap is a
+nested transaction, so one conflict does not fail the others.
+
+Measured with five members, 140 clients of 50 streams and 14 watchers in one process on 6 cores, on tmpfs, alternating:
+
+| | Time for 7,000 reads and swaps | CPU time | Log entries |
+|---|---|---|---|
+| One request each | 3.52, 3.45, 3.65 s | 20.3, 20.0, 21.1 s | 7,000 |
+| Batched | 0.70, 0.73, 0.61 s | 4.0, 4.2, 3.5 s | 449, 443, 409 |
+
+## Leases under overload
+
+At scale 0.5, 505 lease renewals failed within 10 s. No lease starts a failover, but a node without one is no longer chosen as a backup,
+a directory node or a target for spill, so an overloaded etcd removed the healthy fleet from every roster.
+
+| Option | Result |
+|---|---|
+| A lease of 30 s | Dead servers stay candidates, and a jump waits, three times as long |
+| Ignore expiries above a share of the fleet | The loss of one region of three is a large share too |
+| **Ignore expiries while the node's own renewals are late** | Chosen. It needs no threshold on the fleet, and a node that was cut off keeps its own region's members |
+
+It is tested against a real etcd, but has not been measured in an overload at scale.

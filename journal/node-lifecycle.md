@@ -58,3 +58,14 @@ network and mount namespaces, from a release archive: installation, a rolling re
 broadcast, replacing an etcd member, backup and restore. A script that runs each unit's `ExecStart`
 as its `User` stood in for `systemctl`, so the units' sandbox settings have only passed
 `systemd-analyze verify`. A namespace cannot set `net.core.rmem_max` and `wmem_max`; the guide now says so.
+
+## Nodes that never listened again
+
+In 7 of 12 independent runs on virtual machines, a killed node did not come back. `bitlark dev` took its ports from 16,384 to 32,767,
+below Linux's default ephemeral range, but those machines probably had another range.
+
+A network namespace with `ip_local_port_range` set to 16,384 to 32,767 did not show it in 24 faults of the usual scenarios. A loop
+that killed 1 to 16 nodes at a time for 0.2 to 5 s, under the same load, did: after 61 restarts, etcd exited with `bind: address already in use`,
+and every other node then waited for it. An outgoing connection had taken the port. The allocator now reads the range and stays outside it.
+The same loop then completed 260 restarts in 240 s, the slowest in 2.7 s, so no lock, lease or boot ID held a node up. If the range covers
+nearly all ports, the allocator has to use it, and the fault can recur.

@@ -104,3 +104,35 @@ check now comes before the update. With that fix, seeds 1 to 100,000 pass: 1.3 m
 Measured with `BenchmarkOwnerFailover` on real processes on loopback, eight failures each, from the start of a 1.5 MB upload at the
 backup to its acknowledgement: 0.55 s on average and 0.72 s at most after a kill, and 0.87 and 1.03 s after a pause. With emulated
 regions at scale 0.02, the slowest after a kill was 2.6 s.
+
+## The slowest failovers are slow starts
+
+Seven owners were paused in turn (12 servers of 2.5 Gbit/s in three regions, 200 streams). The takeover ended 1.1 to 1.3 s after the
+pause, but the slowest acknowledgement took 3.5 s: the publisher's 1 s hedge delay, a cold upload from Tokyo to the backup in Ashburn (1.4 s), and a
+cold append to the new backup (1.1 s). One run each:
+
+| Build | Slowest acknowledgement of each pause | Viewers resume, p99 |
+|---|---|---|
+| Before | 2.4 to 3.5 s | 2.7 to 4.7 s |
+| Hedge after twice the usual acknowledgement time, at least 0.4 s | 2.0 to 3.2 s | 3.5 to 4.7 s |
+| And prefer a backup whose connection is warm (cbb5f45) | 2.0 to 3.1 s | 3.5 to 4.8 s |
+| **Instead, send the candidate one segment while preparing** | 2.1 to 2.5 s | 2.8 to 4.3 s |
+
+The preference was a wrong guess. The slow cases had no warm partner, and elsewhere it put all new backups on one server, so that the last two
+repairs outlasted the run with both seeds. The resume times also include changes to the client and the replicas.
+
+A resume can still exceed 4 s. The next upload may start 2 s after the pause, and then needs the hedge, the cold upload and the append. A
+fallback in the publisher's region that forwards over a warm connection would save about 0.7 s more; it was not built.
+
+## 201 for a request that a node repeats
+
+On separate machines, four first uploads got 200 and one got 503. Read from the code and reproduced in unit tests: a directory node abandoned a
+server whose reports were 0.7 s late and repeated the upload elsewhere, or failed it if all were late. Turning every 200 after a repetition
+into 201 would be wrong for a client's retry, so the first node now assigns a request ID that is stored with the segment. Late servers keep their
+attempt for 1.5 s more. The first version took two absent IDs for a match, which gave a retry 201 during a rolling upgrade.
+
+## Offline answers during a short warm-up
+
+Lab runs with a short warm-up counted 5 to 34 `stream-offline` answers for running broadcasts. A run with full histories on saturated cores had six.
+Four were sent before the stream's first acknowledgement, and two were answered after its end. A cluster's first uploads take about 1.8 s on cold
+connections, and `--warm-up` shrinks the 3 s that the lab allows for them. None concerned a saved, live stream, and three runs at half the size had none.

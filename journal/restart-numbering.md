@@ -27,7 +27,32 @@ violations after a restart. No upload had two numbers. It now counts only number
 ## Holders that come back late
 
 A machine usually needs more than the 10 s after which another server jumps without any tail. At first the skipped range then
-stayed unresolved: former holders served what they knew as saved, but nothing restored two copies. Now a former holder reports its
-newest saved number, and the owner closes the range up to it in one more epoch, after which ordinary repair applies. One case
-remains: if the backup's disk is lost and the owner has restarted, the owner cannot tell whether its last entry was saved. After a
-jump by a third server, that one number answers 503.
+stayed unresolved: former holders served what they knew as saved, but nothing restored two copies. Next, a former holder reported its
+newest saved number, and the owner closed the range up to it. That left two faults:
+
+- Until a report arrived, the retry of a saved upload got 409, and the publisher sent the same content in a new broadcast.
+  The independent check saw it 3 times in 1.25 million exchanges. The same 409 followed 15 s without progress of a repair.
+- If the backup's disk was lost and the owner had restarted, the owner could not tell whether its last entry was saved, and that number
+  answered 503 until it expired.
+
+Now the range names its broadcast and both former holders. The new owner asks them with the tail query of a restart, and copies the
+reported entry to both holders before the swap, whether or not it was saved. That is safe because its publisher has only ever been told
+"unknown". The second report removes the range. The simulation now checks every 409 against the saved uploads, before and after
+it. Without the new 503 it fails at seed 1,089, with one witness instead of two at seed 174, and without the copy at seed 2,663. The
+exhaustive model has no jump by a third server, so it is unchanged.
+
+## What a publisher is told meanwhile
+
+The new owner cannot tell a retry from a new upload, because indexes may skip and nothing outside the two holders is written for a save.
+
+| Option | Result |
+|---|---|
+| 409 at once | Live again after 12 s, but a saved upload can get two numbers |
+| An index ceiling in etcd, like that of the numbers | Useless an hour ahead. A minute ahead it costs 2,000 writes a second, and stops broadcasts when etcd is down |
+| Plain 503 until the range is resolved | Correct, but the stream is offline for 315 s if a holder stays away |
+| 503 with its own type, on which a publisher drops that segment and starts a new broadcast | Correct and live after 12 s. Built first. It overlooked publishers that know only the status: they were offline for 315 s |
+| 409 once both witnesses report empty disks | It would also answer retries of acknowledged uploads |
+| **The typed 503, and 409 for the highest index after 15 s of retries while no other broadcast runs** | Every publisher is live within 30 s. One with a 15 s backlog limit has dropped the uncertain upload by then |
+
+A publisher that ignores the type and repeats one upload for ever leaves only two answers, silence or a 409 that may be wrong. It is
+wrong only if both holders failed between that upload's save and its acknowledgement.
