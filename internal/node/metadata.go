@@ -43,13 +43,17 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 		return httpserver.Serve(ctx, listener, mux, httpserver.Options{Logger: environment.Logger})
 	})
 	group.Go(func() error {
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-etcd.Err():
-			return fmt.Errorf("etcd listener failed: %w", err)
-		case <-etcd.Server.StopNotify():
-			return errors.New("etcd member has stopped")
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-etcd.Server.FirstCommitInTermNotify():
+				environment.Logger.Info("etcd has elected a leader", "term", etcd.Server.Term(), "is_self", etcd.Server.Leader() == etcd.Server.MemberID())
+			case err := <-etcd.Err():
+				return fmt.Errorf("etcd listener failed: %w", err)
+			case <-etcd.Server.StopNotify():
+				return errors.New("etcd member has stopped")
+			}
 		}
 	})
 	return group.Wait()
