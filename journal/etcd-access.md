@@ -64,7 +64,10 @@ The scale runs still had stale refusals outside a cut region. A lab workload cut
 both directions, inbound, outbound and inbound again (12 servers of 2.5 Gbit/s, 200 streams, data on tmpfs). Cuts that miss the leader end their
 takeovers within 1.8 s, apart from a few at 2.5 s. For the others, the time from the cut to the last takeover was:
 
-CUTTABLE
+| Build | Seed 1 | Seed 2 |
+|---|---|---|
+| Before | 2.4 to 4.5 s | 2.7 to 5.9 s |
+| After | 1.8 to 3.1 s | 1.5 to 3.5 s |
 
 Three changes were measured together: an election timeout of 500 ms, a hedge after 400 instead of 600 to 800 ms, and requests that no longer
 demand a leader. Such a request failed at once during an election, and was repeated only by the next hedge or after a backoff of 250 to

@@ -42,6 +42,16 @@ func TestBackupSucceedsAPausedOwner(t *testing.T) {
 	})
 }
 
+func TestResumedBackupDoesNotDateAnOldAppendAsNew(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, backup *server) {
+		backup.pausedUntil = sim.now.Add(5 * time.Second)
+		sim.runFor(10 * time.Second)
+		if sim.maxSavedAtError > 0 {
+			sim.reportViolation("a segment's SavedAt is %v after its first exposure", sim.maxSavedAtError)
+		}
+	})
+}
+
 func TestPauseOfAllServersStartsNoTakeover(t *testing.T) {
 	runScenarios(t, func(sim *simulation, _, _ *server) {
 		for _, s := range sim.servers {

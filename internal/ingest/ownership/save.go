@@ -77,7 +77,7 @@ func (s *stream) advanceSave() {
 
 func (s *stream) handleAppend(record metadata.SegmentRecord, body []byte) {
 	now := s.node.now
-	received := &unsavedSegment{SegmentRecord: record, body: body, replicating: true, replicatingAt: now}
+	received := &unsavedSegment{SegmentRecord: record, body: body, replicating: true, replicatingAt: s.dateAppend()}
 	switch {
 	case record.Epoch > s.record.Epoch:
 		s.earlyAppend = received
@@ -86,8 +86,19 @@ func (s *stream) handleAppend(record metadata.SegmentRecord, body []byte) {
 		s.sendAppendAck()
 	case s.isOpen() && s.pending == nil && record.Number == s.getNextNumber():
 		s.pending, s.lastUploadAt = received, now
-		s.storeEntry(newEntry(now, record, true), body)
+		stored := newEntry(now, record, true)
+		stored.savedAt = received.replicatingAt
+		s.storeEntry(stored, body)
 	}
+}
+
+// dateAppend returns a lower bound of the first exposure of an append that arrives now. After a
+// pause or a partition, a takeover may have exposed it at any time since the last confirmation.
+func (s *stream) dateAppend() time.Time {
+	if s.confirmedAt.IsZero() || s.node.now.Sub(s.confirmedAt) <= silenceTimeout {
+		return s.node.now
+	}
+	return timing.GetLater(s.confirmedAt, s.access.verifiedAt)
 }
 
 func (s *stream) sendAppendAck() {

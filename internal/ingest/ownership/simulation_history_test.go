@@ -36,6 +36,7 @@ type history struct {
 	newestNumber     uint64
 	acknowledgedAt   time.Time             // The last acknowledgement of the newest number.
 	unresolvedRanges []metadata.EpochRange // Those of all swapped records.
+	maxSavedAtError  time.Duration         // The most by which a published SavedAt followed the first exposure.
 	provedAt         time.Time
 }
 

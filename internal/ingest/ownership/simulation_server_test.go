@@ -240,6 +240,7 @@ func (s *server) ReportEpoch(_ metadata.StreamRecord, reason ownership.Reason) {
 func (s *server) PublishSegment(_ cluster.StreamLocation, saved *segment.Segment) {
 	s.sim.checkExposure(s, saved.Number, string(saved.Body))
 	s.sim.checkOrder(saved.Info)
+	s.sim.maxSavedAtError = max(s.sim.maxSavedAtError, saved.SavedAt.Sub(s.sim.byNumber[saved.Number].at))
 }
 
 func (s *server) PublishProof(_ cluster.StreamLocation, proof segment.Proof) {
