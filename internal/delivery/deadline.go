@@ -43,16 +43,17 @@ func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent 
 
 // watchBody does for a stock client what others do themselves, as far as the kernel can see the
 // link: it tells a slow link from a pause, and ends a body that cannot be in time, so that the
-// client resumes. A body on an unmeasured link is a first segment, and may take longer.
+// client resumes. A viewer that arrives without a sample gets a first segment, which may take longer.
 func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline) {
 	startedAt, slots, watched := time.Now(), s.service.slots, s.slot
-	delay, canAbort := slowTransferTime, !deadline.Abort.IsZero() && s.link.transferTime != 0
+	delay, canAbort := slowTransferTime, !deadline.Abort.IsZero() && (s.hasSlot || s.link.transferTime != 0)
 	if s.link.transferTime == 0 {
 		delay = fastTransferTime // The client's receive buffer hides the end of the transfer.
-	} else if canAbort {
+	}
+	if canAbort {
 		delay = min(delay, deadline.Abort.Sub(startedAt))
 	}
-	httpserver.WatchProgress(ctx, size, delay, func(receivedBytes int) (isAborted bool) {
+	isVisible := httpserver.WatchProgress(ctx, size, delay, func(receivedBytes int) (isAborted bool) {
 		now := time.Now()
 		transferTime := time.Duration(min(float64(now.Sub(startedAt))*float64(size)/float64(max(receivedBytes, 1)), float64(time.Hour)))
 		isAborted = canAbort && !now.Before(deadline.Abort) && startedAt.Add(transferTime).After(deadline.Body)
@@ -63,6 +64,9 @@ func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline
 		})
 		return isAborted
 	})
+	if isVisible && s.link.transferTime == 0 {
+		slots.updateLink(watched, func(link *linkEstimate) { link.isVisible = true })
+	}
 }
 
 // setDeadlineHeader completes deadline for a viewer whose number is after once it has this response.

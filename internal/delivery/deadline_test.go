@@ -191,13 +191,16 @@ func TestClientThatPausesAfterEverySegmentIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestStockClientGetsGapAfterItsFirstPause(t *testing.T) {
+func TestAmbiguousFirstPauseIsRefusedOnce(t *testing.T) {
 	for pause := 6500 * time.Millisecond; pause < 13*time.Second; pause += time.Second {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			f.startBroadcast()
 			time.Sleep(1900 * time.Millisecond)
 			link := f.joinViewers("a", 1)[0]
 			time.Sleep(pause)
+			if pause < slotIdleTimeout { // No kernel tells whether the link needed that long.
+				f.expectStatus(link, http.StatusServiceUnavailable)
+			}
 			if gap := f.expectStatus(link, http.StatusOK).Header().Get(api.HeaderGap); !strings.HasPrefix(gap, "2-") {
 				t.Errorf("gap after a pause of %v = %q, expected one that starts at 2", pause, gap)
 			}
@@ -250,4 +253,14 @@ func TestBodyOnFastLinkHasTimeForSlowStart(t *testing.T) {
 			t.Errorf("abort %v after the start at age %v, expected at least 1s", deadline.Abort.Sub(now), age)
 		}
 	}
+}
+
+func TestUnmeasuredResumeGetsNo204BeforeAnOldSegment(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := replaceServer(f.joinViewers("a", 1)[0], "b")
+		f.saveSegment(testStream, testBitrateBps)
+		f.streams[testStream].segments[1].Duration = 4 * time.Second
+		time.Sleep(1600 * time.Millisecond)
+		f.expectSegment(link, 2, "")
+	})
 }

@@ -38,11 +38,16 @@ type linkEstimate struct {
 	sampledAt    time.Time
 	// isSlow is true if the sample is slow and is not taken for a pause of the client.
 	isSlow bool
+	// isDoubtful is true, for one request, if a first sample that is taken for a pause could as well
+	// be a link that meets no deadline.
+	isDoubtful bool
 
 	pendingSince time.Time // The start of the transfer that no request has followed yet.
 	pendingSize  int
 	// hasBacklog is true if the kernel still had bytes of that transfer after fastTransferTime.
 	hasBacklog bool
+	// isVisible is true if a slow link would have caused a backlog.
+	isVisible bool
 }
 
 // newLinkEstimate returns the estimate for a sample that is known to include no pause.
@@ -81,29 +86,32 @@ func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
 // observeRequest takes a sample if a transfer is pending.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.pendingSince.IsZero() {
+		e.isDoubtful = false
 		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
 			*e = linkEstimate{}
 		}
 		return
 	}
 	transferTime := now.Sub(e.pendingSince)
-	isSlow := transferTime >= slowTransferTime && !e.isPause(transferTime, bitrateBps)
-	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isSlow}
+	isPlausible := float64(e.pendingSize)*8/transferTime.Seconds() >= minLinkShare*float64(bitrateBps)
+	isSlow := transferTime >= slowTransferTime && !e.isPause(transferTime, isPlausible)
+	isDoubtful := e.transferTime == 0 && !isSlow && transferTime > deliveryBudget && isPlausible && !e.isVisible
+	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isSlow, isDoubtful: isDoubtful}
 }
 
-// isPause guesses whether the client was idle for most of the slow sample transferTime. A first
-// sample that would lead to a refusal counts as a pause, if an admitted viewer may pause that long.
-func (e *linkEstimate) isPause(transferTime time.Duration, bitrateBps int64) bool {
-	isImplausible := float64(e.pendingSize)*8/transferTime.Seconds() < minLinkShare*float64(bitrateBps)
+// isPause guesses whether the client was idle for most of the slow sample transferTime, which
+// isPlausible if it implies at least minLinkShare. A first sample that would lead to repeated
+// refusals counts as a pause, if an admitted viewer may pause that long.
+func (e *linkEstimate) isPause(transferTime time.Duration, isPlausible bool) bool {
 	switch {
 	case e.hasBacklog:
 		return false
 	case e.transferTime != 0 && e.transferTime < fastTransferTime:
 		return true
 	case transferTime >= slotIdleTimeout:
-		return isImplausible
+		return !isPlausible
 	default:
-		return e.transferTime == 0 && (isImplausible || transferTime > deliveryBudget)
+		return e.transferTime == 0 && (!isPlausible || transferTime > deliveryBudget)
 	}
 }
 

@@ -105,7 +105,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 	choice.candidates = s.listCandidates(ctx, snapshot, after)
 	choice.now, choice.link = time.Now(), s.link
 	if s.link.transferTime == 0 && !s.hasSlot && choice.now.Sub(choice.candidates[0].SavedAt) > maxBlindResumeAge {
-		choice.link = assumeHalfRateLink(newest)
+		choice.link, choice.isLinkAssumed = assumeHalfRateLink(newest), true
 		// A client that sends a wait limit omits its report only after a refusal for a slow link.
 		choice.link.isSlow = s.hints.HasWait
 	}

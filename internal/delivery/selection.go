@@ -34,6 +34,8 @@ type selector struct {
 	candidates []*segment.Segment
 	link       linkEstimate
 	hints      api.ViewerHints
+	// isLinkAssumed is true if link is a guess, which the next request will not repeat.
+	isLinkAssumed bool
 	// queueTime is the time to spare that any segment but the newest must have.
 	queueTime time.Duration
 	// holdUntil is when the request must be answered.
@@ -57,6 +59,9 @@ type selection struct {
 // selectSegment returns the viewer's successor if that is in time. Otherwise a gap is unavoidable,
 // and it returns the newest segment, a wait for a newer one, or a refusal.
 func (s *selector) selectSegment() selection {
+	if s.link.isDoubtful {
+		return selection{isRefused: true}
+	}
 	oldest, newest := s.candidates[0], s.candidates[len(s.candidates)-1]
 	newestTime := s.link.predictTransferTime(len(newest.Body))
 	newestStart := newest.SavedAt.Add(s.getBudget(newest) - newestTime)
@@ -64,8 +69,8 @@ func (s *selector) selectSegment() selection {
 		// Time must remain for the newest, because no later segment may come to carry a marker.
 		oldestTime := s.link.predictTransferTime(len(oldest.Body))
 		latestStart := timing.GetEarlier(oldest.SavedAt.Add(s.getBudget(oldest)), newestStart).Add(-oldestTime)
-		// Skipping is cheaper than a wrong estimate, so an older segment needs a wider margin.
-		if latestStart.Sub(s.now) >= s.queueTime+oldestTime/4 {
+		// Skipping is cheaper than a wrong estimate, so an older segment keeps a wider margin.
+		if latestStart = latestStart.Add(-oldestTime / 4); latestStart.Sub(s.now) >= s.queueTime {
 			return selection{segment: oldest, latestStart: latestStart}
 		}
 	}
@@ -77,6 +82,9 @@ func (s *selector) selectSegment() selection {
 	}
 	// A marker travels with a later segment, so a segment that has begun can no longer be skipped.
 	waitUntil, nextSavedAt := s.computeWaitLimit(), newest.SavedAt.Add(newest.Duration)
+	if s.isLinkAssumed {
+		waitUntil = timing.GetEarlier(waitUntil, s.holdUntil) // After a 204 it would get an even older segment.
+	}
 	if !s.link.isSlow {
 		waitUntil = timing.GetEarlier(waitUntil, nextSavedAt.Add(uploadJitter))
 	}
@@ -84,7 +92,7 @@ func (s *selector) selectSegment() selection {
 	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= min(s.getBudget(newest)+api.ResumeReserve-jitterMargin, deliveryBudget)
 	expectsFresher := !s.isFreshest && nextSavedAt.Add(usualArrivalAge).Before(waitUntil)
 	switch {
-	case s.now.Before(waitUntil) && (expectsFresher || !isInTime):
+	case s.now.Before(waitUntil) && (expectsFresher || (!isInTime && !s.isLinkAssumed)):
 		return selection{waitUntil: waitUntil}
 	case !isInTime && s.link.isSlow && s.now.Sub(newest.SavedAt) <= api.FreshnessBound+savedAtError:
 		return selection{isRefused: true}

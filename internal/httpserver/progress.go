@@ -8,8 +8,21 @@ import (
 	"time"
 )
 
-// progressInterval is the period at which a slow body is observed.
-const progressInterval = 200 * time.Millisecond
+const (
+	// progressInterval is the period at which a slow body is observed.
+	progressInterval = 200 * time.Millisecond
+	// maxBufferedWindows bounds what a slow peer takes early, in multiples of its advertised window.
+	maxBufferedWindows = 4
+)
+
+// sendProgress is the kernel's view of the sending side of a connection.
+type sendProgress struct {
+	acknowledgedBytes uint64
+	// windowBytes is the peer's receive window, or 0 before Linux 5.4.
+	windowBytes int
+	// hasBacklog is true if bytes are unsent or unacknowledged.
+	hasBacklog bool
+}
 
 // tcpSocket is the part of *net.TCPConn that a progressWatch needs.
 type tcpSocket interface {
@@ -43,36 +56,38 @@ func attachProgressWatch(ctx context.Context, connection net.Conn) context.Conte
 
 // WatchProgress follows a response of size bytes that is about to be written for the request with
 // ctx, also after its handler has returned. From delay on it calls observe periodically, on another
-// goroutine, while the kernel holds bytes of it that the peer has not acknowledged. It does
-// nothing where the kernel cannot tell.
-func WatchProgress(ctx context.Context, size int, delay time.Duration, observe func(receivedBytes int) (resetsConnection bool)) {
+// goroutine, while the kernel holds bytes of it that the peer has not acknowledged. It reports
+// whether a slow peer would cause such calls: not if the kernel cannot tell, or if the response may
+// fit the peer's receive buffer.
+func WatchProgress(ctx context.Context, size int, delay time.Duration, observe func(receivedBytes int) (resetsConnection bool)) (isVisible bool) {
 	watch, found := ctx.Value(progressWatchKey{}).(*progressWatch)
 	if !found {
-		return
+		return false
 	}
-	startOffset, _, err := readSendProgress(watch.socket)
+	progress, err := readSendProgress(watch.socket)
 	if err != nil {
-		return
+		return false
 	}
 	watch.mu.Lock()
 	defer watch.mu.Unlock()
-	watch.startOffset, watch.size, watch.observe = startOffset, size, observe
+	watch.startOffset, watch.size, watch.observe = progress.acknowledgedBytes, size, observe
 	if watch.timer == nil {
 		watch.timer = time.AfterFunc(delay, watch.checkProgress)
 	} else {
 		watch.timer.Reset(delay)
 	}
+	return progress.windowBytes > 0 && size > progress.windowBytes*maxBufferedWindows
 }
 
 // checkProgress ends the watch once the response has arrived or the socket is closed.
 func (w *progressWatch) checkProgress() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	offset, hasBacklog, err := readSendProgress(w.socket)
-	receivedBytes := int(min(offset-w.startOffset, uint64(w.size)))
+	progress, err := readSendProgress(w.socket)
+	receivedBytes := int(min(progress.acknowledgedBytes-w.startOffset, uint64(w.size)))
 	switch {
 	case err != nil || receivedBytes == w.size:
-	case hasBacklog && w.observe(receivedBytes):
+	case progress.hasBacklog && w.observe(receivedBytes):
 		_ = w.socket.SetLinger(0) // Discards the backlog. An error means that the socket is closed.
 		_ = w.socket.Close()
 	default:

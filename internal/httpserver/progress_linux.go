@@ -6,18 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readSendProgress returns the bytes that the peer has acknowledged, and whether more are queued.
-func readSendProgress(socket tcpSocket) (acknowledgedBytes uint64, hasBacklog bool, err error) {
+func readSendProgress(socket tcpSocket) (sendProgress, error) {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
-		return 0, false, err
+		return sendProgress{}, err
 	}
 	var info *unix.TCPInfo
 	controlErr := rawSocket.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	})
 	if err = cmp.Or(controlErr, err); err != nil {
-		return 0, false, err
+		return sendProgress{}, err
 	}
-	return info.Bytes_acked, info.Unacked > 0 || info.Notsent_bytes > 0, nil
+	return sendProgress{info.Bytes_acked, int(info.Snd_wnd), info.Unacked > 0 || info.Notsent_bytes > 0}, nil
 }

@@ -4,6 +4,6 @@ package httpserver
 
 import "errors"
 
-func readSendProgress(tcpSocket) (acknowledgedBytes uint64, hasBacklog bool, err error) {
-	return 0, false, errors.ErrUnsupported
+func readSendProgress(tcpSocket) (sendProgress, error) {
+	return sendProgress{}, errors.ErrUnsupported
 }

@@ -170,6 +170,16 @@ func (c *catalog) refreshIndex(ctx context.Context, stream string) {
 	}
 }
 
+// getFloor returns the number below which the viewer's playlists must not start, or 0.
+func (c *catalog) getFloor(stream string, viewerID uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if index := c.indexes[stream]; index != nil {
+		return index.floors[viewerID]
+	}
+	return 0
+}
+
 // markSeen records that the viewer has received a playlist with the newest segment.
 func (c *catalog) markSeen(stream string, viewerID uint64) {
 	c.mu.Lock()

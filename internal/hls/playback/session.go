@@ -65,6 +65,9 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
+		if path.firstNumber != 0 { // The next server may know older segments than this one has listed.
+			path.firstNumber = max(path.firstNumber, s.catalog.getFloor(path.stream, claims.ViewerID))
+		}
 		return path.buildPath(file)
 	})
 }
