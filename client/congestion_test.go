@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // measureLongestBackoff returns the longest delay between the attempts of an admitted viewer whose
@@ -56,4 +57,28 @@ func TestViewerKeepsStaleServerOnlyAfterRepeatedStalls(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPublisherWithFullQueueCatchesUpOnSlowPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount, segmentDuration, responseTime = 20, 2 * time.Second, 1800 * time.Millisecond
+		acknowledgeSlowly := func(request *http.Request) (*http.Response, error) {
+			if !timing.SleepFor(request.Context(), responseTime) {
+				return nil, context.Cause(request.Context())
+			}
+			return acknowledgeUpload(request)
+		}
+		publisher, transport := startPublisher(t, acknowledgeSlowly)
+		transport.setNode("backup", acknowledgeSlowly)
+		completedAt := time.Now().Add(time.Second - DefaultMaxBacklog)
+		for index := range segmentCount {
+			if _, err := publisher.PublishSegment(t.Context(), Segment{Body: []byte("body"), CompletedAt: completedAt}); err != nil {
+				t.Fatalf("segment %d: %v", index, err)
+			}
+			completedAt = completedAt.Add(segmentDuration)
+		}
+		if actual := len(transport.requests); actual != segmentCount+1 {
+			t.Errorf("%d requests for %d segments, expected one hedge", actual, segmentCount)
+		}
+	})
 }

@@ -19,6 +19,8 @@ const (
 	// node. maxUploadHedgeDelay leaves 2 s of the 3 s failover target for the takeover and the save.
 	minUploadHedgeDelay = 400 * time.Millisecond
 	maxUploadHedgeDelay = time.Second
+	// slowUploadHedgeDelay is the limit while the owner itself answers later than maxUploadHedgeDelay.
+	slowUploadHedgeDelay = 4 * time.Second
 	// attemptTimeout ends an attempt that makes no progress, so that its node can be tried again.
 	attemptTimeout = 5 * time.Second
 	// maxConcurrentAttempts bounds the uplink bandwidth that one request can use.
@@ -38,9 +40,10 @@ type hedgedRequest struct {
 	onRetry    func(cause error)
 	hedgeDelay time.Duration
 
-	startedAt  time.Time
-	isHedged   bool         // Two attempts have been in flight at once.
-	progressAt atomic.Int64 // Latest start of an attempt or read of body, as an offset from startedAt.
+	startedAt           time.Time
+	isHedged            bool         // Two attempts have been in flight at once.
+	isFirstAttemptFinal bool         // The first attempt gave the final response.
+	progressAt          atomic.Int64 // Latest start of an attempt or read of body, as an offset from startedAt.
 }
 
 type attemptResult struct {
@@ -101,6 +104,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, e
 			return api.UploadResult{}, errors.Join(context.Cause(ctx), lastErr)
 		case result := <-results:
 			if result.err == nil || !isTransient(result.err) || isInterruption(result.err) {
+				r.isFirstAttemptFinal = result.nodeIndex == 0 && nodes[0].attemptCount == 1
 				return result.upload, result.err
 			}
 			if ctx.Err() != nil {
@@ -137,8 +141,12 @@ func (r *hedgedRequest) getProgressTime() time.Time {
 }
 
 // adaptHedgeDelay returns the hedge delay that follows an acknowledgement of r. It is twice the
-// wait for that acknowledgement, and falls by at most a sixteenth at a time.
+// wait for that acknowledgement, and falls by at most a sixteenth at a time. It exceeds
+// maxUploadHedgeDelay only for the upload after one that the first node acknowledged late.
 func (r *hedgedRequest) adaptHedgeDelay() time.Duration {
+	if wait := time.Since(r.startedAt); r.isFirstAttemptFinal && wait > maxUploadHedgeDelay {
+		return min(wait+wait/2, slowUploadHedgeDelay) // Other nodes only forward to the same slow owner.
+	}
 	if r.isHedged {
 		return maxUploadHedgeDelay
 	}

@@ -28,6 +28,8 @@ const (
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
 	urgentStallCount    = 2
 	maxTimeoutDoublings = 2
+	// On a lossy path TCP needs this long to repair an open connection, and a new one costs more.
+	maxOpenTimeoutDoublings = 4
 	// stallMemory is how long one stall is remembered. Each further stall doubles it.
 	stallMemory = 15 * time.Second
 	// recoveryTime of service ends the memory of the few stalls that one fault can cause. Forgetting
@@ -63,7 +65,7 @@ type timeoutPolicy struct {
 
 // recordStall returns the delay before the next attempt.
 func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
-	p.stallCount = min(p.countStalls(now)+1, urgentStallCount+maxTimeoutDoublings+2)
+	p.stallCount = min(p.countStalls(now)+1, urgentStallCount+maxOpenTimeoutDoublings)
 	p.stallsExpireAt = now.Add(stallMemory << min(p.stallCount-1, maxTimeoutDoublings))
 	overloadCount, hadResponse := p.countOverloadStalls(now), p.hasResponse
 	p.hasResponse = false
@@ -118,7 +120,11 @@ func (p *timeoutPolicy) isUrgent(now time.Time) bool {
 
 // getSilenceTimeout returns the longest silence that the viewer accepts at now, whatever its deadline.
 func (p *timeoutPolicy) getSilenceTimeout(now time.Time, allowance time.Duration) time.Duration {
-	timeout := (p.stallTimeout + allowance) << min(p.countOverloadStalls(now), maxTimeoutDoublings)
+	doublingLimit := maxTimeoutDoublings
+	if allowance == 0 {
+		doublingLimit = maxOpenTimeoutDoublings
+	}
+	timeout := (p.stallTimeout + allowance) << min(p.countOverloadStalls(now), doublingLimit)
 	if p.countStalls(now) > 0 { // A further resume is only worth its cost if the deadline requires it.
 		return max(timeout, p.dueAt.Add(-api.ResumeReserve).Sub(now))
 	}

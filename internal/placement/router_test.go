@@ -148,6 +148,32 @@ func TestSilentServerGetsNoViewers(t *testing.T) {
 	}
 }
 
+func TestServerWithLateReportsGetsLongerTimeoutForAWhile(t *testing.T) {
+	f := newFixture(t, 1, DefaultSettings())
+	expectTargetAfterSilence := func(expected cluster.NodeID) {
+		t.Helper()
+		f.servers[0].silent = true
+		f.advanceTime(time.Second)
+		f.checkTarget(RouteRequest{Forwarded: true}, expected)
+		f.servers[0].silent = false
+		f.advanceTime(PlanInterval)
+	}
+	expectTargetAfterSilence("")
+	expectTargetAfterSilence(f.servers[0].id)
+	f.advanceTime(5 * time.Second)
+	expectTargetAfterSilence("")
+}
+
+func TestOriginThatStoppedReportingIsTheLastSource(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.policies[0].SetStream(f.now, cluster.StreamLocation{Stream: testStream, Owner: f.servers[0].id, Backup: "far-server", Live: true})
+	f.servers[0].silent = true
+	f.advanceTime(time.Second)
+	if sources := f.policies[0].ChooseSources(f.now, f.random, testStream, f.servers[1].id); sources[0] != "far-server" {
+		t.Errorf("sources = %v, expected the backup first", sources)
+	}
+}
+
 func TestServerWithoutFreshnessProofsGetsNoNewReplica(t *testing.T) {
 	f := newFixture(t, 2, DefaultSettings())
 	policy := f.policies[0]
