@@ -82,3 +82,15 @@ func TestRegionWithCurrentReplicasIsNotIsolated(t *testing.T) {
 		t.Error("region is isolated although only the summaries have stopped")
 	}
 }
+
+func TestRestartedRegionKeepsItsViewersWhileStreamsRecover(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.addSummary("near", 3000)
+	f.servers[0].stale, f.servers[1].stale = true, true
+	f.joinViewers(1, 10)
+	f.advanceTime(3 * time.Second)
+	request := RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: f.servers[0].id}
+	f.checkTarget(request, f.servers[1].id)
+	f.advanceTime(restartGrace)
+	f.checkTarget(request, "near-server")
+}

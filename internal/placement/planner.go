@@ -23,6 +23,10 @@ const (
 	// degradedTickLimit plan intervals.
 	degradedShare     = 0.75
 	degradedTickLimit = 3
+	// For restartGrace, a new node that hears other regions blames stale replicas on a restart of the
+	// whole cluster, unless it has seen all of them current.
+	// No region is better then, and an evacuation would only unbalance them.
+	restartGrace = 10 * time.Second
 	// minDegradedReplicas keeps a few starting replicas from marking their server as degraded.
 	minDegradedReplicas = 8
 )
@@ -82,7 +86,9 @@ func (r *planningRound) measureRegion() {
 	p.addPrefetchCredits(1)
 	r.meanCapacityBps = capacityBps / max(serverCount, 1)
 	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
-	if p.degradedTickCount++; !isMostlyStale(staleCount, replicaCount) {
+	p.hasRecovered = p.hasRecovered || (replicaCount > 0 && staleCount == 0)
+	isRestarting := !p.hasRecovered && r.now < restartGrace && r.now < instant(p.offersExpireAt.Load())
+	if p.degradedTickCount++; isRestarting || !isMostlyStale(staleCount, replicaCount) {
 		p.degradedTickCount = 0
 	}
 	p.degraded.Store(p.degradedTickCount >= degradedTickLimit)

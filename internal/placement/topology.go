@@ -36,6 +36,8 @@ type regionPolicy struct {
 	servers           map[cluster.NodeID]*serverState
 	regions           map[string]*regionState
 	degradedTickCount int
+	// hasRecovered is true once every replica of the region has been current.
+	hasRecovered bool
 }
 
 // topology is what a policy derives from one roster. It is immutable.
