@@ -46,6 +46,7 @@ func (p *stockPublisher) publishSegment(ctx context.Context, index uint64, body 
 	}
 	switch result := p.retryUpload(ctx, segment, deadline); {
 	case result == nil:
+		p.uploadURLs = nil // Otherwise a full backlog leaves time to ask only the former owner.
 		return 0, errBacklogFull
 	case result.Problem == "broadcast-ended":
 		return 0, errBroadcastEnded

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -12,8 +13,12 @@ const maxOffAirTime = 30 * time.Second
 
 // validatePublishCalls checks the outcomes of one encoder's segments.
 func (v *validator) validatePublishCalls(calls []*history.Exchange) {
-	var lastSuccess, firstPending *history.Exchange
+	// firstSuccess is the call that started the current run's broadcast.
+	var firstSuccess, lastSuccess, firstPending *history.Exchange
 	for _, call := range calls {
+		if firstSuccess != nil && call.Index <= lastSuccess.Index {
+			firstSuccess = nil
+		}
 		if firstPending == nil {
 			firstPending = call
 		}
@@ -28,15 +33,12 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 		if call.Number > 0 {
 			saved := v.findSegment(call.Stream, call.Number)
 			v.checkCondition(saved != nil && saved.digest == call.Digest, "client/wrong-number", call, "number %d has other bytes", call.Number)
-			lastSuccess = call
+			firstSuccess, lastSuccess = cmp.Or(firstSuccess, call), call
 		}
 		// Only a new broadcast depends on etcd. A paced upload that its publisher must drop is a lost segment.
-		isRunning := lastSuccess != nil && lastSuccess.Index <= call.Index
+		isRunning := firstSuccess != nil && firstSuccess.FinishedAt < call.StartedAt
 		if !call.Canceled && !v.hasServerFault(call.StartedAt, call.FinishedAt) && (isRunning || !v.hasFault(call.StartedAt, call.FinishedAt)) {
 			v.checkCondition(call.Error == "", "api/upload-dropped", call, "index %d, and no server is failing", call.Index)
-		}
-		if call.Index == 0 && call.Number == 0 {
-			lastSuccess = nil
 		}
 	}
 }

@@ -194,7 +194,8 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"new broadcast without etcd": func(f *fixture) {
 			f.addCall(0, 0, 42, 57)
 			f.addUpload("publish-21", 201, 21, 80)
-			f.addCall(19, 21, 79.9, 80)
+			f.addCall(1, 21, 64, 80)
+			f.addCall(2, 0, 65, 80.1)
 			f.addFault(history.ScopeTransparent, "etcd", 41, 79)
 		},
 		"refusal in time": func(f *fixture) {
