@@ -14,6 +14,9 @@ const (
 	maxLookupAttempts = 8
 	// regionFailureAttempts is how many unanswered attempts suggest that a whole region has failed.
 	regionFailureAttempts = 2
+	// outageHedgeDelay applies once no node has answered several lookups and the deadline is lost.
+	// A directory node that is starting holds the lookups of all viewers.
+	outageHedgeDelay = 2 * time.Second
 )
 
 // lookupAttempt is the request to one directory node.
@@ -60,11 +63,15 @@ func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 	v, directoryCount := l.viewer, len(l.viewer.options.DirectoryURLs)
 	// Only the first lookup of a resume passes failed nodes without a backoff.
 	isFirstResume := v.failureCount <= 1 && v.timeouts.isUrgent(time.Now())
+	followsOutage := v.failureCount > regionFailureAttempts && !v.rotation.hasResponder && !v.timeouts.isUrgent(time.Now())
 	l.startAttempt(ctx, v.rotation.index)
 	for {
 		hasUnusedNode := len(l.attempts) < min(directoryCount, maxLookupAttempts) && ctx.Err() == nil
 		var hedgeTimeout <-chan time.Time
 		if delay, isLimited := v.timeouts.getHedgeDelay(time.Now(), len(l.attempts)); isLimited && hasUnusedNode {
+			if followsOutage {
+				delay = max(delay, outageHedgeDelay)
+			}
 			hedgeTimeout = time.After(delay)
 		}
 		select {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,29 @@ func TestRefusedViewerKeepsAskingTheOnlyLiveRegion(t *testing.T) {
 		time.AfterFunc(outage, func() { transport.setNode("d3", newRedirectingNode("b")) })
 		if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > outage+2*time.Second {
 			t.Errorf("resume took %v, expected at most 2s more than the outage of %v", elapsed, outage)
+		}
+	})
+}
+
+func TestViewerWaitsForDirectoryThatStartsAfterOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []string{"d0", "d1", "d2", "d3"}
+		viewer, transport := startViewer(t, map[string]fakeNode{"d0": newRedirectingNode("a"), "a": serveNextSegment, "b": serveNextSegment}, hosts...)
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		transport.setNode("d0", nil)
+		var heldCount atomic.Int32
+		time.AfterFunc(5*time.Second, func() {
+			for _, host := range hosts {
+				transport.setNode(host, func(request *http.Request) (*http.Response, error) {
+					heldCount.Add(1)
+					time.Sleep(1800 * time.Millisecond)
+					return newRedirectingNode("b")(request)
+				})
+			}
+		})
+		if expectDelivery(t, viewer, "b", 11); heldCount.Load() != 1 {
+			t.Errorf("starting directory nodes held %d lookups, expected 1", heldCount.Load())
 		}
 	})
 }

@@ -16,7 +16,7 @@ socket deadlines would save only a part of that, and was not built.
 **Leaving a failed region.** Trying three paused directory nodes in order costs 2.9 + 3 × 0.7 = 5.0 s
 before the join starts. The client does not know which URLs share a region, so after a failure that
 cost time it advances by 1, 2, 4 and so on: 2.9 + 2 × 0.7 = 4.3 s (virtual time,
-`TestViewerResumesAfterFault`). Hedged lookups would be faster, but need goroutines.
+`TestViewerResumesAfterFault`). Lookups have since been hedged ([viewer-deadlines.md](viewer-deadlines.md)).
 
 **Wrong guess: one short lookup timeout for everybody.** The first version used 700 ms, plus 150 ms for
 each expiry. On a machine without spare CPU (`raid`, scale 0.02), lookups took longer than that. Joiners

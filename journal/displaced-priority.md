@@ -43,6 +43,20 @@ Not built:
   still lose to new viewers of smaller streams.
 - Holding back only as much capacity as the waiting viewers need. It needs a count of distinct viewers across nodes.
 
+## Tokens that expire while their viewers are refused
+
+A token lasted 30 s from the last 200 or 204, so a longer run of refusals ended the viewer's rank: 121 cases in two runs.
+
+| Option | Result |
+|---|---|
+| A longer lifetime | Every former viewer would outrank new ones for that long, and forwards would have to last as long |
+| **A 503 has a `Link` with a renewed token** | Chosen. Only a valid token is renewed, with the same viewer ID, so nobody gains a rank. Alone it left 16 cases in 12 runs, all of clients that repeat their old token, as the contract allows |
+| **Directory nodes remember who has asked with a valid token in the last 30 s** | Added for those. It costs a lock on lookups that have a token, and does not carry over to a node that the viewer has not asked |
+
+A refusal for a slow link renews nothing. During an outage nobody refuses, so a node that has just started accepts tokens that
+expired in the 5 minutes before. The cost: a copy of a token that is kept alive by refusals outlasts the 30 s forward at its old server,
+and can then take a second slot.
+
 ## Cost
 
 New viewers wait up to 3 s after the last displaced viewer was refused. Simulated at scale 0.05, seed 1, the share of

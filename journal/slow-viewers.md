@@ -56,21 +56,8 @@ newest still fits after it.
 With 20% slow viewers, mixed bitrates and a kill (7 servers at a tenth of their capacity, seed 9), late
 deliveries went from 3 to 1 to 0; seed 3 also had 0.
 
-## What remains
+## What remained
 
-A paused client and a slow link look the same. A client that pauses for 6 to 10 s after a 2 s segment now gets
-a refusal where it used to get a gap, if the segments are near the declared bitrate. It is refused once, or for
-up to 20 s if the pause was under 8 s and followed its first segment. The unit tests of a paused client changed
-accordingly.
-
-A link that becomes slow during a body, or a first segment on an unknown link, can miss the bound. No
-server can prevent that.
-
-## Open: a slow viewer whose server pauses in mid-body
-
-With 15% slow viewers and one server paused (scale 0.004, one run), 35 segments were late, at 6.7 to 7.9 s in the three that
-were traced. All three have one shape. A 4 s body starts when its segment is 0.6 to 2 s old, the server stops before the last
-byte, and the client needs 2.9 s of silence to notice. A shorter stall timeout would not close the gap: the pause can come at any
-time before a last byte that is due up to 5.75 s after the save. Only refusing every half-rate viewer would, which was rejected.
-The lab still counts these as violations. Its emulator runs inside the paused process, so it behaves like a paused host; a real
-kernel would keep sending the socket buffer of a stopped process.
+A paused client and a slow link looked the same, a link that became slow during a body missed the bound, and a slow viewer was
+late when its server paused: 35 segments in one run with 15% slow viewers. This entry called the last two unfixable.
+[viewer-deadlines.md](viewer-deadlines.md) fixes them, and replaces the refusal of a paused client in the table above.

@@ -264,3 +264,16 @@ func TestUnmeasuredResumeGetsNo204BeforeAnOldSegment(t *testing.T) {
 		f.expectSegment(link, 2, "")
 	})
 }
+
+func TestSlowSampleOutlastsAnIdleBroadcast(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(4 * time.Second)
+		for startedAt := time.Now(); time.Since(startedAt) < 2*estimateLifetime; {
+			link = f.expectStatus(link, http.StatusNoContent).next
+		}
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(3 * time.Second) // A transfer of 4 s would now end at age 7 s.
+		f.expectStatus(link, http.StatusNoContent)
+	})
+}

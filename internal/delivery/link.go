@@ -132,46 +132,49 @@ func (e *linkEstimate) isAdequate(sample *segment.Segment) bool {
 	return e.predictTransferTime(len(sample.Body)) <= min(sample.Duration, maxAdequateTransferTime)+adequateTolerance
 }
 
-// updateEstimate completes the slot's estimate from the request of a viewer whose number is after.
-func (s *Session) updateEstimate(after uint64) {
-	if s.applyTransferReport(after) || s.sampleExpiredSlot() {
-		s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
-	}
-}
-
-// applyTransferReport reports whether it has changed s.link. The client's measurement includes the
-// server's waits between chunks, and the server's the client's pause, so the shorter is better.
-func (s *Session) applyTransferReport(after uint64) bool {
+// applyTransferReport handles the report of a viewer whose number is after. The client's measurement
+// includes the server's waits between chunks, and the server's the client's pause, so the shorter
+// is better.
+func (s *Session) applyTransferReport(after uint64) {
 	report := s.hints.Transfer
 	if report.Size == 0 {
-		return false
+		return
 	}
 	transferTime := report.Time + defaultTransferTime // The report excludes a round trip.
 	if isMeasured := s.hasSlot && s.link.transferTime != 0 && after >= s.highestNumber; isMeasured {
 		if s.link.sampleSize != report.Size || s.link.transferTime < min(transferTime, slowTransferTime) {
-			return false
+			return
 		}
 		transferTime = min(transferTime, s.link.transferTime)
 	}
 	s.link = newLinkEstimate(s.receivedAt, transferTime, report.Size)
-	return true
+	s.storeEstimate()
 }
 
-// sampleExpiredSlot takes a sample from the token's age, if the slot may have expired during a
-// very slow transfer. It reports whether it has.
-func (s *Session) sampleExpiredSlot() bool {
+// sampleExpiredSlot takes a sample from the token's age, if the slot may have expired during the
+// very slow transfer of a segment like newest.
+func (s *Session) sampleExpiredSlot(newest *segment.Segment) {
 	claims := s.viewer.claims
 	issuedAt := claims.ExpiresAt.Add(-token.Lifetime)
-	if s.hasSlot || s.hints.FollowsDeadlines() || claims.Server != s.service.options.Self.ID || s.receivedAt.Sub(issuedAt) < slotIdleTimeout {
-		return false
-	}
-	newest := getNewest(s.audience.replica.GetSnapshot())
-	if newest == nil {
-		return false
+	isOwnToken := claims.Server == s.service.options.Self.ID && issuedAt.After(s.service.startedAt.Add(-time.Second))
+	if s.hasSlot || !isOwnToken || s.hints.FollowsDeadlines() || newest == nil || s.receivedAt.Sub(issuedAt) < slotIdleTimeout {
+		return
 	}
 	s.link.startTransfer(issuedAt, len(newest.Body))
 	s.link.observeRequest(s.receivedAt, s.audience.getDeclaredBitrate())
-	return true
+	s.storeEstimate()
+}
+
+// renewEstimate keeps a slow sample from expiring while its viewer is served but gets no segment.
+func (s *Session) renewEstimate() {
+	if s.link.isSlow {
+		s.link.sampledAt = time.Now()
+		s.storeEstimate()
+	}
+}
+
+func (s *Session) storeEstimate() {
+	s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
 }
 
 func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {

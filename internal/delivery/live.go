@@ -115,7 +115,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		return err
 	}
 	defer session.Close()
-	session.updateEstimate(query.after)
+	session.applyTransferReport(query.after)
 	next, transfer, err := session.waitForNext(request.Context(), query.after)
 	if err != nil {
 		return err
@@ -130,6 +130,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
 	if next == nil {
 		header[api.HeaderServer] = []string{string(s.options.Self.ID)}
+		session.renewEstimate()
 		session.setDeadlineHeader(header, query.after, api.Deadline{})
 		writer.WriteHeader(http.StatusNoContent)
 		return nil

@@ -36,10 +36,13 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 	var isLinkBusy bool
 	holdUntil := s.limitWait(holdTime)
 	initialNewest := getNewest(s.audience.replica.GetSnapshot())
-	for {
+	for isFirstRound := true; ; isFirstRound = false {
 		snapshot, proofExpiresAt, err := s.waitForProof(ctx, isJoin)
 		if err != nil {
 			return nil, egress.Transfer{}, err
+		}
+		if isFirstRound {
+			s.sampleExpiredSlot(getNewest(snapshot)) // The replica may have ended with the slot.
 		}
 		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
 			after: after, queueTime: queueTime, holdUntil: holdUntil, hints: s.hints,
