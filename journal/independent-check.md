@@ -11,7 +11,7 @@ documentation, never the source. [docs/verification.md](../docs/verification.md)
 
 | Choice | Alternative | Why |
 |---|---|---|
-| Its own viewer and publisher, from the documented rules | The `client` package | A bug in the client could hide a bug in the server, and the documentation gets tested too. The cost: the real client is not covered |
+| Its own viewer and publisher, from the documented rules | The `client` package | A bug in the client could hide a bug in the server, and the documentation gets tested too. The cost: the real client was not covered, until the [second check](#the-second-check) |
 | One process and one monotonic clock for all clients | Several load hosts | No tolerance for clock error. It limits the load to about 550 viewers |
 | Real bytes, on servers of 20 Mbit/s | Synthetic segments | A full cluster costs one core, so nine seeds run side by side. Some findings are specific to small links (7) |
 | A fault excuses only what its scope permits | Any fault excuses all skips and drops, as in the lab | A drain or an outage of etcd or directories must go unnoticed, and a viewer of a healthy server is never refused for capacity |
@@ -56,8 +56,8 @@ Finding 4 changed the definition of an adequate link, and the check with it.
 promises as exceptions and dropped from the verdict: skips after a stream's own backlog (1,384 in 240 s
 with 12 s stalls), a slow viewer that is late after a crash, and the loss of rank when a token expires.
 A review rejected the first two, because a fault check may only be replaced by one as strict, and the
-same holds for the third. All three are violations again, under their own names, and
-[docs/promises.md](../docs/promises.md#known-violations) lists them.
+same holds for the third. All three became violations again, under their own names, until
+the product was fixed.
 
 ## Checked once, with temporary changes
 
@@ -68,7 +68,7 @@ same holds for the third. All three are violations again, under their own names,
 | Private streams refuse upper-case and escaped names, another stream's signature, and a channel switch or HLS session from a public stream | Holds |
 | Keys, the admin token and signatures stay out of the logs | Holds |
 
-## The final check, on 802aff9
+## The first release, checked on 802aff9
 
 Measured. Each cluster had nine servers of 20 Mbit/s and up to 550 viewers.
 
@@ -103,10 +103,73 @@ run's faults early and left it short of a node. Those runs shared virtual machin
 port range probably includes the ports that `bitlark dev` picks, but the logs were not kept, so this is
 a guess. Four more runs of 150 s on the usual machine, with the same binary and the scenarios that had
 failed, restarted every node in 14 faults. They had 7 late responses on slow links, and one skip on a
-link of 1.2 times the bitrate.
+link of 1.2 times the bitrate. The guess was later confirmed (`EADDRINUSE`), and the failure has not recurred.
 
 ## Review of the number-jump change
 
 bada055 was reviewed separately from its author and accepted. It excuses a gap only if no client saw any number inside it and an
 outage lies between the two saves, so no segment was skipped. Planted tests cover a jump without an outage, and a jump over a
 saved number.
+
+## The second check
+
+The first check ended with nine known violations. While they were being fixed, the checker was audited and extended, again by a
+model that read only the promises, the user documentation and `go doc ./client`.
+
+### What the audit found missing
+
+| Promise | Gap | Added |
+|---|---|---|
+| "Our client resumes within 6 s" | That client never ran | Half of the viewers and broadcasters use it, over the recording transport. `client/*` compares what it returns with what was sent |
+| "Silence from a running server is a violation" | Only a 204 was timed | `api/headers-late`, `hls/late` |
+| A backlog of 15 s and 125% of the bitrate are allowed | Only a 429 was checked. Pacing could turn a viewer's skip into a dropped upload unseen | `api/upload-dropped` |
+| A publisher survives the loss of both holders | No scenario kept them away for more than 25 s | `lose-holders`, `api/publisher-stuck`, `api/false-interruption` |
+| Deadline headers, token renewal, 201 for a first upload, the end after 90 s | New, or never checked | One check each, and a contract probe |
+| A slow link | It was a slow reader behind a full-size receive buffer, which the server's kernel sees as fast | Half of the limited links have a 4 KiB buffer. The other half stay, because a buffering proxy looks like that |
+| A rolling restart or upgrade | No scenario | `rolling-restart` |
+
+The two new scenarios change the order that a seed draws, so seeds are not comparable with the first check's.
+
+### Findings
+
+Measured in two rounds, on cbb5f45 (1.86 million exchanges) and d00c205 (1.57 million), and in shorter runs between them. Each round had
+one run on separate machines and 10 or 12 on one.
+
+| # | Finding | Evidence | Outcome |
+|---|---|---|---|
+| 13 | Pacing moved the skips to the publisher. One viewer on a link of 1.2 times the bitrate held a legal 121% stream to 100% | 15 s behind after 146 s; then 139 of 1,129 segments missed the backlog limit, with no fault | Fixed: 0. Repeated stalls on full servers remain, see below |
+| 14 | The server took a slow reader behind a buffer for a paused client, a regression of this round | 9 to 26 late responses in every run, stock viewers only | Fixed: it refuses once |
+| 15 | Only a server that had itself refused a displaced viewer held room for one | 18 outranked after one kill, 11 after the power loss of all hosts | Fixed |
+| 16 | Token renewal needs the `Link` of a 503, which a stock viewer ignores | 16 outranked | Fixed |
+| 17 | After two regions lost power, the survivor redirected to dead nodes, and the Go client backed off between dead directory nodes | 37 late responses, up to 12.5 s | Fixed |
+| 18 | A paused backup dated a segment by its arrival, so `Bitlark-Deadline` was too late | By up to 4.6 s, in 18 responses | Fixed |
+| 19 | A stock viewer's transfer sample expired during refusals, an idle stream or one long transfer | Up to 13 s late, on real slow links | Fixed |
+| 20 | During a rolling upgrade a retry got 201, because two absent request IDs compared equal | 1 of 68 retries; the number was right | Fixed |
+| 21 | A viewer on a link of 1.2 times the bitrate never caught up after a restart | One skip, 15 s later | Fixed |
+
+### Changed checks
+
+No limit changed. The first two changes were reviewed by a non-author and accepted; both cases are still counted.
+
+| Report | Argument | Change |
+|---|---|---|
+| A stock viewer is late after its server crashes or pauses | Promise 4 gives that clause to the Go client. This viewer chooses to wait 2.9 s, which its lag on a slow link cannot afford | `target/stock-resume-late`, from the failed request to the next complete response. Go viewers, and all viewers of a cut-off server, stay under `freshness/*`; both have planted tests |
+| A skip on a link of 1.2 times the declared bitrate, of a stream that averages 1.215 times | The link does not carry the stream, so it is not adequate | `target/over-rate-skipped`, only below the real mean rate |
+| `api/publisher-stuck` while segments were being saved | The new check counted from the encoder's time of a backlogged segment, and ignored saves that the publisher had given up | It measures the time without a save |
+| `api/publisher-stuck` at 30.0 and 30.2 s, under a pause of both holders for 30 s | With a full backlog, the stock publisher had time to ask only the paused owner. No running node got a request | It forgets `upload_urls` after a dropped segment |
+| `api/upload-dropped` during an etcd outage | The new check took a broadcast that began after the outage for a running one. New broadcasts wait for etcd | It counts from the broadcast's first acknowledgement |
+| `api/headers-late` at a destroyed host | The fault list said that the fault had ended | `is_permanent`, which excuses only that host's silence |
+
+The Go publisher sends rejected bytes again under another index or broadcast, so a content is now attributed to its acknowledged upload
+and not to its first. The same bytes under two numbers still fail `one-content/retry-renumbered`.
+
+**A wrong guess.** Four `blackbox local` runs on a 4-core machine (85% busy, timers up to 0.6 s late) missed the 2.5 s header time up to 61
+times in a run. Five runs on eight cores still had stalls of up to 0.3 s and a few such misses.
+
+### The first release's data and clients
+
+| Claim | Result |
+|---|---|
+| `bitlark dev --data-dir` of c0ff395 opens in the new version | Holds after SIGTERM and after SIGKILL: 300 of 300 segments fetched, and 300 of 300 retries got their numbers. The keys work |
+| A rolling upgrade from c0ff395 under load | Holds, apart from finding 20. Until the last node is upgraded, the old version's violations remain possible |
+| The `client` package of c0ff395 against new servers | It publishes and watches through drains, kills, pauses, the loss of both holders and restarts. Its only failed check was 6 late responses on slow links, before the fix of finding 14 |
