@@ -34,7 +34,8 @@ Host 0 went from 50,000 to 132,000 packets a second, and dropped 4,952. Four thi
 | Push a list of foreign servers to each server, which then needs no call | Rejected. It would be a second router |
 | **Batch the calls** | Chosen. Four messages are in flight, and none waits for more requests, so a single call is as fast as before |
 | **Spend the last summaries** | Chosen. Only the region's own three nodes spend them and no newer one resets the count, so the estimate is better than that of six neighbors |
-| **Three regions, by hash** | Chosen. A small stream stays together and needs one replica. Its viewers may get a longer round trip than the nearest region has |
+| Three regions in equal shares | Built first, and replaced: see below |
+| **The nearest regions with five times the servers, by server count and hash** | Chosen. A small stream stays together and needs one replica. Its viewers may get a longer round trip than the nearest region has |
 
 A viewer is never sent to another server of the isolated region while another region has capacity. That was true before.
 
@@ -56,8 +57,36 @@ The changes were made together, and were not measured apart on these hosts. By c
 longer, a viewer opens one connection instead of two, and three regions share them. The skips fell because
 a viewer that leaves earlier still finds its next segment in time. [scale-runs.md](scale-runs.md) has the later, larger runs.
 
+### A small neighbor
+
+Equal thirds failed at scale 0.1 on 44 hosts. One of the three neighbors had 8 servers against 19 and 16, so each of them gained
+twice as many viewers. The tunnel of one of its hosts, which also had a core stolen, reached 100%. That host's own viewers
+then timed out and hedged their lookups, which kept it saturated for 15 s.
+
+| Scale 0.1, 44 hosts, seed 3 | Equal thirds | By server count |
+|---|---|---|
+| Violations | 308 | 0 |
+| Packets a second of the busiest host | 134,650 | 91,779 |
+| Retransmits; dropped packets | 333,943; 4,504 | 4,517; 0 |
+| Background join p99 during the cut | 3,379 ms | 525 ms |
+
+The first is the whole scale workload and the second only its cut, at the same audience, on other machines.
+
+### At the density of full scale
+
+The workload of the first table ran on 10 hosts, with 12,000 viewers each. Both versions ran on the same machines, with equal thirds.
+
+| | Before | After |
+|---|---|---|
+| Violations | 1,886 | 1, a timeout in the warm-up |
+| Timeouts of viewers | 67,625 | 30 |
+| Retransmits; dropped packets | 470,119; 232,078 | 1,843; 273 |
+
+Before, the hosts of the nearest region dropped packets from 5 s after the cut, with 7.3 of 8 cores busy at most, and for 15 s.
+So the tunnel gave way first, under a burst that the product had concentrated.
+
 ## What it costs
 
-A partition of 2.75 to 4.5 s now moves some viewers that would have stayed. A region that survives all others takes itself for
+Evacuated viewers stay in the other regions until they leave, some of them further away than the nearest. A partition of 2.75 to 4.5 s now moves some viewers that would have stayed. A region that survives all others takes itself for
 isolated and sends viewers to dead servers, as it sent them to dead directory nodes before. A viewer's last attempt is therefore
 always routed in the region that answers it ([client-failover.md](client-failover.md)).
