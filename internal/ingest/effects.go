@@ -68,7 +68,7 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 		defer s.storedSends.Release(1)
 		if fetched := message.GetFetched(); fetched != nil {
 			if s.options.Egress.AcquireGrant(s.lifetime, egress.ClassRepair, int(fetched.Segment.Size), time.Now().Add(repairGrantTimeout)) != nil {
-				fetched.Segment = nil // The requester tries another source, or this one later.
+				fetched.Segment, fetched.Busy = nil, true
 				s.sendMessage(to, message, nil)
 				return
 			}

@@ -1326,8 +1326,10 @@ type Fetched struct {
 	Segment        *Segment `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	AgeNanos       int64    `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	RemainingNanos int64    `protobuf:"varint,4,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if the sender has the entry, but its link had no time for it. Segment is then unset.
+	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetched) Reset() {
@@ -1386,6 +1388,13 @@ func (x *Fetched) GetRemainingNanos() int64 {
 		return x.RemainingNanos
 	}
 	return 0
+}
+
+func (x *Fetched) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 var File_internal_ingest_ingestpb_messages_proto protoreflect.FileDescriptor
@@ -1491,12 +1500,13 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"needed_bps\x18\n" +
-	" \x01(\x03R\tneededBps\"\x9a\x01\n" +
+	" \x01(\x03R\tneededBps\"\xae\x01\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12'\n" +
-	"\x0fremaining_nanos\x18\x04 \x01(\x03R\x0eremainingNanos*o\n" +
+	"\x0fremaining_nanos\x18\x04 \x01(\x03R\x0eremainingNanos\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy*o\n" +
 	"\n" +
 	"EpochState\x12\x17\n" +
 	"\x13EPOCH_STATE_UNKNOWN\x10\x00\x12\x14\n" +

@@ -57,7 +57,7 @@ func (s *stream) getRepairSource() cluster.NodeID {
 func (s *stream) advanceRepair() {
 	n, r := s.node, &s.repair
 	for len(r.fetches) > 0 && n.isFetchOverdue(r.fetches[0]) {
-		s.finishFetch(0, false)
+		s.failFetch(0)
 	}
 	if s.role == roleNone {
 		r.queue = nil
@@ -68,7 +68,8 @@ func (s *stream) advanceRepair() {
 		r.startedAt = n.now
 		slices.Reverse(r.queue)
 	}
-	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && n.fetchCount < maxFetchesPerNode &&
+	// Every stream may have one fetch, because a source reserves bandwidth only while it gets requests.
+	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && (n.fetchCount < maxFetchesPerNode || len(r.fetches) == 0) &&
 		!n.now.Before(r.pausedUntil) && n.canHold() {
 		key := r.queue[0]
 		r.queue = r.queue[1:]
@@ -94,15 +95,15 @@ func (r *repair) findFetch(number uint64) int {
 	return slices.IndexFunc(r.fetches, func(f fetch) bool { return f.key.number == number })
 }
 
-func (s *stream) finishFetch(index int, succeeded bool) {
-	r := &s.repair
-	finished := r.fetches[index]
-	r.fetches = slices.Delete(r.fetches, index, index+1)
+func (s *stream) removeFetch(index int) fetch {
+	removed := s.repair.fetches[index]
+	s.repair.fetches = slices.Delete(s.repair.fetches, index, index+1)
 	s.node.fetchCount--
-	if succeeded {
-		r.failureCount = 0
-		return
-	}
+	return removed
+}
+
+func (s *stream) failFetch(index int) {
+	r, finished := &s.repair, s.removeFetch(index)
 	r.queue = append(r.queue, finished.key)
 	if finished.source == s.getRepairSource() {
 		r.sourceIndex++
@@ -141,12 +142,17 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 	requested := s.repair.fetches[index]
 	fetched := newEntry(s.node.now, ingestpb.DecodeSegment(answer.Segment), true)
 	if fetched.getKey() != requested.key {
-		if from == requested.source {
-			s.finishFetch(index, false)
+		switch {
+		case from != requested.source:
+		case answer.Busy: // Another source may be the lost server, and this one would release its reservation.
+			s.repair.queue, s.repair.pausedUntil = append(s.repair.queue, s.removeFetch(index).key), s.node.now.Add(TickInterval)
+		default:
+			s.failFetch(index)
 		}
 		return
 	}
-	s.finishFetch(index, true)
+	s.removeFetch(index)
+	s.repair.failureCount = 0
 	fetched.savedAt = requested.startedAt.Add(-time.Duration(answer.AgeNanos))
 	fetched.expiresAt = s.node.now.Add(time.Duration(answer.RemainingNanos))
 	s.storeEntry(fetched, body)

@@ -41,7 +41,7 @@ type server struct {
 	lastContact time.Time
 
 	pausedUntil, diskFailsUntil, diskHangsUntil, metadataCutUntil time.Time
-	sendCutUntil, receiveCutUntil                                 time.Time
+	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
 	draining                                                      bool
 }
 
@@ -153,7 +153,10 @@ func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 
 func (s *server) SendStored(to cluster.NodeID, message *ingestpb.Message, key segmentlog.Key) {
 	s.scheduleCall(s.sim.drawDuration(10*time.Millisecond), func(node *ownership.Node) {
-		if stored, found := s.disk[key]; found {
+		if fetched := message.GetFetched(); fetched != nil && s.sim.now.Before(s.linkBusyUntil) {
+			fetched.Segment, fetched.Busy = nil, true
+			s.SendMessage(to, message, nil)
+		} else if stored, found := s.disk[key]; found {
 			s.SendMessage(to, message, stored.Body)
 		} else {
 			node.HandleDamage(s.sim.now, key)
