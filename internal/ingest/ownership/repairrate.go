@@ -6,7 +6,7 @@ const (
 	// repairTargetTime leaves the rest of the promised 60 s for a takeover and for retries.
 	repairTargetTime = 48 * time.Second
 	// minRepairTimeLeft bounds the rate of a repair that is late.
-	minRepairTimeLeft = 5 * time.Second
+	minRepairTimeLeft = time.Second
 	// repairRateLifetime covers the pauses of a requester, and the time until its first Fetch.
 	repairRateLifetime = 5 * time.Second
 )
@@ -43,7 +43,7 @@ func (n *Node) updateRepairRates() {
 		p.repairRates.neededBps = 0
 	}
 	for _, s := range n.streams {
-		if missingCount := len(s.repair.queue); missingCount > 0 {
+		if missingCount := len(s.repair.queue) + len(s.repair.fetches); missingCount > 0 {
 			timeLeft := max(repairTargetTime-n.now.Sub(s.repair.startedAt), minRepairTimeLeft)
 			n.openPeer(s.getRepairSource()).repairRates.neededBps += s.computeRepairBps(missingCount, timeLeft)
 		}
