@@ -31,12 +31,12 @@ Details that matter:
 ## Results
 
 Measured with the lab on 6 or 7 cores: 14 to 18 servers at a tenth of their capacity in three regions, 3,000 to 4,400 viewers, 20 to
-25% of them at half the bitrate. One run for each cell.
+25% of them at half the bitrate. One run for each figure.
 
 | Workload | Late segments before | After |
 |---|---|---|
 | Three pauses and a kill, 75 s | 45 | 0 |
-| One region paused, then two of three, 85 s | 147 | 0 |
+| One region paused, then two of three, 85 s | 147 | 0 and 1 (22 ms, listed below) |
 | `--random-faults 6s`, seed 7, 200 s | 27 | 0 |
 | The same, seeds 8, 9 and 10 | not run | 0 (seed 9 first had 2, listed below) |
 | `faults.yaml`; `pause-10s.yaml`; `kill.yaml`; `overload-slow-viewers.yaml` | not run | 0 |
@@ -58,6 +58,7 @@ Slow viewers pay with more refusals during faults: 172 and 262 in the first row.
 | A stock viewer was 11 s late after a refusal | The half-rate guess made it wait, a 204 made it served, and the next request did not guess | A guess never leads to a 204 |
 | Slow stock viewers were late after an idle broadcast, or after a transfer of over 10 s | The sample expired during 204s; the replica had ended with the slot, so no segment size was known | A 204 renews the sample; the size is read once the replica is current |
 | A slow viewer got a segment 6.17 s late after a partition | The backup dated a delayed append by its arrival, so `SavedAt` was too late | Fixed in ingest |
+| Two of three regions paused: one fast viewer 22 ms late | It resumed at age 4.85 s, and slow start to a distant region took 1.2 s | A resume needs 0.9 s to spare, or gets a marker. Shown by a unit test only |
 | 233,000 refused connections in a 5 s outage, against 65,000 | Every lookup tried eight nodes | Only the first lookup of a resume does |
 
 ## Lookups

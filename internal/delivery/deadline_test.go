@@ -277,3 +277,14 @@ func TestSlowSampleOutlastsAnIdleBroadcast(t *testing.T) {
 		f.expectStatus(link, http.StatusNoContent)
 	})
 }
+
+func TestLateResumeGetsMarkerInsteadOfSlowStart(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(100 * time.Millisecond)
+		link = f.expectStatus(link, http.StatusNoContent).next
+		f.startBroadcast()
+		time.Sleep(segmentDuration + 4900*time.Millisecond)
+		f.expectSegment(replaceServer(link, "b"), 4, "2-3")
+	})
+}

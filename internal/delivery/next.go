@@ -21,6 +21,8 @@ const (
 	// busyQueueTime is how long a live delivery may wait on a link without spare time.
 	// It also keeps the lag of a viewer near 3 s, which leaves time to resume after a crash.
 	busyQueueTime = 2600 * time.Millisecond
+	// slowStartTime is what a new connection to a distant region adds to a first body.
+	slowStartTime = 900 * time.Millisecond
 	// maxBlindResumeAge is the oldest segment that is sent to a viewer that lost its server before
 	// its link was measured. A 2 s segment of this age is in time even at half the bitrate.
 	maxBlindResumeAge = 1500 * time.Millisecond
@@ -33,6 +35,9 @@ const (
 func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segment, egress.Transfer, error) {
 	isJoin := after == 0 || s.request.Token == ""
 	var queueTime time.Duration
+	if !s.hasSlot {
+		queueTime = slowStartTime
+	}
 	var isLinkBusy bool
 	holdUntil := s.limitWait(holdTime)
 	initialNewest := getNewest(s.audience.replica.GetSnapshot())
