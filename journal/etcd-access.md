@@ -73,6 +73,18 @@ Three changes were measured together: an election timeout of 500 ms, a hedge aft
 demand a leader. Such a request failed at once during an election, and was repeated only by the next hedge or after a backoff of 250 to
 500 ms. Now the member holds it, and it is repeated once, when the leader changes.
 
+What remains is split votes, in about 30% of elections. A simulation of etcd's raft library with the lab's round trips, 1,000 elections for
+each cell, gives the median time to the first commit, and the share above 3 s:
+
+| Election timeout | 3 members | 3, leader still sends | 5 members | 5, leader still sends |
+|---|---|---|---|---|
+| 1,000 ms | 1.6 s, 8% | 3.1 s, 58% | 1.5 s, 2.3% | 2.9 s, 44% |
+| **500 ms** | 1.0 s, 2.1% | 1.8 s, 6.5% | 1.0 s, 0.2% | 1.7 s, 1.7% |
+| 300 ms | 0.8 s, 1.4% | 1.3 s, 2.0% | 0.7 s, 0% | 1.2 s, 0.4% |
+
+Below 500 ms one lost packet could start an election. So stale refusals outside a cut region are rarer but remain possible: the second run above
+had some in 3 of its 12 cuts, and so did one cut of nine separate hosts, whose takeovers took 4.5 s.
+
 The shorter timeout costs an election whenever the leader stalls for 0.5 to 1 s, on a slow `fsync` for example. That delays new
 broadcasts and takeovers by about a second, and nothing else. PreVote and CheckQuorum were already on.
 

@@ -124,6 +124,29 @@ repairs outlasted the run with both seeds. The resume times also include changes
 A resume can still exceed 4 s. The next upload may start 2 s after the pause, and then needs the hedge, the cold upload and the append. A
 fallback in the publisher's region that forwards over a warm connection would save about 0.7 s more; it was not built.
 
+## Repair after the loss of a region
+
+The lab's repair time counts every server. Those in a cut region cannot learn of the takeover and report their windows until the cut
+ends, so the figure is never shorter than the cut. That explains much of the earlier 26 to 90 s. The times below are from the survivors'
+`bitlark_ingest_unrepaired_segments`, sampled each second. The load is `partition-region.yaml` at scale 0.02 with a tenth of the capacity,
+streams and viewers and no raid. The largest region, 11 of 24 servers, is cut once the windows are full, and displaced viewers fill the rest.
+One run each, on cores that were 80% busy:
+
+| Build | Two copies again |
+|---|---|
+| Reserved repair rate | 70 s |
+| A refused grant keeps the source, and every stream may have one fetch in flight | 61 s |
+| The rate also counts fetches in flight, and aims at 1 s instead of 5 s once it is late | 59 s |
+
+A source reserves bandwidth only while requests arrive, and what it releases goes to viewers, who keep it. A refusal used to send the requester
+to the lost former holder, and four streams took all 64 fetches of a node, so the sources of the others heard nothing. The remaining margin is one second.
+
+## A late append
+
+The independent check found deadlines that were overstated by up to 4.6 s. A backup dated an append by its arrival, also after a pause in which
+a takeover had exposed that segment. It now uses the last confirmation of the epoch if that is more than 1 s old. Always using it would make every
+segment look up to 0.8 s older than it is.
+
 ## 201 for a request that a node repeats
 
 On separate machines, four first uploads got 200 and one got 503. Read from the code and reproduced in unit tests: a directory node abandoned a
