@@ -40,7 +40,7 @@ Ingest accepts a sustained 125% of the declared bitrate, and admission reserved 
 stream at 121% on a full fleet: other streams skipped 21 segments in 120 s. Reserving 125% for everyone would waste a
 fifth of the fleet. A slot now reserves the measured rate when that is higher. With the same seed, skips fell to 2, both on
 the offending stream, and window fetches that failed for 15 s from 57 to 1. If the rate rises only after every
-server is full, nobody can move, and the link is overcommitted until viewers leave.
+server is full, nobody can move, and the server [slows the broadcaster](save-backpressure.md) instead.
 
 ## Cost
 

@@ -57,6 +57,24 @@ A refusal for a slow link renews nothing. During an outage nobody refuses, so a 
 expired in the 5 minutes before. The cost: a copy of a token that is kept alive by refusals outlasts the 30 s forward at its old server,
 and can then take a second slot.
 
+## Acting before the first refusal
+
+All rules above start when a displaced viewer is refused. A later check found 18 viewers outranked after one kill, and 11 after a power loss. In
+each trace the new viewer had been admitted within 0.6 s of the first refusal, by a server that had refused nobody. A flag in the summaries
+between regions would take about as long. Two local rules act earlier:
+
+- A server that has just admitted several displaced viewers expects three times as many to follow, and lowers its limit for new viewers by that. One
+  viewer alone does not count, and each departure is subtracted, so a token that moves back and forth blocks nobody.
+- A server above 95% holds any capacity that appears for 3 s. Directory nodes send no viewer to a full server, so it would never see a refusal.
+
+Three runs of 200 s with kills and restarts then had no outranked viewer in 171 streaks. The rules were not measured separately.
+
+## Four full servers in a row
+
+The simulated `faults.yaml` refused 5 displaced viewers with half of the fleet free. All came from the region that is cut off. Its viewers filled a
+neighbor's last free servers faster than those reported, so a viewer could use up its redirects in 225 ms. Spreading the evacuation over 1.75 s left one.
+A spilled viewer that meets a full server now continues with the next farther region, which left none.
+
 ## Cost
 
 New viewers wait up to 3 s after the last displaced viewer was refused. Simulated at scale 0.05, seed 1, the share of

@@ -44,7 +44,7 @@ fleet: 7 segments for each viewer all had earlier deadlines than other streams' 
 those streams heard nothing for 2.9 s and left. Earliest deadline first is only safe for traffic within its
 reservation. A viewer that is ahead of its reserved bitrate now waits for spare link time, and skips with a
 marker if there is none. The same seed then had no dropped viewer in 80 s. The bursting stream skipped 389
-times, which a full link forces.
+times, which a full link forces. [Spacing the saves](save-backpressure.md) later removed those skips.
 
 **Silence after the headers.** Headers leave early so that a client can tell a busy server from a dead one,
 but the body could then wait longer than the client does. Moving the deadline forward at the flush would make

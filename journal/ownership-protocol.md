@@ -77,7 +77,7 @@ copies took 26 to 90 s after such a cut, so the 60 s are missed there.
 
 Window fetches then starved in the same way: with both holders at 85 to 95% of their links, fetches got 503 for 15 s. They now have
 3% of the link, which starts at once. The first choice, 1%, was one 100 kB segment in 4 s on a 20 Mbit/s server, and
-fetches still failed there.
+fetches still failed there. Both fixed shares were later replaced by [reservations that follow demand](background-bandwidth.md).
 
 ## Takeover storms
 

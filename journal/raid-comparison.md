@@ -84,7 +84,7 @@ Simulated at full scale, `d947427` against `e36a481`, in ms. The changes were no
 | full-fleet-switch | 377 (317-397) | 319 (319-352) | 481, 462 | |
 | uneven-fleet | 816 (816-816) | 816 | 671, 670 | |
 
-The simulated `faults` dropped 5 viewers, where it had dropped none. That has not been traced.
+The simulated `faults` dropped 5 viewers, where it had dropped none. [The cause](displaced-priority.md#four-full-servers-in-a-row) was the limit on redirects.
 
 The real runs were not repeated on the six VMs, so each pair below differs in hardware as well as in commit.
 
