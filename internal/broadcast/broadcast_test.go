@@ -67,11 +67,12 @@ func TestFileIsPublishedInRealTime(t *testing.T) {
 
 func TestOutageDropsOnlySegmentsOlderThanTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// Segments complete at even seconds; those of seconds 2 to 24 expire before second 39.5.
+		// Segments complete at even seconds; those of seconds 2 to 22 expire before second 39.5.
+		// The upload of second 24 starts in time, and its attempt outlasts the outage.
 		now := time.Now()
 		savedAt, droppedCount := publishFile(t, &outageTransport{outageStart: now.Add(time.Second), outageEnd: now.Add(39500 * time.Millisecond)}, 33)
-		if last := savedAt[len(savedAt)-1]; droppedCount != 12 || last != time.Minute {
-			t.Errorf("%d dropped and the last saved at %v, expected 12 and 1m", droppedCount, last)
+		if last := savedAt[len(savedAt)-1]; droppedCount != 11 || last != time.Minute {
+			t.Errorf("%d dropped and the last saved at %v, expected 11 and 1m", droppedCount, last)
 		}
 	})
 }

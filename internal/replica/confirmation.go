@@ -69,6 +69,9 @@ func (r *Replica) handleDeliveryQuery(from cluster.NodeID, number uint64) {
 	}
 	r.hub.startTask(deliveryTimeout, func(ctx context.Context) {
 		r.hub.waitForSubtree(ctx, r.stream, number)
+		if ctx.Err() != nil {
+			return // A shutdown or a timeout confirms nothing.
+		}
 		r.hub.getLink(from).sendControl(&replicapb.Control{
 			Stream: r.stream, Kind: &replicapb.Control_DeliveredNumber{DeliveredNumber: number}}, true)
 	})
