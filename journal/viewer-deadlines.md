@@ -84,6 +84,9 @@ the link. Sending the gap cost 15 and 17 late responses in two runs of 150 s, ag
 application, segments of 100 and 200 kB). So the server refuses once in this case only: a first sample, a rate of at least a fifth of
 the declared one, and a body under four receive windows. Any other single pause gets its gap.
 
+Two stock viewers in four runs still got a second 100 kB segment after a first one of over 6 s. By elimination, their connections had
+advertised under 25 kB, which the rule took for a small buffer. A window now counts as at least 64 KiB. The case was not reproduced.
+
 Rejected: redirecting such a viewer to the same server. It would satisfy both predicates, because a redirect restarts the 6 s, but
 the viewer would get the same bytes at the same time.
 

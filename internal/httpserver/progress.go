@@ -13,6 +13,9 @@ const (
 	progressInterval = 200 * time.Millisecond
 	// maxBufferedWindows bounds what a slow peer takes early, in multiples of its advertised window.
 	maxBufferedWindows = 4
+	// initialWindowBytes is Linux's window for an empty default buffer. A smaller one may be outdated,
+	// because a peer that has drained its buffer need not say so.
+	initialWindowBytes = 64 << 10
 )
 
 // sendProgress is the kernel's view of the sending side of a connection.
@@ -22,6 +25,11 @@ type sendProgress struct {
 	windowBytes int
 	// hasBacklog is true if bytes are unsent or unacknowledged.
 	hasBacklog bool
+}
+
+// exceedsReceiveBuffer is false if the peer might acknowledge size bytes without reading them.
+func (p sendProgress) exceedsReceiveBuffer(size int) bool {
+	return p.windowBytes > 0 && size > max(p.windowBytes, initialWindowBytes)*maxBufferedWindows
 }
 
 // tcpSocket is the part of *net.TCPConn that a progressWatch needs.
@@ -76,7 +84,7 @@ func WatchProgress(ctx context.Context, size int, delay time.Duration, observe f
 	} else {
 		watch.timer.Reset(delay)
 	}
-	return progress.windowBytes > 0 && size > progress.windowBytes*maxBufferedWindows
+	return progress.exceedsReceiveBuffer(size)
 }
 
 // checkProgress ends the watch once the response has arrived or the socket is closed.
