@@ -103,7 +103,8 @@ run's faults early and left it short of a node. Those runs shared virtual machin
 port range probably includes the ports that `bitlark dev` picks, but the logs were not kept, so this is
 a guess. Four more runs of 150 s on the usual machine, with the same binary and the scenarios that had
 failed, restarted every node in 14 faults. They had 7 late responses on slow links, and one skip on a
-link of 1.2 times the bitrate. The guess was later confirmed (`EADDRINUSE`), and the failure has not recurred.
+link of 1.2 times the bitrate. The guess was later confirmed and fixed: see
+[node-lifecycle.md](node-lifecycle.md).
 
 ## Review of the number-jump change
 
@@ -149,7 +150,7 @@ one run on separate machines and 10 or 12 on one.
 
 ### Changed checks
 
-No limit changed. The first two changes were reviewed by a non-author and accepted; both cases are still counted.
+No limit changed. The first five changes were reviewed by a non-author and accepted. The first two cases are still counted.
 
 | Report | Argument | Change |
 |---|---|---|
