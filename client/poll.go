@@ -113,7 +113,7 @@ func (v *Viewer) handleResponse(target *url.URL, response *http.Response, sentAt
 		v.watchdog.watchBody(response.Body, v.timeouts.getSilenceTimeout(now, 0), abortAt)
 		delivery, err = readDelivery(response, &v.watchdog)
 		if report, isMeasured := v.watchdog.measureTransfer(response.ContentLength); isMeasured {
-			v.lastTransfer = report
+			v.lastTransfer, v.timeouts.transferTime = report, report.Time
 		}
 		if err != nil {
 			return Delivery{}, false, err
@@ -206,6 +206,8 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 		if problem.Type == api.ProblemSlowLink {
 			v.lastTransfer = api.TransferReport{} // The next segment measures the link again.
 		}
+	case errors.Is(err, ErrStalled) && v.lastTransfer.Time > api.FreshnessBound-api.ResumeReserve:
+		// The viewer's own link explains the timeout, so it is no sign of congestion.
 	case errors.Is(err, ErrStalled) || !isProblem && v.suspectsCongestion(time.Now()):
 		delay += v.timeouts.recordStall(time.Now())
 	case isTransient(err):

@@ -25,6 +25,9 @@ const (
 	// is the eighth in the list, which is in the third region.
 	urgentHedgeCount = 4
 
+	// slowTransferTime is the shortest body that shows a slow link.
+	slowTransferTime = 2500 * time.Millisecond
+
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
 	urgentStallCount    = 2
 	maxTimeoutDoublings = 2
@@ -51,6 +54,8 @@ type timeoutPolicy struct {
 
 	// hasToken is true while the viewer outranks new ones.
 	hasToken bool
+	// transferTime is the last measurement of a body. A refusal does not erase it.
+	transferTime time.Duration
 	// dueAt is when the viewer is owed its next segment or a marker. It is zero from the start, or
 	// a refusal, to the next complete 200 or 204.
 	dueAt time.Time
@@ -152,7 +157,10 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 // beginBody applies the headers of a 200. It returns when to give the body up, or the zero time.
 func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline) time.Time {
 	if p.dueAt.IsZero() || deadline.Body.IsZero() {
-		return time.Time{} // A first segment takes as long as the link needs.
+		if p.transferTime >= slowTransferTime {
+			return deadline.FirstAbort
+		}
+		return time.Time{} // On an unknown link, a first segment takes as long as it needs.
 	}
 	if p.dueAt = deadline.Body; !p.isUrgent(now) {
 		return time.Time{}

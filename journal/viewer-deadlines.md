@@ -93,6 +93,14 @@ the viewer would get the same bytes at the same time.
 **Wrong guess:** that the sample of an expired slot had become unnecessary. Without it a link that needs 13 s for a segment was never
 measured, and a run had 49 to 93 late responses.
 
+## A link of a quarter of the bitrate
+
+Random faults with seed 5 at scale 0.01 gave 14 late segments, none near a fault. Half-rate viewers of a 3 Mbit/s stream had switched to
+one of 6 Mbit/s, and needed 8.3 s for a segment. After each refusal a server measured the link again with a first segment, which no rule
+aborted, and which arrived when its successor was over 6 s old. Judging a first segment at its headers would have hidden that. Instead the
+server names an abort time for it, which only a client with a slow measurement applies: a join on an unknown link, or under fair-share
+sending, must be allowed to finish.
+
 ## Limits
 
 A half-rate viewer has 0.9 s plus the error of `SavedAt` to resume. If its whole region falls silent, a lookup and a request on new

@@ -25,6 +25,8 @@ type Deadline struct {
 	Next, Body time.Time
 	// Abort is when the client gives up an incomplete body.
 	Abort time.Time
+	// FirstAbort replaces Abort for a client that is not served yet and knows that its link is slow.
+	FirstAbort time.Time
 }
 
 // FormatDeadline returns the header value for a request that arrived at receivedAt.
@@ -38,6 +40,7 @@ func FormatDeadline(deadline Deadline, receivedAt time.Time) string {
 	appendTime("next", deadline.Next)
 	appendTime("body", deadline.Body)
 	appendTime("abort", deadline.Abort)
+	appendTime("first", deadline.FirstAbort)
 	return string(buffer)
 }
 
@@ -50,7 +53,7 @@ func ParseDeadline(value string, sentAt time.Time) Deadline {
 		}
 		return time.Time{}
 	}
-	return Deadline{Next: parseTime("next"), Body: parseTime("body"), Abort: parseTime("abort")}
+	return Deadline{Next: parseTime("next"), Body: parseTime("body"), Abort: parseTime("abort"), FirstAbort: parseTime("first")}
 }
 
 // TransferReport is the content of HeaderTransfer: a client's measurement of its last body. The

@@ -33,10 +33,12 @@ func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent 
 		if !isJoin {
 			deadline, chunkDeadline = planBody(sent, &s.link, latestStart)
 		}
-		s.setDeadlineHeader(header, sent.Number, deadline)
-		if !s.hints.FollowsDeadlines() {
+		if s.hints.FollowsDeadlines() {
+			deadline.FirstAbort = planFirstAbort(sent, s.boundNextSave(sent.Number))
+		} else {
 			s.watchBody(ctx, len(sent.Body), deadline)
 		}
+		s.setDeadlineHeader(header, sent.Number, deadline)
 		return chunkDeadline
 	}
 }
@@ -105,4 +107,10 @@ func planBody(sent *segment.Segment, link *linkEstimate, latestStart time.Time) 
 		deadline.Abort = abortAt
 	}
 	return deadline, latestStart
+}
+
+// planFirstAbort returns when a first body stops being useful: its viewer could not even be told
+// in time of the successor of sent, which is saved at earliestNextSave or later.
+func planFirstAbort(sent *segment.Segment, earliestNextSave time.Time) time.Time {
+	return timing.GetLater(earliestNextSave, sent.SavedAt.Add(sent.Duration)).Add(deliveryBudget - defaultTransferTime)
 }

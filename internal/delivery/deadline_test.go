@@ -159,8 +159,10 @@ func TestLinkThatTurnsSlowMeetsEveryDeadline(t *testing.T) {
 			path.getTransferTime = func() time.Duration {
 				return map[bool]time.Duration{false: 100 * time.Millisecond, true: slowTime}[time.Now().After(slowAt)]
 			}
-			if deliveries, _ := path.watchFor(time.Minute, 0); len(deliveries) < 5 {
-				t.Errorf("%d deliveries, expected 4 on the fast link and at least 1 on the slow one", len(deliveries))
+			// The successor of a fresh segment reaches the bound one segment duration later.
+			expectsSlowDelivery := slowTime < segmentDuration+api.FreshnessBound
+			if deliveries, _ := path.watchFor(time.Minute, 0); len(deliveries) < 4 || (len(deliveries) > 4) != expectsSlowDelivery {
+				t.Errorf("%d deliveries, expected 4 on the fast link; any on the slow one: %v", len(deliveries), expectsSlowDelivery)
 			}
 		})
 	}
