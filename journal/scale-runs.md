@@ -71,8 +71,35 @@ within a few seconds. Fleet-wide, directory nodes then logged that servers had s
 within 10 s. That pattern fits saturated tunnels at the directory and etcd hosts, but no host-level counters were saved, so
 it is not established.
 
-Whatever starts it, **the product does not recover from this state by itself within a minute**. It happened three times: at scale 0.1
-on 26 hosts, at full scale, and here. An admitted viewer that hears nothing for 2.9 s reconnects through a directory node,
-which costs several times a delivery, and so keeps the load above the limit. New viewers back off, but displaced ones
-must hurry to meet the 6 s bound. Not tried: a retry budget that returns a displaced viewer to its own server first, and
-directory nodes that shed lookups before they miss reports.
+Whatever started it, the product did not recover from this state within a minute. It happened three times: at scale 0.1 on 26 hosts,
+at full scale, and here.
+
+## Finding the cause
+
+The runs above could not be explained, because they had kept neither traces nor host counters. With both, the first run on 14 hosts
+showed it for 4 core-hours. The product sent all of a cut region's viewers to the hosts of one neighbor within half a second, and
+their tunnels dropped packets. [region-evacuation.md](region-evacuation.md) has the fix. The failure to recover was a second defect,
+which a packet limit on one machine reproduces: [overload-recovery.md](overload-recovery.md).
+
+| Run | Hosts | Violations | Core-hours |
+|---|---|---|---|
+| 48 servers, region cut, before | 14 | 6 | 4 |
+| The same, after | 14 | 0 | 4 |
+| The same at the density of full scale, before and after | 10 | 1,886 and 1 | 6 |
+| Scale 0.1, seed 3, viewers shared equally by three neighbors | 44 | 308; invalid | 33 |
+| Its cut alone, shared by server count | 44 | 0 | 14 |
+| Scale 0.1, seeds 1 to 3, `0019772` | 60 | 0, 0, 0 | 132 |
+
+One more pair of runs was void. The start time had passed on most hosts, and the rest were still running on the same ports when
+the second run began.
+
+The five equal regions of the small workload hid the small neighbor, which only the real weights showed. The final runs also had fewer
+viewers on a host than the earlier three of 2, 14 and 51 violations: 5,000 against 7,500. The pair on 10 hosts is the comparison on
+equal machines.
+
+## Open
+
+- Scales 0.5 and 1 were not repeated. One run at full scale costs about 350 core-hours.
+- The raid's p99 at scale 0.1 is 402 to 797 ms, against 370 to 691 before, while its median fell from about 288 to 281. Up to half of the worst
+  host's CPU time was stolen. Join times by host would show how much of the tail that explains.
+- The nodes take 0.62 cores for each server instead of 0.54. The two builds did not run on the same machines, and no profile was compared.
