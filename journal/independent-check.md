@@ -139,12 +139,12 @@ one run on separate machines and 10 or 12 on one.
 | # | Finding | Evidence | Outcome |
 |---|---|---|---|
 | 13 | Pacing moved the skips to the publisher. One viewer on a link of 1.2 times the bitrate held a legal 121% stream to 100% | 15 s behind after 146 s; then 139 of 1,129 segments missed the backlog limit, with no fault | Fixed: 0. Repeated stalls on full servers remain, see below |
-| 14 | The server took a slow reader behind a buffer for a paused client, a regression of this round | 9 to 26 late responses in every run, stock viewers only | Fixed: it refuses once |
-| 15 | Only a server that had itself refused a displaced viewer held room for one | 18 outranked after one kill, 11 after the power loss of all hosts | Fixed |
+| 14 | The server took a slow reader behind a buffer for a paused client, a regression of this round | 9 to 26 late responses in every run, stock viewers only | Fixed for a join: it refuses once |
+| 15 | Only a server that had itself refused a displaced viewer held room for one | 18 outranked after one kill, 11 after the power loss of all hosts | Fixed for a single kill. It recurred after the loss of two regions, see below |
 | 16 | Token renewal needs the `Link` of a 503, which a stock viewer ignores | 16 outranked | Fixed |
-| 17 | After two regions lost power, the survivor redirected to dead nodes, and the Go client backed off between dead directory nodes | 37 late responses, up to 12.5 s | Fixed |
+| 17 | After two regions lost power, the survivor redirected to dead nodes, and the Go client backed off between dead directory nodes | 37 late responses, up to 12.5 s | 0 in the next round; 8 in the last |
 | 18 | A paused backup dated a segment by its arrival, so `Bitlark-Deadline` was too late | By up to 4.6 s, in 18 responses | Fixed |
-| 19 | A stock viewer's transfer sample expired during refusals, an idle stream or one long transfer | Up to 13 s late, on real slow links | Fixed |
+| 19 | A stock viewer's transfer sample expired during refusals, an idle stream or one long transfer | Up to 13 s late, on real slow links | Rarer, but not gone |
 | 20 | During a rolling upgrade a retry got 201, because two absent request IDs compared equal | 1 of 68 retries; the number was right | Fixed |
 | 21 | A viewer on a link of 1.2 times the bitrate never caught up after a restart | One skip, 15 s later | Fixed |
 
@@ -174,3 +174,32 @@ times in a run. Five runs on eight cores still had stalls of up to 0.3 s and a f
 | `bitlark dev --data-dir` of c0ff395 opens in the new version | Holds after SIGTERM and after SIGKILL: 300 of 300 segments fetched, and 300 of 300 retries got their numbers. The keys work |
 | A rolling upgrade from c0ff395 under load | Holds, apart from finding 20. Until the last node is upgraded, the old version's violations remain possible |
 | The `client` package of c0ff395 against new servers | It publishes and watches through drains, kills, pauses, the loss of both holders and restarts. Its only failed check was 6 late responses on slow links, before the fix of finding 14 |
+
+### The round on 18e0362
+
+Measured, with seeds that no fix had been tried on. Each cluster had nine servers of 20 Mbit/s and up to 550 viewers.
+
+- **Separate machines:** nine 1-core hosts in three regions, 60 to 100 ms apart, for 600 s with seed 2. Power loss of one host, of two
+  regions, of all hosts, and of six hosts for 40 s; two-way and both one-way partitions of a host and of a region; clock steps of
+  7 minutes in both directions; a pause; two hosts destroyed 61 s apart.
+- **One machine:** seeds 13 to 20 for 540 s each, with all scenarios, four at a time on eight cores. Seed 19 had
+  `--upload-rate-ratio 1.35`, and seed 20 `--upload-stall 12s`.
+
+In 1,293,349 exchanges, no saved segment got 404 or 410 (39,145 fetches), every fetch outside an outage was answered (34,439), no number had two
+contents (550,472 comparisons), nothing was skipped without a fault or a slow link (177,188 deliveries), no gap or discontinuity was wrong, and
+no admitted viewer was dropped to make room (204,299 responses). Every `hls/*` and `client/*` check passed. The Go client had no violation on one
+machine. The round is not clean:
+
+| Check | Stock | Go client | Cause |
+|---|---|---|---|
+| `freshness/late`, `slow-resume-late` | 31 | | Links of 0.3 and 0.5 times the bitrate, up to 12.8 s. After a resume, or after a return from a refusal, the server sends a segment that the link cannot carry in time |
+| `freshness/slow-resume-late` | | 8 | Two viewers on links of 0.8 times the bitrate, 7.6 and 16 s, when two regions lost power. The client backed off between dead directory nodes while its deadline ran |
+| `overload/displaced-outranked` | | 6 | The same fault. Restarted servers admitted new viewers before a displaced one had reached them |
+| `api/upload-dropped` | 5 | | Seed 20: a stall of 12 s on top of a backlog that pacing had not drained |
+| `order/false-offline` | 2 | | A viewer with the last segment of a deleted broadcast got 410, 10 and 40 ms after the next broadcast's first acknowledgement in another region. The check is stricter than the API here, and was left so |
+
+Among the targets, stock viewers had 155 late responses in a resume, 140 of them on separate machines. 33 fetch attempts were refused and then
+answered, and 42 uploads took over 3 s.
+
+`blackbox contract` failed 2 of 2,145 comparisons on separate machines: in the opening burst, a switch to an offline stream got 503
+`stale-replica` and not 404. It had passed all of them on d00c205. On cbb5f45, two joins had got 503 `no-capacity`, which was not explained and did not recur.
