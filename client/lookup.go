@@ -61,8 +61,8 @@ func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, erro
 
 func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 	v, directoryCount := l.viewer, len(l.viewer.options.DirectoryURLs)
-	// Only the first lookup of a resume passes failed nodes without a backoff.
-	isFirstResume := v.failureCount <= 1 && v.timeouts.isUrgent(time.Now())
+	// A resume passes failed nodes without a backoff, unless its first lookup has found none alive.
+	passesFailures := (v.failureCount <= 1 || v.rotation.hasResponder) && v.timeouts.isUrgent(time.Now())
 	followsOutage := v.failureCount > regionFailureAttempts && !v.rotation.hasResponder && !v.timeouts.isUrgent(time.Now())
 	l.startAttempt(ctx, v.rotation.index)
 	for {
@@ -79,7 +79,7 @@ func (l *hedgedLookup) waitForResult(ctx context.Context) *lookupAttempt {
 			l.startAttempt(ctx, v.rotation.selectHedge(directoryCount, l.hasAsked))
 		case attempt := <-l.finished:
 			l.pendingCount--
-			isLast := l.pendingCount == 0 && (!hasUnusedNode || !isFirstResume)
+			isLast := l.pendingCount == 0 && (!hasUnusedNode || !passesFailures)
 			if attempt.err == nil || isLast || ctx.Err() != nil {
 				return attempt
 			}

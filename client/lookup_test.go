@@ -157,3 +157,27 @@ func TestViewerWaitsForDirectoryThatStartsAfterOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestViewerMeetsDeadlineWhileTheLastRegionNamesADeadServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const remainingTime = 4 * time.Second
+		viewer, transport := startViewer(t, map[string]fakeNode{
+			"d0": newRedirectingNode("a"), "a": addDeadline(serveNextSegment, remainingTime), "b": serveNextSegment,
+		}, "d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8")
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		transport.setNode("d0", nil)
+		noticedAt := time.Now().Add(1500 * time.Millisecond)
+		for _, host := range []string{"d6", "d7", "d8"} {
+			transport.setNode(host, func(request *http.Request) (*http.Response, error) {
+				if time.Now().Before(noticedAt) {
+					return newRedirectingNode("a")(request)
+				}
+				return newRedirectingNode("b")(request)
+			})
+		}
+		if _, actual := expectDelivery(t, viewer, "b", 11); actual > remainingTime {
+			t.Errorf("resume took %v, expected at most %v", actual, remainingTime)
+		}
+	})
+}

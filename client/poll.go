@@ -18,6 +18,8 @@ const (
 	maxRedirectCount = 10
 	// minHoldTime separates a 204 that the server held from one that it sent at once.
 	minHoldTime = 100 * time.Millisecond
+	// maxUrgentBackoff applies while a viewer can still meet its deadline and a directory answers.
+	maxUrgentBackoff = 250 * time.Millisecond
 	// rejoinDelay follows an error of ReceiveSegment, and a refusal without a retry hint.
 	rejoinDelay = time.Second
 )
@@ -198,6 +200,9 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	v.target, v.isRedirected = nil, false
 	v.failureCount++
 	delay := computeBackoff(v.failureCount)
+	if v.rotation.hasResponder && v.timeouts.isUrgent(time.Now()) {
+		delay = min(delay, maxUrgentBackoff) // The directory will soon notice the node that has failed.
+	}
 
 	isRefusal := isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests)
 	switch {

@@ -84,8 +84,10 @@ the link. Sending the gap cost 15 and 17 late responses in two runs of 150 s, ag
 application, segments of 100 and 200 kB). So the server refuses once in this case only: a first sample, a rate of at least a fifth of
 the declared one, and a body under four receive windows. Any other single pause gets its gap.
 
-Two stock viewers in four runs still got a second 100 kB segment after a first one of over 6 s. By elimination, their connections had
-advertised under 25 kB, which the rule took for a small buffer. A window now counts as at least 64 KiB. The case was not reproduced.
+Stock viewers still got a second 100 kB segment after a first one of over 6 s. **Wrong guess:** that their connections had advertised an
+outdated, small window. A window now counts as at least 64 KiB, but the next runs had more such cases. In the three that were then compared with the
+fault list, the server had been killed and restarted while the body sat in the viewer's buffer, and had lost the slot with its measurement.
+A restarted server now takes the age of its own token for a sample, if that is 5.75 to 10 s.
 
 Rejected: redirecting such a viewer to the same server. It would satisfy both predicates, because a redirect restarts the 6 s, but
 the viewer would get the same bytes at the same time.

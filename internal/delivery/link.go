@@ -151,13 +151,17 @@ func (s *Session) applyTransferReport(after uint64) {
 	s.storeEstimate()
 }
 
-// sampleExpiredSlot takes a sample from the token's age, if the slot may have expired during the
-// very slow transfer of a segment like newest.
+// sampleExpiredSlot takes a sample from the token's age, if the slot may have expired, or ended with
+// the previous process, during the very slow transfer of a segment like newest.
 func (s *Session) sampleExpiredSlot(newest *segment.Segment) {
 	claims := s.viewer.claims
 	issuedAt := claims.ExpiresAt.Add(-token.Lifetime)
-	isOwnToken := claims.Server == s.service.options.Self.ID && issuedAt.After(s.service.startedAt.Add(-time.Second))
-	if s.hasSlot || !isOwnToken || s.hints.FollowsDeadlines() || newest == nil || s.receivedAt.Sub(issuedAt) < slotIdleTimeout {
+	age := s.receivedAt.Sub(issuedAt)
+	isTransferTime := age >= slotIdleTimeout
+	if issuedAt.Before(s.service.startedAt.Add(-time.Second)) {
+		isTransferTime = age > deliveryBudget && age < slotIdleTimeout // A higher age is probably the outage.
+	}
+	if s.hasSlot || claims.Server != s.service.options.Self.ID || s.hints.FollowsDeadlines() || newest == nil || !isTransferTime {
 		return
 	}
 	s.link.startTransfer(issuedAt, len(newest.Body))
