@@ -103,6 +103,15 @@ aborted, and which arrived when its successor was over 6 s old. Judging a first 
 server names an abort time for it, which only a client with a slow measurement applies: a join on an unknown link, or under fair-share
 sending, must be allowed to finish.
 
+## Random faults after these changes
+
+Ten seeds at scale 0.01 gave 2 late segments; seed 5 had none. Before, ten seeds at scale 0.02 gave 162 violations. Neither case is fixed:
+
+| Seed | Trace | Untried remedy |
+|---|---|---|
+| 3 | A viewer with a recent stall waited 4.2 s for a paused server, until 0.9 s before its deadline. The next server needed 1.4 s. Late by 0.1 s | Reserve more for a second resume; it may weaken the recovery from congestion |
+| 7 | A slow viewer left a server 0.5 s into its pause. The directory sent it back there, and it waited 3.2 s more. Late by 1.7 s | No return to the token's server after a timeout, when the deadline allows only one attempt |
+
 ## Limits
 
 A half-rate viewer has 0.9 s plus the error of `SavedAt` to resume. If its whole region falls silent, a lookup and a request on new
