@@ -142,7 +142,7 @@ one run on separate machines and 10 or 12 on one.
 | 14 | The server took a slow reader behind a buffer for a paused client, a regression of this round | 9 to 26 late responses in every run, stock viewers only | Fixed for a join: it refuses once |
 | 15 | Only a server that had itself refused a displaced viewer held room for one | 18 outranked after one kill, 11 after the power loss of all hosts | Fixed for a single kill. It recurred after the loss of two regions, see below |
 | 16 | Token renewal needs the `Link` of a 503, which a stock viewer ignores | 16 outranked | Fixed |
-| 17 | After two regions lost power, the survivor redirected to dead nodes, and the Go client backed off between dead directory nodes | 37 late responses, up to 12.5 s | 0 in the next round; 8 in the last |
+| 17 | After two regions lost power, the survivor redirected to dead nodes, and the Go client backed off between dead directory nodes | 37 late responses, up to 12.5 s | 0 in the next round, 8 on 18e0362, and 0 after a further fix |
 | 18 | A paused backup dated a segment by its arrival, so `Bitlark-Deadline` was too late | By up to 4.6 s, in 18 responses | Fixed |
 | 19 | A stock viewer's transfer sample expired during refusals, an idle stream or one long transfer | Up to 13 s late, on real slow links | Rarer, but not gone |
 | 20 | During a rolling upgrade a retry got 201, because two absent request IDs compared equal | 1 of 68 retries; the number was right | Fixed |
@@ -203,3 +203,29 @@ answered, and 42 uploads took over 3 s.
 
 `blackbox contract` failed 2 of 2,145 comparisons on separate machines: in the opening burst, a switch to an offline stream got 503
 `stale-replica` and not 404. It had passed all of them on d00c205. On cbb5f45, two joins had got 503 `no-capacity`, which was not explained and did not recur.
+
+### The final round, on d7e0ed1
+
+That commit shortens the Go client's backoff in a resume, and measures a slow link across a restart. The round repeated the previous one with the same
+seeds and faults, and added seeds 7 to 10 without faults: 9 with `--upload-stall 12s`, and 10 with `--upload-rate-ratio 1.35`.
+
+In 1,821,917 exchanges, every `saved/*`, `one-content/*`, `order/*`, `overload/*`, `hls/*` and `client/*` check passed: 56,652 fetches, 800,330 comparisons of
+content, 353,894 deliveries that may not skip, and 412,328 responses that may not drop a viewer. `blackbox contract` passed all 2,145 comparisons on separate
+machines. Seeds 7, 8, 10 and 14 had no violation. The round is not clean:
+
+| Check | Stock | Go client | Cause |
+|---|---|---|---|
+| `freshness/late` | 31 | | 30 on links of 0.3 times the bitrate, up to 18.2 s, and one of 6.15 s on a link of 0.8. Most follow a failure of the viewer's server. One viewer had four late segments in a row from a running server whose clock had been stepped |
+| `freshness/late` | | 1 | 6.6 s on a link of 1.2 times the bitrate, when six hosts lost power during a body. `abort` left 0.9 s, the segment needed 1.6 s, and there was no newer one |
+| `api/idle-broadcast-live` | | 20 | No fault. Two viewers on links of 0.3 times the bitrate lacked the last segment of an ended broadcast. They gave it up at the deadline `first` on every attempt, so they got neither it nor 410 before their sessions ended, up to 175 s later |
+| `api/upload-dropped` | 4 | 2 | `--upload-stall 12s`: a stall on top of a backlog that pacing had not drained |
+| `api/deadline-overstated` | | 1 | By 0.06 ms |
+
+The outranked viewers, the early 410 and the failed contract comparisons of 18e0362 did not recur, but nothing had been changed for them.
+
+| Missed target | Count | Where |
+|---|---|---|
+| `target/stock-resume-late` | 408 | A late viewer counts once for each request |
+| `target/bystander-dropped` | 212 | Viewers of healthy servers were refused during another server's fault |
+| `target/upload-latency` | 60 | In earlier rounds, mostly 4 s segments while a backlog was paced |
+| `target/fetch-refused` | 33 | Each fetch was answered on a retry |
