@@ -33,10 +33,10 @@ func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent 
 		if !isJoin {
 			deadline, chunkDeadline = planBody(sent, &s.link, latestStart)
 		}
-		if s.hints.FollowsDeadlines() {
-			deadline.FirstAbort = planFirstAbort(sent, s.boundNextSave(sent.Number))
-		} else {
+		if !s.hints.FollowsDeadlines() {
 			s.watchBody(ctx, len(sent.Body), deadline)
+		} else if !s.audience.replica.GetSnapshot().Ended { // Otherwise no successor can become late.
+			deadline.FirstAbort = planFirstAbort(sent, s.boundNextSave(sent.Number))
 		}
 		s.setDeadlineHeader(header, sent.Number, deadline)
 		return chunkDeadline

@@ -305,3 +305,18 @@ func TestRestartedServerMeasuresTheLinkByItsOwnToken(t *testing.T) {
 		f.expectStatus(link, http.StatusServiceUnavailable)
 	})
 }
+
+func TestSlowViewerGetsTheLastSegmentOfAnEndedBroadcast(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		stopBroadcast := f.startBroadcast()
+		time.AfterFunc(3*time.Second, func() {
+			stopBroadcast()
+			f.endBroadcast()
+		})
+		path, startedAt := &testPath{f: f, getTransferTime: func() time.Duration { return 7 * time.Second }}, time.Now()
+		deliveries, _ := path.watchFor(2*time.Minute, 0)
+		if elapsed := time.Since(startedAt); len(deliveries) != 2 || elapsed > time.Minute {
+			t.Errorf("%d deliveries and the end after %v, expected 2 and at most 1m", len(deliveries), elapsed)
+		}
+	})
+}
