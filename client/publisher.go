@@ -36,7 +36,8 @@ type PublisherOptions struct {
 	// cluster's maximum.
 	BitrateBps int64
 	// MaxBacklog is the age at which an unacknowledged segment is dropped, so that a broadcast
-	// returns to live after an outage. Default: DefaultMaxBacklog.
+	// returns to live after an outage. An upload that began earlier gets at least 5 s.
+	// Default: DefaultMaxBacklog.
 	MaxBacklog time.Duration
 	// Transport must allow concurrent calls. Default: http.DefaultTransport.
 	Transport http.RoundTripper

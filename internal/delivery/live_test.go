@@ -61,7 +61,7 @@ func TestInvalidRequestsTakeNoSlot(t *testing.T) {
 	})
 }
 
-func TestResumeSkipsOnlyExpiredSegments(t *testing.T) {
+func TestResumeGetsTheSuccessorOrElseTheNewest(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		links := f.joinViewers("a", 3)
 		time.Sleep(100 * time.Millisecond)

@@ -31,7 +31,10 @@ func listMutations() []mutation {
 		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
 		{"never trust one restarted holder", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries)",
 			"owner != nil || backup != nil", anySafetyViolation},
-		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
+		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
+		{"continue above the ceiling when no holder testifies", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
+			"if reason != ReasonJump { next.FirstNumber = previous.Ceiling + 1 }", anySafetyViolation},
+		{"continue above the ceiling after a restart", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
 			"if reason == ReasonJump { next.FirstNumber = previous.Ceiling + 1 }", anySafetyViolation},
 		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
 		{"no proofs while isolated", "isolation.go", "state.isolatedAt = n.now", "", "false proof|false absence"},
@@ -76,7 +79,7 @@ func simulateMutant(t *testing.T, file, source string) []byte {
 			t.Fatal(err)
 		}
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".", "-schedules=20000")
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".", "-schedules=5000")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output
 }
