@@ -229,3 +229,17 @@ The outranked viewers, the early 410 and the failed contract comparisons of 18e0
 | `target/bystander-dropped` | 212 | Viewers of healthy servers were refused during another server's fault |
 | `target/upload-latency` | 60 | In earlier rounds, mostly 4 s segments while a backlog was paced |
 | `target/fetch-refused` | 33 | Each fetch was answered on a retry |
+
+### After one more fix, on 06ff06e
+
+The server omits `first` once a broadcast has ended. The unchanged checker then ran on one machine only, for 300 s each: seeds 13, 14 and 17 with faults,
+9 and 10 without, and 9 with `--upload-stall 12s`. In 464,494 exchanges `api/idle-broadcast-live` did not recur, and 14 checks failed:
+
+| Check | Stock | Go client | Cause |
+|---|---|---|---|
+| `freshness/late` | 11 | | Runs with faults only; the examples are on links of 0.3 to 0.8 times the bitrate |
+| `api/upload-dropped` | | 2 | `--upload-stall 12s` |
+| `api/publisher-stuck` | 1 | | A false alarm, not yet corrected. The load's own contradicting upload won the last index of the broadcast that it then abandons for 100 s |
+
+A separate review of changed tests rejected one change to the ownership mutants, which had narrowed the jump mutant and allowed 20,000 schedules. The old mutant
+and the limit of 5,000 are back, and the simulation finds all 16 mutants within it.
