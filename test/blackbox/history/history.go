@@ -53,6 +53,8 @@ type Exchange struct {
 	HasSmallBuffer bool   `json:"has_small_buffer,omitempty"`
 	Broadcast      string `json:"broadcast,omitempty"`
 	Index          uint64 `json:"index,omitempty"`
+	// IdleTime is how long the encoder was stopped before this publish call, which is the first of a run.
+	IdleTime time.Duration `json:"idle_time,omitempty"`
 
 	// AtServer reports that a live request went to a server, not to a directory node.
 	AtServer bool `json:"at_server,omitempty"`

@@ -41,6 +41,8 @@ type broadcaster struct {
 	random       *rand.Rand
 	uploadURLs   []string
 	acknowledged []upload // The latest 60.
+	// idleTime is the pause between two runs of the encoder that no publish call has recorded yet.
+	idleTime time.Duration
 }
 
 func (l *Load) runBroadcaster(ctx context.Context, stream *stream) {
@@ -58,6 +60,7 @@ func (l *Load) runBroadcaster(ctx context.Context, stream *stream) {
 			publisher.endBroadcast(ctx)
 		}
 		WaitForDuration(ctx, stream.idleTime)
+		b.idleTime = stream.idleTime
 	}
 }
 
@@ -79,8 +82,9 @@ func (b *broadcaster) publishBroadcast(ctx context.Context, publisher segmentPub
 		body := b.generateBody()
 		call := history.Exchange{
 			Kind: history.KindPublishCall, Client: "encoder-" + b.stream.name, Stream: b.stream.name, UsesGoClient: b.stream.usesGoClient,
-			Index: index, Digest: computeDigest(body), StartedAt: completedAt.Sub(b.startTime),
+			Index: index, Digest: computeDigest(body), StartedAt: completedAt.Sub(b.startTime), IdleTime: b.idleTime,
 		}
+		b.idleTime = 0
 		number, err := publisher.publishSegment(ctx, index, body, completedAt)
 		call.Number, call.FinishedAt = number, b.getOffset()
 		if err != nil {

@@ -27,7 +27,7 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 			if lastSuccess != nil {
 				from = max(from, lastSuccess.FinishedAt)
 			}
-			v.validateOffAirTime(from, call)
+			v.validateOffAirTime(from, call, calls)
 			firstPending = nil
 		}
 		if call.Number > 0 {
@@ -44,9 +44,8 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 }
 
 // validateOffAirTime checks the time for which an encoder had a segment and the stream saved none.
-// It counts from
-// the end of each fault that stops etcd or all servers, because no broadcast can start in one.
-func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchange) {
+// It counts from the end of each fault that stops etcd or all servers, because no broadcast can start in one.
+func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchange, calls []*history.Exchange) {
 	for _, fault := range v.listFaults(from, last.FinishedAt, history.ScopeCluster, history.ScopeHolders, history.ScopeTransparent) {
 		if fault.Scope != history.ScopeHolders || len(fault.Nodes) > 2 {
 			from = max(from, fault.EndTime.Sub(v.StartTime))
@@ -56,11 +55,20 @@ func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchang
 	var offAirTime time.Duration
 	for _, saved := range v.segments[last.Stream] {
 		if from < saved.availableAt && saved.availableAt < last.FinishedAt {
-			offAirTime, from = max(offAirTime, saved.availableAt-from), saved.availableAt
+			offAirTime, from = max(offAirTime, measureEncodingTime(calls, from, saved.availableAt)), saved.availableAt
 		}
 	}
-	offAirTime = max(offAirTime, last.FinishedAt-from)
+	offAirTime = max(offAirTime, measureEncodingTime(calls, from, last.FinishedAt))
 	v.checkCondition(offAirTime <= maxOffAirTime, "api/publisher-stuck", last, "nothing was saved for %v", offAirTime)
+}
+
+// measureEncodingTime returns the part of [from, to] in which the encoder of the calls was not stopped.
+func measureEncodingTime(calls []*history.Exchange, from, to time.Duration) time.Duration {
+	encodingTime := to - from
+	for _, call := range calls {
+		encodingTime -= max(0, min(to, call.StartedAt)-max(from, call.StartedAt-call.IdleTime))
+	}
+	return encodingTime
 }
 
 // validateReceiveCalls checks that the client package returns each delivery as the server sent it.

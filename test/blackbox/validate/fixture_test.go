@@ -106,6 +106,14 @@ func (f *fixture) addCall(index, number uint64, startedAt, finishedAt float64) *
 	return call
 }
 
+// addIdleEncoder adds an encoder whose last index goes to a racing upload at 40 s. It is then stopped for
+// 100 s, and the first segment of its next run is saved at the given second.
+func (f *fixture) addIdleEncoder(savedAt float64) {
+	f.addCall(fixtureSegmentCount, 0, 39.9, 40.1).Error = ""
+	f.addUpload("publish-21", 201, 21, savedAt)
+	f.addCall(0, 21, 140.1, savedAt).IdleTime = 100 * time.Second
+}
+
 // addGoExchange adds an exchange or a call of a viewer that uses the client package.
 func (f *fixture) addGoExchange(kind history.Kind, status int, number uint64, finishedAt float64) *history.Exchange {
 	e := f.addExchange(kind, "go-viewer", status, number, finishedAt)

@@ -134,6 +134,12 @@ func listPlantedViolations() []plantedViolation {
 			f.addCall(21, 2001, 72.9, 73)
 			f.addFault(history.ScopeHolders, "server-1", 41, 90)
 		}},
+		{"api/publisher-stuck", func(f *fixture) { f.addIdleEncoder(170.1) }},
+		{"api/publisher-stuck", func(f *fixture) {
+			f.addCall(20, 0, 42, 57)
+			f.addUpload("publish-21", 201, 21, 74)
+			f.addCall(0, 21, 58, 74).IdleTime = time.Second
+		}},
 		{"client/wrong-number", func(f *fixture) { f.addCall(0, 1, 1.9, 2).Number = 2 }},
 		{"client/wrong-delivery", func(f *fixture) {
 			f.addGoExchange(history.KindLive, 200, 1, 2.1)
@@ -191,6 +197,7 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"410 after the last one":               func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
 		"recognized retry":                     func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
 		"rejected bytes in the next broadcast": func(f *fixture) { f.addRejectedUpload() },
+		"stopped encoder":                      func(f *fixture) { f.addIdleEncoder(169.9) },
 		"new broadcast without etcd": func(f *fixture) {
 			f.addCall(0, 0, 42, 57)
 			f.addUpload("publish-21", 201, 21, 80)
