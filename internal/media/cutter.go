@@ -32,7 +32,7 @@ type cutter struct {
 
 	buffer        bytes.Buffer
 	isOpen        bool // A keyframe has started the current segment.
-	discontinuity bool // Of the current segment.
+	discontinuity bool // Of the next segment that is emitted.
 	decoder       mpegts.TimeDecoder
 	hasFrame      bool
 	frameStart    int64 // Decode timestamp of the latest main frame, without wrapping.
@@ -58,7 +58,7 @@ func (c *cutter) writeMainFrame(dts int64, isKeyframe bool, writeFrame func() er
 		if err := c.closeSegment(); err != nil {
 			return err
 		}
-		c.discontinuity = hasJumped
+		c.discontinuity = c.discontinuity || hasJumped
 	}
 	if isKeyframe && !c.isOpen {
 		c.isOpen, c.segmentTicks = true, 0
@@ -96,5 +96,6 @@ func (c *cutter) closeSegment() error {
 	if !wasOpen || segment.Duration <= 0 {
 		return nil
 	}
+	c.discontinuity = false
 	return c.emitSegment(segment)
 }
