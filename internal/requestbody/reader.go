@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -85,9 +86,13 @@ func ReadAll(writer http.ResponseWriter, request *http.Request, maxBytes int) ([
 	_ = controller.SetReadDeadline(time.Now().Add(readTimeout))
 	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
 	_, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
 		return nil, api.NewTooLargeProblem(maxBytes)
-	} else if err != nil {
+	case errors.Is(err, os.ErrDeadlineExceeded): // A pause of this node or of the link must not reject the upload permanently.
+		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"only %d bytes of the body have arrived within %v", body.Len(), readTimeout)
+	case err != nil:
 		return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", body.Len(), err)
 	}
 	_ = controller.SetReadDeadline(time.Time{})

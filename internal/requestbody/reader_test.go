@@ -3,9 +3,12 @@ package requestbody
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -56,4 +59,15 @@ func TestUnverifiedBodiesShareOneMemoryLimit(t *testing.T) {
 	bufferBodies(maxUnverifiedBodies)
 	checkUpload("unverified", maxTestBytes+1, http.StatusRequestEntityTooLarge, func() {})
 	bufferBodies(maxUnverifiedBodies) // Every earlier request has released its memory.
+}
+
+// A node that is paused while a body arrives finds its read deadline expired, although the upload is valid.
+func TestReadTimeoutIsRetryable(t *testing.T) {
+	for readErr, expected := range map[error]int{os.ErrDeadlineExceeded: http.StatusServiceUnavailable, io.ErrUnexpectedEOF: http.StatusBadRequest} {
+		response := httptest.NewRecorder()
+		_, err := ReadAll(response, httptest.NewRequest(http.MethodPut, "/", iotest.ErrReader(readErr)), maxTestBytes)
+		if api.WriteError(response, err); response.Code != expected {
+			t.Errorf("status after %v = %d, expected %d", readErr, response.Code, expected)
+		}
+	}
 }
