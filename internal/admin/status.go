@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 )
 
 const (
@@ -44,12 +45,7 @@ type computation[T any] struct {
 }
 
 func (c *computation[T]) isExpired() bool {
-	select {
-	case <-c.done:
-		return time.Since(c.finishedAt) > cacheLifetime
-	default:
-		return false
-	}
+	return notify.IsClosed(c.done) && time.Since(c.finishedAt) > cacheLifetime
 }
 
 func (c *cachedValue[T]) getValue(ctx context.Context, compute func(context.Context) T) T {
