@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -84,15 +85,15 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 	return claiming.claimSegment(now, requested.Number), isFirst
 }
 
-// recordTransfer notes that the transfer of sent began at startedAt.
-func (t *slotTable) recordTransfer(attached attachment, startedAt time.Time, sent *segment.Segment) {
+// recordTransfer notes that sent has been written according to timeline.
+func (t *slotTable) recordTransfer(attached attachment, timeline egress.Timeline, sent *segment.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	attached.slot.sentNumber = sent.Number
 	attached.slot.pace.chargeReservation(min(attached.slot.computeReservedTime(sent), sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {
-		attached.slot.link.startTransfer(startedAt, len(sent.Body))
+		attached.slot.link.pending = timeline
 	}
 }
 

@@ -291,21 +291,6 @@ func TestLateResumeGetsMarkerInsteadOfSlowStart(t *testing.T) {
 	})
 }
 
-func TestRestartedServerMeasuresTheLinkByItsOwnToken(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		f.startBroadcast()
-		link := f.joinViewers("a", 1)[0]
-		time.Sleep(3 * time.Second)
-		restarted := f.servers["a"]
-		for viewerID := range restarted.slots.slots {
-			restarted.slots.relocateSlot(time.Now(), viewerID, "")
-		}
-		restarted.startedAt = time.Now()
-		time.Sleep(4 * time.Second)
-		f.expectStatus(link, http.StatusServiceUnavailable)
-	})
-}
-
 func TestSlowViewerGetsTheLastSegmentOfAnEndedBroadcast(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		stopBroadcast := f.startBroadcast()

@@ -3,8 +3,8 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/token"
 )
 
 const (
@@ -38,12 +38,11 @@ type linkEstimate struct {
 	sampledAt    time.Time
 	// isSlow is true if the sample is slow and is not taken for a pause of the client.
 	isSlow bool
-	// isDoubtful is true, for one request, if a first sample that is taken for a pause could as well
+	// isDoubtful is true, until a refusal, if a first sample that is taken for a pause could as well
 	// be a link that meets no deadline.
 	isDoubtful bool
 
-	pendingSince time.Time // The start of the transfer that no request has followed yet.
-	pendingSize  int
+	pending egress.Timeline // The transfer that no request has followed yet, or the zero value.
 	// hasBacklog is true if the kernel still had bytes of that transfer after fastTransferTime.
 	hasBacklog bool
 	// isVisible is true if a slow link would have caused a backlog.
@@ -55,12 +54,15 @@ func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEs
 	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= slowTransferTime}
 }
 
-// restoreLinkEstimate returns the estimate whose getTrustedSample returned transferTime and size.
-// A sample above deliveryBudget only makes the next slow one credible.
-func restoreLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
-	restored := newLinkEstimate(now, transferTime, size)
-	restored.isSlow = restored.isSlow && transferTime <= deliveryBudget
-	return restored
+// boundLinkEstimate returns the estimate for a link that has carried size bytes in at most limit.
+func boundLinkEstimate(limit time.Duration, size int, bitrateBps int64) linkEstimate {
+	isDoubtful := limit > maxPauseTransferTime && isPlausibleLink(size, maxPauseTransferTime, bitrateBps)
+	return linkEstimate{transferTime: max(limit, defaultTransferTime), sampleSize: size, isDoubtful: isDoubtful}
+}
+
+// isPlausibleLink reports whether size bytes in transferTime are at least minLinkShare of bitrateBps.
+func isPlausibleLink(size int, transferTime time.Duration, bitrateBps int64) bool {
+	return float64(size)*8/transferTime.Seconds() >= minLinkShare*float64(bitrateBps)
 }
 
 // assumeHalfRateLink returns an estimate with which sample fits while it is fresh.
@@ -71,32 +73,27 @@ func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
 // getTrustedSample returns what another server should know, which excludes a pause that it would
 // take for a slow link.
 func (e *linkEstimate) getTrustedSample() (transferTime time.Duration, size int) {
-	if !e.isSlow && e.transferTime >= slowTransferTime && e.transferTime <= deliveryBudget {
+	if !e.isSlow && e.transferTime >= slowTransferTime {
 		return 0, 0
 	}
 	return e.transferTime, e.sampleSize
 }
 
-func (e *linkEstimate) startTransfer(startedAt time.Time, size int) {
-	e.pendingSince, e.pendingSize = startedAt, size
-}
-
-func (e *linkEstimate) discardTransfer() { e.pendingSince = time.Time{} }
+func (e *linkEstimate) discardTransfer() { e.pending = egress.Timeline{} }
 
 // observeRequest takes a sample if a transfer is pending.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
-	if e.pendingSince.IsZero() {
-		e.isDoubtful = false
+	if e.pending.Size == 0 {
 		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
 			*e = linkEstimate{}
 		}
 		return
 	}
-	transferTime := now.Sub(e.pendingSince)
-	isPlausible := float64(e.pendingSize)*8/transferTime.Seconds() >= minLinkShare*float64(bitrateBps)
+	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
+	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
 	isSlow := transferTime >= slowTransferTime && !e.isPause(transferTime, isPlausible)
 	isDoubtful := e.transferTime == 0 && !isSlow && transferTime > deliveryBudget && isPlausible && !e.isVisible
-	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pendingSize, sampledAt: now, isSlow: isSlow, isDoubtful: isDoubtful}
+	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow, isDoubtful: isDoubtful}
 }
 
 // isPause guesses whether the client was idle for most of the slow sample transferTime, which
@@ -130,59 +127,4 @@ func (e *linkEstimate) predictTransferTime(size int) time.Duration {
 // isAdequate reports whether the link can carry every segment that is like sample.
 func (e *linkEstimate) isAdequate(sample *segment.Segment) bool {
 	return e.predictTransferTime(len(sample.Body)) <= min(sample.Duration, maxAdequateTransferTime)+adequateTolerance
-}
-
-// applyTransferReport handles the report of a viewer whose number is after. The client's measurement
-// includes the server's waits between chunks, and the server's the client's pause, so the shorter
-// is better.
-func (s *Session) applyTransferReport(after uint64) {
-	report := s.hints.Transfer
-	if report.Size == 0 {
-		return
-	}
-	transferTime := report.Time + defaultTransferTime // The report excludes a round trip.
-	if isMeasured := s.hasSlot && s.link.transferTime != 0 && after >= s.highestNumber; isMeasured {
-		if s.link.sampleSize != report.Size || s.link.transferTime < min(transferTime, slowTransferTime) {
-			return
-		}
-		transferTime = min(transferTime, s.link.transferTime)
-	}
-	s.link = newLinkEstimate(s.receivedAt, transferTime, report.Size)
-	s.storeEstimate()
-}
-
-// sampleExpiredSlot takes a sample from the token's age, if the slot may have expired, or ended with
-// the previous process, during the very slow transfer of a segment like newest.
-func (s *Session) sampleExpiredSlot(newest *segment.Segment) {
-	claims := s.viewer.claims
-	issuedAt := claims.ExpiresAt.Add(-token.Lifetime)
-	age := s.receivedAt.Sub(issuedAt)
-	isTransferTime := age >= slotIdleTimeout
-	if issuedAt.Before(s.service.startedAt.Add(-time.Second)) {
-		isTransferTime = age > deliveryBudget && age < slotIdleTimeout // A higher age is probably the outage.
-	}
-	if s.hasSlot || claims.Server != s.service.options.Self.ID || s.hints.FollowsDeadlines() || newest == nil || !isTransferTime {
-		return
-	}
-	s.link.startTransfer(issuedAt, len(newest.Body))
-	s.link.observeRequest(s.receivedAt, s.audience.getDeclaredBitrate())
-	s.storeEstimate()
-}
-
-// renewEstimate keeps a slow sample from expiring while its viewer is served but gets no segment.
-func (s *Session) renewEstimate() {
-	if s.link.isSlow {
-		s.link.sampledAt = time.Now()
-		s.storeEstimate()
-	}
-}
-
-func (s *Session) storeEstimate() {
-	s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
-}
-
-func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	update(&updated.link)
 }

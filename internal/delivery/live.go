@@ -121,6 +121,9 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		return err
 	}
 	header := writer.Header()
+	if next == nil {
+		session.keepEstimateForIdleViewer() // The token carries the result.
+	}
 	link := *query
 	link.Token, link.Hops = session.SignToken(), 0
 	if next != nil {
@@ -130,7 +133,6 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
 	if next == nil {
 		header[api.HeaderServer] = []string{string(s.options.Self.ID)}
-		session.renewEstimate()
 		session.setDeadlineHeader(header, query.after, api.Deadline{})
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
@@ -141,12 +143,14 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		transfer.FlushAt = session.receivedAt // The marker has an earlier deadline than the body.
 		s.metrics.gaps.Inc()
 	}
-	if hasGap || next.Discontinuity || session.isSwitch() {
+	// A switch may have been redirected or answered with 204, so its token may name this stream already.
+	followsSwitch := query.after == 0 && session.request.Token != ""
+	if hasGap || next.Discontinuity || followsSwitch {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	session.attachDeadlines(request.Context(), header, next, &transfer)
-	if startedAt, err := session.sendSegment(request.Context(), writer, next, transfer); err == nil {
-		s.slots.recordTransfer(session.attachment, startedAt, next)
+	if timeline, err := session.sendSegment(request.Context(), writer, next, transfer); err == nil {
+		s.slots.recordTransfer(session.attachment, timeline, next)
 	}
 	return nil
 }
@@ -172,20 +176,20 @@ func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, 
 	return err
 }
 
-func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) (time.Time, error) {
+func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) (egress.Timeline, error) {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, sent.Info)
 	header[api.HeaderServer] = []string{string(s.service.options.Self.ID)}
-	startedAt, err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body)
+	timeline, err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body)
 	if err != nil {
 		s.service.metrics.failedDeliveries.Inc()
-		return startedAt, err
+		return timeline, err
 	}
 	s.service.metrics.deliveries.Inc()
 	if transfer.Class == egress.ClassLive {
-		s.service.metrics.segmentAge.Observe(startedAt.Sub(sent.SavedAt).Seconds())
+		s.service.metrics.segmentAge.Observe(timeline.StartedAt.Sub(sent.SavedAt).Seconds())
 	}
-	return startedAt, nil
+	return timeline, nil
 }
 
 func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request) {

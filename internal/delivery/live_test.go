@@ -228,7 +228,7 @@ func TestLinkThatCannotMeetTheDeadlineIsRefused(t *testing.T) {
 		}
 		f.expectStatus(link, http.StatusOK)
 	})
-	slow := restoreLinkEstimate(time.Now(), 5400*time.Millisecond, 81_000)
+	slow := newLinkEstimate(time.Now(), 5400*time.Millisecond, 81_000)
 	fresh := &segment.Segment{SavedAt: time.Now(), Body: make([]byte, 97_000)}
 	if actual := (&selector{now: fresh.SavedAt, candidates: []*segment.Segment{fresh}, link: slow}).selectSegment(); !actual.isRefused {
 		t.Errorf("selection for 97 kB after 81 kB took 5.4 s = %+v, expected a refusal", actual)
@@ -296,4 +296,16 @@ func TestBacklogDoesNotDelayOtherStreams(t *testing.T) {
 			viewers.Wait()
 		})
 	}
+}
+
+func TestRedirectedSwitchIsADiscontinuity(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment("large", 20*testBitrateBps)
+		link := f.joinViewers("a", 88)[0]
+		f.setRouteTarget("b")
+		redirect := f.expectStatus(strings.Replace(link, testStream, "large", 1), http.StatusTemporaryRedirect)
+		if header := f.expectSegment(redirect.next, 1, "").Header(); header.Get(api.HeaderDiscontinuity) != "1" {
+			t.Errorf("headers after the redirect = %v, expected a discontinuity", header)
+		}
+	})
 }

@@ -47,7 +47,7 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 			return nil, egress.Transfer{}, err
 		}
 		if isFirstRound {
-			s.sampleExpiredSlot(getNewest(snapshot)) // The replica may have ended with the slot.
+			s.sampleAcrossRestart(getNewest(snapshot)) // The replica may have just started.
 		}
 		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
 			after: after, queueTime: queueTime, holdUntil: holdUntil, hints: s.hints,
@@ -119,6 +119,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 	}
 	chosen := choice.selectSegment()
 	if chosen.isRefused {
+		s.resolveDoubt()
 		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
 		return selection{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink,
 			"at an estimated %v for one segment, segment %d would arrive more than 6 s after it was saved",

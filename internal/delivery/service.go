@@ -68,7 +68,6 @@ type StreamLoad struct {
 // Service serves the live endpoint of one server.
 type Service struct {
 	options      Options
-	startedAt    time.Time
 	slots        *slotTable
 	messenger    *peer.Messenger
 	reservations chan reservation
@@ -79,7 +78,6 @@ type Service struct {
 func New(options Options) *Service {
 	service := &Service{
 		options:      options,
-		startedAt:    time.Now(),
 		slots:        newSlotTable(options.Self, options.MaxSlotsPerAddress),
 		reservations: make(chan reservation, maxPendingReservations),
 	}

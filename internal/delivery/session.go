@@ -159,6 +159,9 @@ func (s *Session) SignToken() string {
 
 func (s *Session) signTokenFor(server cluster.NodeID) string {
 	transferTime, transferBytes := s.link.getTrustedSample()
+	if s.hints.FollowsDeadlines() && transferTime > deliveryBudget {
+		transferTime = 0 // This client reports its link, and tries it again after a refusal.
+	}
 	return s.service.options.Signer.SignToken(token.Claims{
 		ViewerID:      s.viewer.claims.ViewerID,
 		Stream:        s.request.Stream,

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type slotTable struct {
 	audiences     map[string]*audience
 	addressCounts map[netip.Addr]int
 	forwards      map[uint64]forward
+	// expiredLinks holds the links of slots that have expired during a transfer, by viewer ID.
+	expiredLinks map[uint64]linkEstimate
 }
 
 // forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
@@ -61,6 +64,7 @@ func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
 		audiences:          make(map[string]*audience),
 		addressCounts:      make(map[netip.Addr]int),
 		forwards:           make(map[uint64]forward),
+		expiredLinks:       make(map[uint64]linkEstimate),
 	}
 }
 
@@ -76,7 +80,7 @@ func (t *slotTable) resumeSlot(now time.Time, viewer admissionRequest) (attached
 	// A slot that was reserved for a move learns these from the viewer's first request.
 	existing.region = viewer.region
 	if existing.link.transferTime == 0 && existing.highestNumber == 0 {
-		existing.link = restoreLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
+		existing.link = newLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
 	}
 	return existing.attachSession(now), true
 }
@@ -127,8 +131,10 @@ func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBp
 		bitrateBps: bitrateBps,
 		region:     viewer.region,
 	}
-	if viewer.kind == placement.ViewerDisplaced {
-		created.link = restoreLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
+	if expired, found := t.expiredLinks[created.viewerID]; found && viewer.claims.Server == t.self {
+		created.link = expired
+	} else if viewer.kind == placement.ViewerDisplaced {
+		created.link = newLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
 	}
 	if viewer.claims.Server != t.self {
 		created.previousServer = viewer.claims.Server
@@ -147,6 +153,7 @@ func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBp
 	}
 	t.slots[created.viewerID] = created
 	delete(t.forwards, created.viewerID)
+	delete(t.expiredLinks, created.viewerID)
 	return created, nil
 }
 
@@ -201,7 +208,7 @@ func (t *slotTable) releaseAudience(released *audience) {
 	}
 }
 
-// expireIdle removes idle slots, old forwards and an old reservation for displaced viewers. It
+// expireIdle removes idle slots, old links and forwards, and an old reservation for displaced viewers. It
 // returns the number of removed slots.
 func (t *slotTable) expireIdle(now time.Time) int {
 	t.mu.Lock()
@@ -210,9 +217,11 @@ func (t *slotTable) expireIdle(now time.Time) int {
 	slotCount := len(t.slots)
 	for _, candidate := range t.slots {
 		if candidate.sessionCount == 0 && now.Sub(candidate.idleSince) >= slotIdleTimeout {
+			t.expiredLinks[candidate.viewerID] = candidate.link
 			t.removeSlot(candidate)
 		}
 	}
+	maps.DeleteFunc(t.expiredLinks, func(_ uint64, link linkEstimate) bool { return now.Sub(link.pending.StartedAt) > token.Lifetime })
 	for viewerID, candidate := range t.forwards {
 		if now.After(candidate.expiresAt) {
 			delete(t.forwards, viewerID)

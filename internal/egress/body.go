@@ -50,9 +50,9 @@ func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, c
 	return err
 }
 
-// WriteTransfer is WriteBody with more control. It also returns when the body would have started
-// if it had not waited between chunks, from which the caller can derive the client's own speed.
-func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) (time.Time, error) {
+// WriteTransfer is WriteBody with more control. The caller can derive the client's own speed from
+// the Timeline.
+func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) (Timeline, error) {
 	controller := http.NewResponseController(writer)
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	prepareHeaders := func(latestStart time.Time) {
@@ -72,9 +72,10 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		if errors.Is(err, ErrLinkBusy) {
 			writer.Header().Del("Content-Length")
 		}
-		return time.Time{}, err
+		return Timeline{}, err
 	}
 	startedAt := time.Now()
+	timeline := Timeline{StartedAt: startedAt, Size: len(body)}
 	prepareHeaders(startedAt)
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {
@@ -82,23 +83,23 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		transfer.Deadline, transfer.isContinuation = writeDeadline, true
 	}
 	if err := controller.SetWriteDeadline(writeDeadline); err != nil && !errors.Is(err, http.ErrNotSupported) {
-		return startedAt, fmt.Errorf("set write deadline: %w", err)
+		return timeline, fmt.Errorf("set write deadline: %w", err)
 	}
 	for {
 		if err := httpserver.WriteShared(ctx, writer, chunk); err != nil {
-			return startedAt, fmt.Errorf("write %d body bytes: %w", len(chunk), err)
+			return timeline, fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}
 		if body = body[len(chunk):]; len(body) == 0 {
-			return startedAt, nil
+			return timeline, nil
 		}
 		chunk = s.cutChunk(body)
 		waitStartedAt := time.Now()
 		transfer.FlushAt = waitStartedAt
 		if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 			// The response has begun, so the error must not match ErrLinkBusy.
-			return startedAt, fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())
+			return timeline, fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())
 		}
-		startedAt = startedAt.Add(time.Since(waitStartedAt))
+		timeline.recordGrant(waitStartedAt, time.Now(), len(body))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/credentials"
 )
 
 // Lifetime is how long a token stays valid after the response that carried it.
@@ -83,9 +84,7 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 		if len(secret) == 0 {
 			return nil, fmt.Errorf("token secret %d is empty", index)
 		}
-		derivation := hmac.New(sha256.New, secret)
-		derivation.Write([]byte(signingContext))
-		key := derivation.Sum(nil)
+		key := credentials.ComputeMAC(secret, []byte(signingContext))
 		signer.hasherPools = append(signer.hasherPools, &sync.Pool{
 			New: func() any { return &hasher{mac: hmac.New(sha256.New, key)} },
 		})
