@@ -35,7 +35,9 @@ func (s *Session) lacksSample() bool {
 	return isArriving && s.link.transferTime == 0 && !s.hints.FollowsDeadlines()
 }
 
-func (s *Session) getTokenIssueTime() time.Time { return s.viewer.claims.ExpiresAt.Add(-token.Lifetime) }
+func (s *Session) getTokenIssueTime() time.Time {
+	return s.viewer.claims.ExpiresAt.Add(-token.Lifetime)
+}
 
 // sampleAcrossRestart takes a sample from the age of this server's own token, if the slot has ended
 // with the previous process during the transfer of a segment like newest.
