@@ -17,10 +17,18 @@ import (
 	"bitlark.example/bitlark/test/blackbox/traffic"
 )
 
+// Streams names the streams whose servers fail.
+type Streams struct {
+	// Continuous streams broadcast for the whole run.
+	Continuous []string
+	// Ended is offline for most of its window.
+	Ended string
+}
+
 // Injector runs one scenario at a time, so that the faults stay within the promises' failure model.
 type Injector struct {
 	cluster *deployment.Local
-	streams []string
+	streams Streams
 	random  *rand.Rand
 	faults  []history.Fault
 }
@@ -32,7 +40,7 @@ func ListScenarioNames() []string {
 
 // InjectFaults runs the named scenarios in seeded order against the holders and replicas of streams.
 // It starts none after ctx has ended, and completes the running one with shortened waits.
-func InjectFaults(ctx context.Context, cluster *deployment.Local, streams, names []string, seed uint64) ([]history.Fault, error) {
+func InjectFaults(ctx context.Context, cluster *deployment.Local, streams Streams, names []string, seed uint64) ([]history.Fault, error) {
 	injector := &Injector{cluster: cluster, streams: streams, random: rand.New(rand.NewPCG(seed, 0))}
 	scenarios := listScenarios()
 	for len(names) > 0 {
@@ -71,9 +79,13 @@ func (i *Injector) recordFault(name string, scope history.Scope, nodes []deploym
 	return nil
 }
 
-// drawServers returns the owner, the backup and a replica with viewers of a random stream.
+// drawServers returns the owner, the backup and a replica with viewers of a random continuous stream.
 func (i *Injector) drawServers() ([]deployment.Node, error) {
-	stream := i.streams[i.random.IntN(len(i.streams))]
+	return i.listServers(i.streams.Continuous[i.random.IntN(len(i.streams.Continuous))])
+}
+
+// listServers returns the owner, the backup and the replica with the most viewers of stream.
+func (i *Injector) listServers(stream string) ([]deployment.Node, error) {
 	status, err := i.cluster.GetStreamStatus(context.Background(), stream)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log"
 	"os"
 	"syscall"
 	"time"
@@ -59,7 +60,8 @@ func listScenarios() map[string]scenario {
 		"lose-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.killNodes(ctx, "lose-holders", history.ScopeHolders, holders, 50*time.Second)
 		}),
-		"rolling-restart": (*Injector).restartNodesInTurn,
+		"wipe-ended-holders": (*Injector).wipeEndedHolders,
+		"rolling-restart":    (*Injector).restartNodesInTurn,
 		"pause-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.pauseNodes(ctx, "pause-holders", history.ScopeHolders, holders)
 		}),
@@ -200,6 +202,16 @@ func (i *Injector) wipeServersInTurn(ctx context.Context, holders []deployment.N
 		}
 	}
 	return nil
+}
+
+// wipeEndedHolders tests the repair of a window that no upload extends.
+func (i *Injector) wipeEndedHolders(ctx context.Context) error {
+	servers, err := i.listServers(i.streams.Ended)
+	if err != nil {
+		log.Printf("skip wipe-ended-holders, because the window has expired: %v", err)
+		return nil
+	}
+	return i.wipeServersInTurn(ctx, servers[:replicaIndex])
 }
 
 // loseDisk restarts a server without its data directory, and returns redundancyTimeout after the loss.

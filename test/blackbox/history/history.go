@@ -53,9 +53,13 @@ type Exchange struct {
 	HasSmallBuffer bool   `json:"has_small_buffer,omitempty"`
 	Broadcast      string `json:"broadcast,omitempty"`
 	Index          uint64 `json:"index,omitempty"`
+	// SegmentDuration is the Bitlark-Duration of an upload.
+	SegmentDuration time.Duration `json:"segment_duration,omitempty"`
 	// IdleTime is how long the encoder was stopped before this publish call, which is the first of a run.
 	IdleTime time.Duration `json:"idle_time,omitempty"`
 
+	// HasSwitched reports that the viewer came from another stream with its slot, under another Client.
+	HasSwitched bool `json:"has_switched,omitempty"`
 	// AtServer reports that a live request went to a server, not to a directory node.
 	AtServer bool `json:"at_server,omitempty"`
 	// After is the parameter of a live request.

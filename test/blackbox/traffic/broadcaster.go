@@ -62,6 +62,21 @@ func (l *Load) runBroadcaster(ctx context.Context, stream *stream) {
 		WaitForDuration(ctx, stream.idleTime)
 		b.idleTime = stream.idleTime
 	}
+	b.repeatUploads(context.WithoutCancel(ctx))
+}
+
+// repeatUploads retries each of the latest acknowledged uploads until a definite response, or for fetchTimeout.
+func (b *broadcaster) repeatUploads(ctx context.Context) {
+	for index, segment := range b.acknowledged {
+		b.requests.Go(func() {
+			WaitForDuration(ctx, time.Duration(index)*100*time.Millisecond)
+			b.retryAtRandomNodes(ctx, func(baseURL, _ string) *response {
+				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+				defer cancel()
+				return b.sendUpload(attemptContext, "final", baseURL, segment)
+			})
+		})
+	}
 }
 
 // publishBroadcast uploads in real time, and reports whether the broadcast reached its length.
@@ -123,6 +138,7 @@ func (b *broadcaster) describeUpload(purpose string, segment upload) history.Exc
 	return history.Exchange{
 		Kind: history.KindUpload, Client: fmt.Sprintf("%s-%s-%s-%d", purpose, b.stream.name, segment.broadcast, segment.index),
 		Stream: b.stream.name, Broadcast: segment.broadcast, Index: segment.index, Digest: computeDigest(segment.body),
+		SegmentDuration: b.stream.segmentDuration,
 	}
 }
 

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,9 @@ import (
 // fetchTimeout is how long one fetch follows redirects and retries. It is shorter than the longest
 // pause of a server, so a fetch that depends on a paused holder fails.
 const fetchTimeout = 15 * time.Second
+
+// attemptTimeout is how long a fetch or a final retry of an upload waits for one node.
+const attemptTimeout = 3 * time.Second
 
 // finalFetchChunkSize is the number of segments that one goroutine fetches after the load. Each request
 // to a destroyed host costs a timeout.
@@ -51,10 +55,18 @@ func (l *Load) runRandomFetches(ctx context.Context, stream *stream) {
 	}
 }
 
+// fetchWindows fetches each known number in the window, and the first number of each jump, which
+// can be a segment that was saved but never acknowledged.
 func (l *Load) fetchWindows(ctx context.Context) {
 	var workers sync.WaitGroup
 	for _, stream := range l.streams {
-		for numbers := range slices.Chunk(stream.listWindow(), finalFetchChunkSize) {
+		window := stream.listWindow()
+		for _, number := range window {
+			if !slices.Contains(window, number+1) {
+				workers.Go(func() { l.fetchSegment(ctx, stream, number+1, "unseen") })
+			}
+		}
+		for numbers := range slices.Chunk(window, finalFetchChunkSize) {
 			workers.Go(func() {
 				failureCount := 0
 				for _, number := range numbers {
@@ -78,17 +90,22 @@ func (l *Load) fetchSegment(ctx context.Context, stream *stream, number uint64, 
 		Kind: history.KindFetch, Client: fmt.Sprintf("fetch-%s-%d-%s", stream.name, number, purpose),
 		Stream: stream.name, Number: number,
 	}
+	return l.retryAtRandomNodes(ctx, func(baseURL, location string) *response {
+		return l.sendRequest(ctx, l.transport, request{exchange: exchange, method: http.MethodGet, url: cmp.Or(location, baseURL+path), stallTimeout: attemptTimeout})
+	})
+}
+
+// retryAtRandomNodes repeats sendAttempt for up to fetchTimeout, and reports whether it got a definite response.
+// location is the target of the previous response if that was a redirect.
+func (l *Load) retryAtRandomNodes(ctx context.Context, sendAttempt func(baseURL, location string) *response) bool {
 	nodeOrder := rand.Perm(len(l.nodeURLs))
-	url := ""
+	location := ""
 	for attemptIndex, deadline := 0, time.Now().Add(fetchTimeout); time.Now().Before(deadline) && ctx.Err() == nil; attemptIndex++ {
-		if url == "" {
-			url = l.nodeURLs[nodeOrder[attemptIndex%len(nodeOrder)]] + path
-		}
-		result := l.sendRequest(ctx, l.transport, request{exchange: exchange, method: http.MethodGet, url: url, stallTimeout: 3 * time.Second})
-		if result.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusGone) {
+		result := sendAttempt(l.nodeURLs[nodeOrder[attemptIndex%len(nodeOrder)]], location)
+		if result.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusConflict, http.StatusGone) {
 			return true
 		}
-		url = result.nextURL
+		location = result.nextURL
 		WaitForDuration(ctx, max(result.retryAfter, 50*time.Millisecond))
 	}
 	return false

@@ -17,14 +17,17 @@ import (
 )
 
 // runGoViewer watches through the client package until ctx or the broadcast ends.
-func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper) {
+func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper, switcher *channelSwitcher) {
+	var mu sync.Mutex // Guards changes to exchange, which an abandoned lookup may still read.
 	viewer, err := client.NewViewer(client.ViewerOptions{
 		DirectoryURLs: l.orderDirectoryURLs(exchange.Region), Stream: stream.name, Region: exchange.Region,
 		Transport: &recordingTransport{
 			recorder: &l.recorder, clientContext: ctx, next: transport, tokens: &tokenAges{},
 			linkBps: exchange.LinkRatio * float64(l.options.BitrateBps),
 			describeRequest: func(request *http.Request) history.Exchange {
+				mu.Lock()
 				described := exchange
+				mu.Unlock()
 				if request.Method == http.MethodDelete {
 					described.Kind = history.KindLeave
 				}
@@ -49,6 +52,12 @@ func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, strea
 			}
 			l.addExchange(call)
 			l.observeSegment(stream, delivery.Number)
+			mu.Lock()
+			next := switcher.drawSwitch(&exchange, stream)
+			mu.Unlock()
+			if next != stream {
+				stream, err = next, viewer.SwitchStream(next.name)
+			}
 		case ctx.Err() == nil && !errors.Is(err, client.ErrStreamOffline) && !errors.Is(err, client.ErrBroadcastEnded):
 			call.Error = err.Error()
 			l.addExchange(call)

@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -79,6 +80,11 @@ func (l *Load) ListContinuousStreams() []string {
 	return names
 }
 
+// GetEndedStream returns the name of the stream whose window expires before its next broadcast.
+func (l *Load) GetEndedStream() string {
+	return l.streams[slices.IndexFunc(l.streams, func(stream *stream) bool { return stream.idleTime > windowDuration })].name
+}
+
 // RunClients generates the load for Options.Duration, then fetches every segment that is still in the window.
 func (l *Load) RunClients(ctx context.Context) *history.History {
 	l.startTime = time.Now()
@@ -94,6 +100,9 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 	}
 	for index := range l.options.ViewerCount {
 		l.clients.Go(func() { l.runViewerSessions(loadContext, index) })
+	}
+	for index := range switcherCount {
+		l.clients.Go(func() { l.runSwitcherSessions(loadContext, index) })
 	}
 	l.clients.Go(func() { l.runRaids(loadContext) })
 	maxTimerDelay := measureTimerDelay(loadContext)
@@ -111,7 +120,7 @@ func (l *Load) runViewerSessions(ctx context.Context, viewerIndex int) {
 	for sessionIndex := 0; WaitForDuration(ctx, drawDuration(random, 4*time.Second)); sessionIndex++ {
 		sessionContext, cancel := context.WithTimeout(ctx, 10*time.Second+drawDuration(random, 200*time.Second))
 		l.runViewer(sessionContext, fmt.Sprintf("%s.%d", name, sessionIndex), viewerIndex, drawElement(random, l.streams),
-			drawElement(random, l.listRegions()), drawElement(random, linkRatios))
+			drawElement(random, l.listRegions()), drawElement(random, linkRatios), nil)
 		cancel()
 	}
 }
@@ -126,7 +135,7 @@ func (l *Load) runRaids(ctx context.Context) {
 				sessionContext, cancel := context.WithTimeout(ctx, 45*time.Second+2*delay)
 				defer cancel()
 				if WaitForDuration(ctx, delay) {
-					l.runViewer(sessionContext, fmt.Sprintf("raider-%d.%d", index, raidIndex), index, l.streams[0], region, 0)
+					l.runViewer(sessionContext, fmt.Sprintf("raider-%d.%d", index, raidIndex), index, l.streams[0], region, 0, nil)
 				}
 			})
 		}

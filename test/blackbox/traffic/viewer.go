@@ -22,7 +22,7 @@ const (
 const maxAdequateTransferSeconds = 2.8
 
 // runViewer watches until ctx or the broadcast ends. Viewers with an odd index use the client package.
-func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stream *stream, region string, linkRatio float64) {
+func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stream *stream, region string, linkRatio float64, switcher *channelSwitcher) {
 	exchange := history.Exchange{
 		Kind: history.KindLive, Client: name, Stream: stream.name, Region: region, LinkRatio: linkRatio, UsesGoClient: viewerIndex%2 == 1,
 		HasSlowLink:           linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds),
@@ -32,14 +32,14 @@ func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stre
 	transport := newViewerTransport(exchange.HasSmallBuffer)
 	defer transport.CloseIdleConnections()
 	if exchange.UsesGoClient {
-		l.runGoViewer(ctx, exchange, stream, transport)
+		l.runGoViewer(ctx, exchange, stream, transport, switcher)
 	} else {
-		l.runStockViewer(ctx, exchange, stream, transport)
+		l.runStockViewer(ctx, exchange, stream, transport, switcher)
 	}
 }
 
 // runStockViewer does not de-duplicate, and ignores Bitlark-Deadline and the Link of a 503.
-func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper) {
+func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper, switcher *channelSwitcher) {
 	directoryURLs, tokens := l.orderDirectoryURLs(exchange.Region), &tokenAges{}
 	resumePath := "/v1/streams/" + stream.name + "/live?region=" + url.QueryEscape(exchange.Region)
 	var nextURL, linkURL string
@@ -59,11 +59,14 @@ func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, st
 		case result.HasStatus(http.StatusTemporaryRedirect):
 			nextURL = result.nextURL
 		case result.HasStatus(http.StatusOK, http.StatusNoContent):
+			nextURL, linkURL = result.nextURL, result.nextURL
 			if result.Status == http.StatusOK {
 				l.observeSegment(stream, result.Number)
+				if next := switcher.drawSwitch(&exchange, stream); next != stream {
+					stream, nextURL = next, buildSwitchURL(linkURL, next.name, exchange.Region)
+				}
 			}
-			nextURL, linkURL = result.nextURL, result.nextURL
-			if parsed, err := url.Parse(linkURL); err == nil {
+			if parsed, err := url.Parse(nextURL); err == nil {
 				resumePath = parsed.RequestURI()
 			}
 			failureCount = 0
@@ -79,6 +82,16 @@ func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, st
 		exchange.Kind = history.KindLeave
 		l.sendRequest(context.WithoutCancel(ctx), transport, request{exchange: exchange, method: http.MethodDelete, url: linkURL, stallTimeout: time.Second})
 	}
+}
+
+// buildSwitchURL returns "" for a malformed linkURL, which findHeaderDefects reports.
+func buildSwitchURL(linkURL, stream, region string) string {
+	link, err := url.Parse(linkURL)
+	if err != nil {
+		return ""
+	}
+	link.Path, link.RawQuery = "/v1/streams/"+stream+"/live", url.Values{"token": {link.Query().Get("token")}, "region": {region}}.Encode()
+	return link.String()
 }
 
 // orderDirectoryURLs lists the region's directories, then the others, each in random order.

@@ -43,6 +43,23 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 	}
 }
 
+// validateLossMarkers checks that uploads have consecutive indexes only if the encoder's segments do.
+func (v *validator) validateLossMarkers(calls []*history.Exchange) {
+	callsByDigest := map[string]*history.Exchange{}
+	for _, call := range calls {
+		callsByDigest[call.Digest] = call
+	}
+	segments := v.segments[calls[0].Stream]
+	for index := 1; index < len(segments); index++ {
+		lower, higher := segments[index-1], segments[index]
+		previous, call := callsByDigest[lower.digest], callsByDigest[higher.digest]
+		if previous != nil && call != nil && previous.Index+1 != call.Index {
+			continues, _ := v.continuesContent(call.Stream, lower.number, higher.number)
+			v.checkCondition(!continues, "client/unmarked-loss", call, "the encoder's segments %d and %d have consecutive upload indexes", previous.Index, call.Index)
+		}
+	}
+}
+
 // validateOffAirTime checks the time for which an encoder had a segment and the stream saved none.
 // It counts from the end of each fault that stops etcd or all servers, because no broadcast can start in one.
 func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchange, calls []*history.Exchange) {

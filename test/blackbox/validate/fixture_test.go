@@ -128,6 +128,32 @@ func (f *fixture) addLateResume(scope history.Scope, usesGoClient bool) {
 	f.addFault(scope, "server-1", 4, 20)
 }
 
+// addRefusedResume adds a viewer of the client package that is refused after its server fails, and receives
+// number 2 at the given second. The cluster serves ten more viewers at 38 s.
+func (f *fixture) addRefusedResume(deliveredAt float64) {
+	f.addGoExchange(history.KindLive, 200, 1, 2.1)
+	f.addGoExchange(history.KindReceiveCall, 0, 1, 2.2)
+	failure := f.addGoExchange(history.KindLive, 0, 0, 5)
+	failure.Error, failure.AtServer = "silence", true
+	f.addGoExchange(history.KindLive, 503, 0, 5.1)
+	f.addGoExchange(history.KindLive, 200, 2, deliveredAt)
+	f.addFault(history.ScopeServer, "server-1", 4, 20)
+	f.addAudience(19)
+}
+
+// addAudience adds ten viewers that receive only the number.
+func (f *fixture) addAudience(number uint64) {
+	for index := range 10 {
+		f.addExchange(history.KindLive, fmt.Sprintf("audience-%d-%d", number, index), 200, number, 2*float64(number)+0.1)
+	}
+}
+
+// addOutrankedViewer adds a displaced viewer that is refused for capacity from 3 to 9.1 s.
+func (f *fixture) addOutrankedViewer() []*history.Exchange {
+	f.addFault(history.ScopeServer, "server-1", 2, 3)
+	return []*history.Exchange{f.addResponse(503, "no-capacity", 3), f.addResponse(503, "no-capacity", 9.1)}
+}
+
 // addServerResponse adds a response of a server to a request that began at 2.2 s.
 func (f *fixture) addServerResponse(status int, finishedAt float64) *history.Exchange {
 	e := f.addResponse(status, "", finishedAt)

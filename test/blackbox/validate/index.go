@@ -34,8 +34,10 @@ type validator struct {
 	report   *Report
 	segments map[string][]*segment // By stream, ascending by number.
 	uploads  map[streamDigest]*history.Exchange
-	// admissions holds the first delivery of each viewer.
+	// admissions holds the first delivery of each new viewer, and each admitting response to an HLS player.
 	admissions []*history.Exchange
+	// viewerCounts holds the number of viewers with a delivery in each interval of countInterval.
+	viewerCounts []int
 }
 
 func newValidator(record *history.History) *validator {
@@ -45,8 +47,12 @@ func newValidator(record *history.History) *validator {
 	}
 	slices.SortStableFunc(v.Exchanges, func(a, b *history.Exchange) int { return cmp.Compare(a.FinishedAt, b.FinishedAt) })
 	v.indexUploads()
+	v.countViewers()
 	isAdmitted := map[string]bool{}
 	for _, e := range v.Exchanges {
+		if e.Kind == history.KindEntry && e.HasStatus(http.StatusOK) {
+			v.admissions = append(v.admissions, e)
+		}
 		if !carriesSegment(e) || e.Kind == history.KindFetch {
 			continue
 		}
@@ -54,7 +60,7 @@ func newValidator(record *history.History) *validator {
 			first := &segment{e.Number, e.FinishedAt, e.Digest, v.uploads[streamDigest{e.Stream, e.Digest}]}
 			v.segments[e.Stream] = slices.Insert(v.segments[e.Stream], index, first)
 		}
-		if e.Kind == history.KindLive && !isAdmitted[e.Client] {
+		if e.Kind == history.KindLive && !isAdmitted[e.Client] && !e.HasSwitched {
 			v.admissions, isAdmitted[e.Client] = append(v.admissions, e), true
 		}
 	}

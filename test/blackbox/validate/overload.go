@@ -21,13 +21,15 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 		served       *history.Exchange // The latest 200 or 204; nil before admission and after losing the server.
 		renewal      *history.Exchange // The latest 200 or 204, whose token the viewer holds.
 		firstRefusal *history.Exchange // The first of consecutive refusals for capacity after admission.
+		// checkedRefusal is the refusal of that series up to which validateRank has searched.
+		checkedRefusal *history.Exchange
 	)
 	for _, e := range exchanges {
-		if e.HasSlowLink || e.Canceled {
+		if e.Canceled {
 			return
 		}
 		isDropped := e.Error != "" || e.Status == http.StatusServiceUnavailable
-		if served != nil && !v.isNodeFailing(served.Node, served.StartedAt, e.FinishedAt) && !v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) {
+		if served != nil && !e.HasSlowLink && !v.isNodeFailing(served.Node, served.StartedAt, e.FinishedAt) && !v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) {
 			// Another server's fault may leave this one unable to prove freshness, but is no reason to make room.
 			if e.Problem == "no-capacity" && e.Node == served.Node || !v.hasServerFault(served.StartedAt, e.FinishedAt) {
 				v.checkCondition(!isDropped, "overload/dropped", e, "the viewer was served by %s", served.Node)
@@ -38,12 +40,14 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 		switch {
 		case e.HasStatus(http.StatusOK) || (renewal != nil && e.HasStatus(http.StatusNoContent)):
 			served, renewal, firstRefusal = e, e, nil
+		case e.HasSlowLink && e.Problem == "slow-link": // This refusal ends the admission.
+			served, renewal, firstRefusal = nil, nil, nil
 		case renewal != nil && e.Problem == "no-capacity":
 			if firstRefusal == nil {
-				firstRefusal = e
+				firstRefusal, checkedRefusal = e, e
 			} else if e.StartedAt-firstRefusal.FinishedAt >= outrankTime {
-				v.validateRank(renewal, firstRefusal, e)
-				firstRefusal = e
+				v.validateRank(renewal, firstRefusal, checkedRefusal, e)
+				checkedRefusal = e
 			}
 			served = nil
 		case isDropped:
@@ -53,9 +57,11 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 }
 
 // validateRank checks that no new viewer of the region was admitted between two refusals of a displaced one.
-func (v *validator) validateRank(renewal, firstRefusal, lastRefusal *history.Exchange) {
+// It ignores the admissions before checkedRefusal, which an earlier call has reported.
+func (v *validator) validateRank(renewal, firstRefusal, checkedRefusal, lastRefusal *history.Exchange) {
 	index := slices.IndexFunc(v.admissions, func(admission *history.Exchange) bool {
-		return admission.Region == lastRefusal.Region && admission.StartedAt > firstRefusal.FinishedAt && admission.HeadersAt < lastRefusal.StartedAt
+		return admission.Region == lastRefusal.Region && admission.StartedAt > firstRefusal.FinishedAt &&
+			admission.HeadersAt >= checkedRefusal.StartedAt && admission.HeadersAt < lastRefusal.StartedAt
 	})
 	admission := &history.Exchange{}
 	if index >= 0 {

@@ -45,10 +45,13 @@ func ValidateHistory(record *history.History) *Report {
 	v := newValidator(record)
 	v.validateContent()
 	v.validateUploads()
+	v.validateRetries()
+	v.validateBroadcastChanges()
 	v.validateFetches()
 	v.validateResponses()
 	for _, calls := range v.groupByClient(history.KindPublishCall) {
 		v.validatePublishCalls(calls)
+		v.validateLossMarkers(calls)
 	}
 	for _, exchanges := range v.groupByClient(history.KindLive, history.KindReceiveCall) {
 		v.validateReceiveCalls(exchanges)
@@ -57,7 +60,9 @@ func ValidateHistory(record *history.History) *Report {
 		exchanges = removeLostHedges(exchanges)
 		v.validateOrder(exchanges)
 		v.validateFreshness(exchanges)
+		v.validateResume(exchanges)
 		v.validateAdmission(exchanges)
+		v.validateSwitch(exchanges)
 	}
 	for _, exchanges := range v.groupByClient(history.KindEntry, history.KindPlaylist, history.KindHLSSegment) {
 		v.validatePlayer(exchanges)

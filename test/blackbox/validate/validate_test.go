@@ -140,6 +140,28 @@ func listPlantedViolations() []plantedViolation {
 			f.addUpload("publish-21", 201, 21, 74)
 			f.addCall(0, 21, 58, 74).IdleTime = time.Second
 		}},
+		{"overload/displaced-outranked", func(f *fixture) {
+			f.addOutrankedViewer()
+			f.addResponse(503, "no-capacity", 11)
+			f.addExchange(history.KindLive, "joiner", 200, 5, 10.1)
+		}},
+		{"freshness/resume-refused", func(f *fixture) { f.addRefusedResume(10.1) }},
+		{"overload/displaced-outranked", func(f *fixture) { f.addOutrankedViewer(); f.addExchange(history.KindEntry, "joiner", 200, 0, 6.1) }},
+		{"overload/displaced-outranked", func(f *fixture) {
+			for _, refusal := range f.addOutrankedViewer() {
+				refusal.HasSlowLink = true
+			}
+			f.addExchange(history.KindLive, "joiner", 200, 3, 6.1)
+		}},
+		{"one-content/retry-unrecognized", func(f *fixture) {
+			f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended"
+			f.addExchange(history.KindFetch, "unseen", 200, 21, 60)
+		}},
+		{"one-content/retry-unanswered", func(f *fixture) { f.addUpload("final-3", 503, 3, 41) }},
+		{"api/busy-stream-replaced", func(f *fixture) { f.uploads[19].SegmentDuration, f.uploads[20].Broadcast = 2*time.Second, "next" }},
+		{"client/unmarked-loss", func(f *fixture) { f.addCall(0, 1, 1.9, 2); f.addCall(2, 2, 3.9, 4) }},
+		{"order/missing-discontinuity", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 200, 3, 6.1).HasSwitched = true }},
+		{"target/switch-refused", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 503, 0, 6.1).HasSwitched = true }},
 		{"client/wrong-number", func(f *fixture) { f.addCall(0, 1, 1.9, 2).Number = 2 }},
 		{"client/wrong-delivery", func(f *fixture) {
 			f.addGoExchange(history.KindLive, 200, 1, 2.1)
@@ -198,6 +220,8 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"recognized retry":                     func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
 		"rejected bytes in the next broadcast": func(f *fixture) { f.addRejectedUpload() },
 		"stopped encoder":                      func(f *fixture) { f.addIdleEncoder(169.9) },
+		"resume in time after a refusal":       func(f *fixture) { f.addRefusedResume(9.9) },
+		"refused resume without capacity":      func(f *fixture) { f.addRefusedResume(10.1); f.addAudience(2) },
 		"new broadcast without etcd": func(f *fixture) {
 			f.addCall(0, 0, 42, 57)
 			f.addUpload("publish-21", 201, 21, 80)
