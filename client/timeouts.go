@@ -25,9 +25,6 @@ const (
 	// is the eighth in the list, which is in the third region.
 	urgentHedgeCount = 4
 
-	// slowTransferTime is the shortest body that shows a slow link.
-	slowTransferTime = 2500 * time.Millisecond
-
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
 	urgentStallCount    = 2
 	maxTimeoutDoublings = 2
@@ -157,7 +154,7 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 // beginBody applies the headers of a 200. It returns when to give the body up, or the zero time.
 func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline) time.Time {
 	if p.dueAt.IsZero() || deadline.Body.IsZero() {
-		if p.transferTime >= slowTransferTime {
+		if p.transferTime >= api.SlowTransferTime {
 			return deadline.FirstAbort
 		}
 		return time.Time{} // On an unknown link, a first segment takes as long as it needs.

@@ -57,6 +57,5 @@ func (w *watchdog) measureTransfer(contentLength int64) (report api.TransferRepo
 	if timedByteCount == 0 {
 		return api.TransferReport{Size: size}, w.byteCount == size
 	}
-	transferTime := float64(w.lastReadAt.Sub(w.firstReadAt)) * float64(size) / float64(timedByteCount)
-	return api.TransferReport{Time: time.Duration(min(transferTime, float64(time.Hour))), Size: size}, true
+	return api.TransferReport{Time: api.ExtrapolateTransferTime(w.lastReadAt.Sub(w.firstReadAt), timedByteCount, size), Size: size}, true
 }

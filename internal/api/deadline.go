@@ -16,6 +16,8 @@ const (
 	ResumeReserve = 900 * time.Millisecond
 	// MaxHoldTime is the longest that a running server takes to send response headers.
 	MaxHoldTime = 2500 * time.Millisecond
+	// SlowTransferTime is the shortest transfer that counts as evidence of a slow link.
+	SlowTransferTime = 2500 * time.Millisecond
 )
 
 // Deadline is the content of HeaderDeadline. A zero field is absent.
@@ -29,12 +31,14 @@ type Deadline struct {
 	FirstAbort time.Time
 }
 
-// FormatDeadline returns the header value for a request that arrived at receivedAt.
+// FormatDeadline returns the header value for a request that arrived at receivedAt. It rounds
+// down, negative times too, so that every lower bound remains one.
 func FormatDeadline(deadline Deadline, receivedAt time.Time) string {
 	buffer := make([]byte, 0, 64)
 	appendTime := func(name string, instant time.Time) {
 		if !instant.IsZero() {
-			buffer = appendField(buffer, name, instant.Sub(receivedAt).Milliseconds())
+			milliseconds := math.Floor(float64(instant.Sub(receivedAt)) / float64(time.Millisecond))
+			buffer = appendField(buffer, name, int64(milliseconds))
 		}
 	}
 	appendTime("next", deadline.Next)
@@ -61,6 +65,12 @@ func ParseDeadline(value string, sentAt time.Time) Deadline {
 type TransferReport struct {
 	Time time.Duration
 	Size int
+}
+
+// ExtrapolateTransferTime returns the time for size bytes on a link that carried byteCount of them
+// in elapsed. The result is at most an hour.
+func ExtrapolateTransferTime(elapsed time.Duration, byteCount, size int) time.Duration {
+	return time.Duration(min(float64(elapsed)*float64(size)/float64(max(byteCount, 1)), float64(time.Hour)))
 }
 
 // FormatTransferReport returns the header value of report.
@@ -92,6 +102,9 @@ func ParseViewerHints(header http.Header) (hints ViewerHints) {
 
 // FollowsDeadlines reports whether the client has shown that it acts on HeaderDeadline.
 func (h ViewerHints) FollowsDeadlines() bool { return h.HasWait || h.Transfer.Size > 0 }
+
+// IsReturning reports whether the client says that it has no deadline, as after a refusal.
+func (h ViewerHints) IsReturning() bool { return h.HasWait && h.Wait >= MaxHoldTime }
 
 func appendField(buffer []byte, name string, number int64) []byte {
 	if len(buffer) > 0 {

@@ -15,6 +15,14 @@ func TestDeadlineIsRelativeToTheRequest(t *testing.T) {
 	}
 }
 
+func TestDeadlineIsRoundedDown(t *testing.T) {
+	receivedAt := time.Unix(100, 0)
+	deadline := Deadline{Next: receivedAt.Add(1999 * time.Microsecond), Body: receivedAt.Add(-1001 * time.Microsecond)}
+	if actual, expected := FormatDeadline(deadline, receivedAt), "next=1, body=-2"; actual != expected {
+		t.Errorf("header = %q, expected %q", actual, expected)
+	}
+}
+
 func FuzzViewerHints(f *testing.F) {
 	f.Add("500", "time=4020, size=1500000")
 	f.Add("-1", "time=-1,size=0")

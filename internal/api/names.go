@@ -30,6 +30,7 @@ const (
 	HeaderServer        = "Bitlark-Server"
 	HeaderDeadline      = "Bitlark-Deadline"
 	HeaderWait          = "Bitlark-Wait"
+	HeaderOverdue       = "Bitlark-Overdue"
 	HeaderTransfer      = "Bitlark-Transfer"
 	HeaderDigest        = "Repr-Digest"
 )

@@ -35,10 +35,14 @@ func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent 
 		}
 		if !s.hints.FollowsDeadlines() {
 			s.watchBody(ctx, len(sent.Body), deadline)
-		} else if !s.audience.replica.GetSnapshot().Ended { // Otherwise no successor can become late.
-			deadline.FirstAbort = planFirstAbort(sent, s.boundNextSave(sent.Number))
 		}
-		s.setDeadlineHeader(header, sent.Number, deadline)
+		earliestNextSave := s.boundNextSave(sent.Number)
+		// After the end of the broadcast, no successor can become late.
+		if (isJoin || s.hints.IsReturning()) && !s.audience.replica.GetSnapshot().Ended {
+			deadline.FirstAbort = planFirstAbort(sent, earliestNextSave)
+		}
+		deadline.Next = earliestNextSave.Add(api.FreshnessBound)
+		header[api.HeaderDeadline] = []string{api.FormatDeadline(deadline, s.receivedAt)}
 		return chunkDeadline
 	}
 }
@@ -48,7 +52,7 @@ func (s *Session) attachDeadlines(ctx context.Context, header http.Header, sent 
 // client resumes. A viewer that arrives without a sample gets a first segment, which may take longer.
 func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline) {
 	startedAt, slots, watched := time.Now(), s.service.slots, s.slot
-	delay, canAbort := slowTransferTime, !deadline.Abort.IsZero() && (s.hasSlot || s.link.transferTime != 0)
+	delay, canAbort := api.SlowTransferTime, !deadline.Abort.IsZero() && (s.hasSlot || s.link.transferTime != 0)
 	if s.link.transferTime == 0 {
 		delay = fastTransferTime // The client's receive buffer hides the end of the transfer.
 	}
@@ -57,7 +61,7 @@ func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline
 	}
 	isVisible := httpserver.WatchProgress(ctx, size, delay, func(receivedBytes int) (isAborted bool) {
 		now := time.Now()
-		transferTime := time.Duration(min(float64(now.Sub(startedAt))*float64(size)/float64(max(receivedBytes, 1)), float64(time.Hour)))
+		transferTime := api.ExtrapolateTransferTime(now.Sub(startedAt), receivedBytes, size)
 		isAborted = canAbort && !now.Before(deadline.Abort) && startedAt.Add(transferTime).After(deadline.Body)
 		slots.updateLink(watched, func(link *linkEstimate) {
 			if link.hasBacklog = true; isAborted {
@@ -71,7 +75,7 @@ func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline
 	}
 }
 
-// setDeadlineHeader completes deadline for a viewer whose number is after once it has this response.
+// setDeadlineHeader completes deadline for a 204 to a viewer whose number is after.
 func (s *Session) setDeadlineHeader(header http.Header, after uint64, deadline api.Deadline) {
 	deadline.Next = s.boundNextSave(after).Add(api.FreshnessBound)
 	header[api.HeaderDeadline] = []string{api.FormatDeadline(deadline, s.receivedAt)}
