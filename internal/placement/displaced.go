@@ -14,9 +14,10 @@ const DisplacedPriorityDuration = 3 * time.Second
 
 // chooseEarlyReturn returns the way back to ExcludedServer for a viewer that asks again in a nearly
 // full region, or "". Many viewers compete for the last free slots, whereas its own slot may still
-// exist. Half of the attempts go elsewhere, in case the viewer cannot reach that server.
+// exist. Half of the attempts go elsewhere, in case the viewer cannot reach that server. A last
+// attempt always does: its viewer has just lost a server, which may still count as reporting.
 func (l *lookup) chooseEarlyReturn() cluster.NodeID {
-	if !l.repeated && !l.Forwarded || float64(l.policy.meanFreeShare.Load()) >= ampleCapacityShare*shareScale {
+	if l.IsLastAttempt || !l.repeated && !l.Forwarded || float64(l.policy.meanFreeShare.Load()) >= ampleCapacityShare*shareScale {
 		return ""
 	}
 	target := l.chooseReturnTarget()

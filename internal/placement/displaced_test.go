@@ -79,6 +79,15 @@ func TestRepeatedLookupsTryOwnServerOnlyInNearlyFullRegion(t *testing.T) {
 	}
 }
 
+func TestLastAttemptGoesToAnotherServerWithCapacity(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.servers[0].slotCount, f.servers[1].slotCount = 0, 0
+	f.advanceTime(PlanInterval)
+	for range 100 {
+		f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: f.servers[0].id, MayReturn: true, IsLastAttempt: true}, f.servers[1].id)
+	}
+}
+
 func TestRestartedServerAdmitsItsFormerViewersFirst(t *testing.T) {
 	f := newFixture(t, 1, DefaultSettings())
 	f.policies = f.policies[:1]
