@@ -181,3 +181,23 @@ func TestViewerMeetsDeadlineWhileTheLastRegionNamesADeadServer(t *testing.T) {
 		}
 	})
 }
+
+func TestViewerLimitsRefusedConnectionsInAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 2 * time.Minute
+		viewer, transport := startViewer(t, map[string]fakeNode{
+			"d0": newRedirectingNode("a"), "a": addDeadline(serveNextSegment, 6*time.Second), "b": serveNextSegment,
+		}, "d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8")
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		transport.setNode("d0", nil)
+		var longestDelay time.Duration
+		viewer.options.OnRetry = func(_ error, delay time.Duration) { longestDelay = max(longestDelay, delay) }
+		ctx, cancel := context.WithTimeout(t.Context(), outage)
+		defer cancel()
+		_, _ = viewer.ReceiveSegment(ctx) // It ends with ctx.
+		if rate := float64(len(transport.requests)) / outage.Seconds(); rate > 0.9 || longestDelay > 2*time.Second {
+			t.Errorf("%.2f requests a second and delays up to %v, expected at most 0.9 and 2s", rate, longestDelay)
+		}
+	})
+}

@@ -20,6 +20,9 @@ const (
 	minHoldTime = 100 * time.Millisecond
 	// maxUrgentBackoff applies while a viewer can still meet its deadline and a directory answers.
 	maxUrgentBackoff = 250 * time.Millisecond
+	// outageBackoffFactor spaces the lookups 1 to 2 s apart while no directory node accepts them.
+	// Otherwise the refused connections compete with the nodes that start.
+	outageBackoffFactor = 2
 	// rejoinDelay follows an error of ReceiveSegment, and a refusal without a retry hint.
 	rejoinDelay = time.Second
 )
@@ -202,6 +205,8 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	delay := computeBackoff(v.failureCount)
 	if v.rotation.hasResponder && v.timeouts.isUrgent(time.Now()) {
 		delay = min(delay, maxUrgentBackoff) // The directory will soon notice the node that has failed.
+	} else if isLookup && !isProblem && !errors.Is(err, ErrStalled) && v.failureCount > maxLookupAttempts {
+		delay *= outageBackoffFactor
 	}
 
 	isRefusal := isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests)
