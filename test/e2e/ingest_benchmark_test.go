@@ -18,6 +18,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
 	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -90,8 +91,8 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 	}
 	cpuSeconds, serverCount := sumMetric("process_cpu_seconds_total")-startCPUSeconds, float64(len(servers))
 	sorted := slices.Sorted(slices.Values(latencies.listEvents()))
-	b.ReportMetric(sorted[len(sorted)/2].Seconds()*1000, "p50-ms")
-	b.ReportMetric(sorted[len(sorted)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(timing.GetQuantile(sorted, 0.5).Seconds()*1000, "p50-ms")
+	b.ReportMetric(timing.GetQuantile(sorted, 0.99).Seconds()*1000, "p99-ms")
 	b.ReportMetric(cpuSeconds/time.Since(startedAt).Seconds()/serverCount, "cores/server")
 	b.ReportMetric(sumMetric("process_resident_memory_bytes")/serverCount/1e6, "MB/server")
 	b.ReportMetric(sumMetric("bitlark_ingest_epochs_total")-float64(streamCount), "takeovers")

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Each side starts a connection with a preamble: preambleMagic, the index of its Kind, its region
@@ -94,12 +96,6 @@ func (e *Emulator) performHandshake(ctx context.Context, socket net.Conn, local 
 	e.mu.Lock()
 	roundTrip := e.getPath(route).RoundTrip
 	e.mu.Unlock()
-	timer := time.NewTimer(roundTrip - earlyTolerance - time.Since(startedAt))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return route, nil
-	case <-ctx.Done():
-		return route, ctx.Err()
-	}
+	timing.SleepFor(ctx, roundTrip-earlyTolerance-time.Since(startedAt))
+	return route, ctx.Err()
 }

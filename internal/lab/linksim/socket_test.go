@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 func TestHTTPOverRealSocketsIsDelayedAndCounted(t *testing.T) {
@@ -154,6 +156,6 @@ func BenchmarkTimingError(b *testing.B) {
 		errors = append(errors, measureTransfer(b, accepted, client, []byte("x"))-(ClientRoundTrip+localRoundTrip)/2)
 	}
 	slices.Sort(errors)
-	b.ReportMetric(errors[len(errors)/2].Seconds()*1000, "p50-error-ms")
-	b.ReportMetric(errors[len(errors)*99/100].Seconds()*1000, "p99-error-ms")
+	b.ReportMetric(timing.GetQuantile(errors, 0.5).Seconds()*1000, "p50-error-ms")
+	b.ReportMetric(timing.GetQuantile(errors, 0.99).Seconds()*1000, "p99-error-ms")
 }

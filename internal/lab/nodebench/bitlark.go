@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
 	"bitlark.example/bitlark/internal/lab/nodebench/load"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -51,10 +52,7 @@ func (t *trial) runBitlark(ctx context.Context) error {
 			// The entry playlist waits for a broadcast's third segment.
 			t.PathFormat, delay = "/hls/%s/index.m3u8", delay+2*segmentDuration
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		timing.SleepFor(ctx, delay)
 		if err := t.applyLoad(ctx); context.Cause(ctx) == nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 )
 
 // DialFunc opens a connection to a host:port.
@@ -38,14 +37,4 @@ func FetchBody(ctx context.Context, transport http.RoundTripper, url string) ([]
 	body := make([]byte, response.ContentLength)
 	_, err = io.ReadFull(response.Body, body)
 	return body, err
-}
-
-// WaitUntilTime returns false if ctx ends before at.
-func WaitUntilTime(ctx context.Context, at time.Time) bool {
-	select {
-	case <-time.After(time.Until(at)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

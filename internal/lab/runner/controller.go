@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -124,10 +125,8 @@ func (h *host) waitUntilHealthy(ctx context.Context, node *fleetNode) error {
 				return errors.New(crashes[0])
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !timing.SleepFor(ctx, healthPollInterval) {
 			return fmt.Errorf("%s is not ready before the start of the load: %w", node.ID, err)
-		case <-time.After(healthPollInterval):
 		}
 	}
 }

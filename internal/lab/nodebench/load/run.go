@@ -10,6 +10,8 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const maxConcurrentDials = 64
@@ -177,12 +179,8 @@ func readIdleSeconds(cores []int) (seconds float64, err error) {
 }
 
 func sleepUntil(ctx context.Context, wakeAt time.Time) error {
-	if delay := time.Until(wakeAt); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	if delay := time.Until(wakeAt); delay > 0 && !timing.SleepFor(ctx, delay) {
+		return context.Cause(ctx)
 	}
 	return nil
 }

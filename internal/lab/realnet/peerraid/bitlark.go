@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/lab/realnet"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Bitlark runs the real binary with its default settings: one directory node and one etcd member
@@ -79,7 +81,7 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 	})
 	for index := 0; err == nil; index++ {
 		body := run.generateBody(stream, index)
-		if !realnet.WaitUntilTime(ctx, run.getSegmentTime(stream, index)) {
+		if !timing.SleepFor(ctx, time.Until(run.getSegmentTime(stream, index))) {
 			return ctx.Err()
 		}
 		_, err = publisher.PublishSegment(ctx, client.Segment{Body: body})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/realnet"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const originPort = 8000
@@ -133,7 +134,7 @@ func (HAProxy) publishStream(ctx context.Context, _ *run, _ int) error {
 
 func (HAProxy) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
 	newestIndex := int(time.Since(run.getSegmentTime(stream, 0)) / segmentDuration)
-	for index := newestIndex; realnet.WaitUntilTime(ctx, run.getSegmentTime(stream, index)); index++ {
+	for index := newestIndex; timing.SleepFor(ctx, time.Until(run.getSegmentTime(stream, index))); index++ {
 		body, err := realnet.FetchBody(ctx, transport, fmt.Sprintf("%s/%d/%d", formatURL(run.front), stream, index))
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/subprocess"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -43,7 +44,7 @@ func (r *run) waitUntilHealthy(ctx context.Context) error {
 			if err == nil {
 				break
 			}
-			if !realnet.WaitUntilTime(ctx, time.Now().Add(50*time.Millisecond)) {
+			if !timing.SleepFor(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("wait for %s, with logs in %s: %w", host.IP, r.directory, err)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/subprocess"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -156,7 +157,7 @@ func (r *run) driveLoad(parent context.Context, stack Stack, random *rand.Rand) 
 }
 
 func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt time.Time) error {
-	if !realnet.WaitUntilTime(ctx, arriveAt) {
+	if !timing.SleepFor(ctx, time.Until(arriveAt)) {
 		return ctx.Err()
 	}
 	transport := realnet.NewTransport(r.network.Clients.Dial)

@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/realnet"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -145,7 +146,7 @@ func measureJoins(ctx context.Context, scenario Scenario, bed testbed) (Joins, e
 	group, ctx := errgroup.WithContext(ctx)
 	startedAt := time.Now()
 	fetchAt := func(transport http.RoundTripper, url string, offset time.Duration) (time.Duration, error) {
-		if !realnet.WaitUntilTime(ctx, startedAt.Add(offset)) {
+		if !timing.SleepFor(ctx, offset-time.Since(startedAt)) {
 			return 0, ctx.Err()
 		}
 		actual, err := realnet.FetchBody(ctx, transport, url)

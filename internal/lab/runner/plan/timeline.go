@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/workload"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // The default warm-up follows from these rates.
@@ -91,12 +92,7 @@ func (c Clock) GetTime() time.Time { return c.ConvertToTime(c.GetElapsed()) }
 // SleepUntil waits for the run's time at. It returns false if ctx ends first.
 func (c Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
 	if delay := at - c.GetElapsed(); delay > 0 {
-		timer := time.NewTimer(delay)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
+		return timing.SleepFor(ctx, delay)
 	}
 	return ctx.Err() == nil
 }

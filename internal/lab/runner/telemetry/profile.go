@@ -8,6 +8,8 @@ import (
 	"os"
 	"runtime/pprof"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Profile asks a process for profiles in the files PathPrefix.cpu.pprof and PathPrefix.heap.pprof.
@@ -25,12 +27,7 @@ func (p Profile) RecordOrLog(ctx context.Context, logger *slog.Logger) {
 }
 
 func (p Profile) writeProfiles(ctx context.Context) error {
-	waitUntil := func(instant time.Time) {
-		waitContext, cancel := context.WithDeadline(ctx, instant)
-		defer cancel()
-		<-waitContext.Done()
-	}
-	waitUntil(p.Start)
+	timing.SleepFor(ctx, time.Until(p.Start))
 	cpuFile, err := os.Create(p.PathPrefix + ".cpu.pprof")
 	if err != nil {
 		return fmt.Errorf("create CPU profile: %w", err)
@@ -39,7 +36,7 @@ func (p Profile) writeProfiles(ctx context.Context) error {
 	if err := pprof.StartCPUProfile(cpuFile); err != nil {
 		return fmt.Errorf("start CPU profile: %w", err)
 	}
-	waitUntil(p.End)
+	timing.SleepFor(ctx, time.Until(p.End))
 	pprof.StopCPUProfile()
 	heapFile, err := os.Create(p.PathPrefix + ".heap.pprof")
 	if err != nil {
