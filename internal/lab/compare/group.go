@@ -112,7 +112,12 @@ func buildGroups(inputs []Input) []*group {
 	for _, g := range groups {
 		slices.SortStableFunc(g.reports, func(a, b *report.Report) int { return cmp.Compare(a.Seed, b.Seed) })
 	}
-	getRank := func(g *group) int { return map[bool]int{true: 0, false: 1}[g.isProduct()] }
+	getRank := func(g *group) int {
+		if g.isProduct() {
+			return 0
+		}
+		return 1
+	}
 	slices.SortFunc(groups, func(a, b *group) int {
 		return cmp.Or(cmp.Compare(b.mode, a.mode), cmp.Compare(b.scale, a.scale), cmp.Compare(a.workload, b.workload),
 			getRank(a)-getRank(b), cmp.Compare(a.configuration, b.configuration))

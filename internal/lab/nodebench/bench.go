@@ -63,8 +63,8 @@ func Run(ctx context.Context, options Options, commands Commands) error {
 		if err != nil {
 			return err
 		}
-		if needed := supportCoreCount + selected.coreCount + minClientCoreCount; len(cores) < needed {
-			return fmt.Errorf("scenario %s needs %d cores, but this process may use %d", name, needed, len(cores))
+		if requiredCount := supportCoreCount + selected.coreCount + minClientCoreCount; len(cores) < requiredCount {
+			return fmt.Errorf("scenario %s needs %d cores, but this process may use %d", name, requiredCount, len(cores))
 		}
 	}
 	argv := cores[:supportCoreCount].pinCommand(append([]string{"unshare", "--net", "--mount"}, commands.Host...)...)

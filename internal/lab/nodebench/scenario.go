@@ -22,7 +22,7 @@ type scenario struct {
 
 func listScenarios() []scenario {
 	var scenarios []scenario
-	add := func(name string, coreCount int, spec load.Spec) {
+	addScenario := func(name string, coreCount int, spec load.Spec) {
 		spec.StreamCount = max(spec.StreamCount, 1)
 		if spec.SegmentBytes == 0 {
 			spec.SegmentBytes = fullSegmentBytes
@@ -43,23 +43,23 @@ func listScenarios() []scenario {
 				// With more, a saturated core delays the copies until the replicas are stale.
 				tail.ConnectionCount = 200
 			}
-			add(variant.name, variant.coreCount, variant.spec)
-			add(variant.name+"-hls", variant.coreCount, hls)
-			add(variant.name+"-tail", variant.coreCount, tail)
+			addScenario(variant.name, variant.coreCount, variant.spec)
+			addScenario(variant.name+"-hls", variant.coreCount, hls)
+			addScenario(variant.name+"-tail", variant.coreCount, tail)
 		}
 	}
-	add("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
-	add("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
+	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
+	addScenario("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
 	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
-		add(fmt.Sprintf("small-%d-%d", size.viewerCount, size.streamCount), 1, load.Spec{
+		addScenario(fmt.Sprintf("small-%d-%d", size.viewerCount, size.streamCount), 1, load.Spec{
 			Protocol: load.ProtocolLive, ConnectionCount: size.viewerCount, StreamCount: size.streamCount,
 			SegmentBytes: 1000, Interval: segmentDuration,
 		})
 	}
 	for _, coreCount := range []int{1, 2, 4, 8} {
-		add(fmt.Sprintf("lookup-%d", coreCount), coreCount, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 200 * coreCount})
+		addScenario(fmt.Sprintf("lookup-%d", coreCount), coreCount, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 200 * coreCount})
 	}
-	add("lookup-20k", 1, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 1000, Interval: 50 * time.Millisecond})
+	addScenario("lookup-20k", 1, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 1000, Interval: 50 * time.Millisecond})
 	return scenarios
 }
 

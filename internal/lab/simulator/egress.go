@@ -4,15 +4,12 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/linksim"
 )
 
-const (
-	// liveStartDeadline is the latest start of a delivery, from the segment's save.
-	liveStartDeadline = 5500 * time.Millisecond
-	// freshnessLimit is the promised time from a save to its last byte at a viewer.
-	freshnessLimit = 6 * time.Second
-)
+// liveStartDeadline is the latest start of a delivery, from the segment's save.
+const liveStartDeadline = 5500 * time.Millisecond
 
 // advanceQueueTime returns at on the clock of s.queue, which never runs backwards.
 func (s *server) advanceQueueTime(at time.Duration) time.Duration {
@@ -95,7 +92,7 @@ func (s *server) finishDelivery(at time.Duration, t transfer) {
 	if r.simulation.isMeasured(at) {
 		lag := at + getClientRoundTrip(r, r)/2 - t.getSaveTime(t.number)
 		r.measurements.SavedToDelivered.RecordDuration(lag, int64(t.count))
-		if lag > freshnessLimit {
+		if lag > history.FreshnessBound {
 			r.lateDeliveryCount += int64(t.count)
 		}
 	}

@@ -47,13 +47,13 @@ func (v *viewer) finishJoin(current *region, at time.Duration) {
 			path := linksim.Path{RoundTrip: getClientRoundTrip(v.region, v.region.findRegionWithRoom(current)), RateBps: linksim.ReferenceRateBps}
 			outcome.SpillFloor = linksim.ComputeJoinFloor(getClientRoundTrip(v.region, v.region), path, v.stream.segmentBytes)
 		}
-		convert := func(duration time.Duration) float32 { return float32(report.ConvertDuration(duration)) }
+		convertDuration := func(duration time.Duration) float32 { return float32(report.ConvertDuration(duration)) }
 		current.joins = append(current.joins, joinRecord{
 			stages: [4]float32{
-				convert(j.admittedAt - j.arrivedAt), convert(j.segmentReadyAt - j.admittedAt),
-				convert(j.grantedAt - j.segmentReadyAt), convert(at - j.grantedAt),
+				convertDuration(j.admittedAt - j.arrivedAt), convertDuration(j.segmentReadyAt - j.admittedAt),
+				convertDuration(j.grantedAt - j.segmentReadyAt), convertDuration(at - j.grantedAt),
 			},
-			latency: convert(outcome.Latency), redirectCount: int16(j.redirectCount),
+			latency: convertDuration(outcome.Latency), redirectCount: int16(j.redirectCount),
 			isRaid: j.isRaid, isSpilled: current != v.region, isRefused: j.isRefused,
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
 )
@@ -14,8 +15,6 @@ const (
 	lookupTimeout = 700 * time.Millisecond
 	// failureBackoff follows a reset connection.
 	failureBackoff = 100 * time.Millisecond
-	// maxHopCount limits the redirects by full servers.
-	maxHopCount = 3
 	// maxRetryJitter bounds the retry hint of a server that does not redirect.
 	maxRetryJitter = 3 * time.Second
 )
@@ -52,7 +51,7 @@ type join struct {
 }
 
 func (s *simulation) addViewers() {
-	for spec := range s.scenario.GenerateViewers(0, 1) {
+	for spec := range s.scenario.GenerateViewers() {
 		added := &viewer{
 			id: uint64(spec.Index) + 1, region: s.regions[spec.Region], stream: s.streams[spec.Stream],
 			leaveAt: spec.LeaveAt, switches: spec.Switches, isSilent: spec.Silent, isSlow: spec.Slow,
@@ -167,7 +166,7 @@ func (v *viewer) sendToServer(current *region, at time.Duration, target *server)
 // routeElsewhere is the answer of a server that cannot admit v.
 func (s *server) routeElsewhere(at time.Duration, v *viewer, request placement.RouteRequest) placement.Decision {
 	d := s.region.chooseDirectory()
-	if v.join.hopCount++; v.join.hopCount > maxHopCount || d == nil || s.state != nodeRunning {
+	if v.join.hopCount++; v.join.hopCount > api.MaxHops || d == nil || s.state != nodeRunning {
 		return placement.Decision{RetryAfter: s.region.drawDuration(maxRetryJitter)}
 	}
 	request.ExcludedServer = s.member.ID

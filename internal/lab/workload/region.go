@@ -7,13 +7,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// Round-trip times that do not depend on distance.
-const (
-	// LocalRoundTrip is between two nodes of one region.
-	LocalRoundTrip = 500 * time.Microsecond
-	// ClientRoundTrip is between a client and its own region.
-	ClientRoundTrip = 20 * time.Millisecond
-)
+// LocalRoundTrip is the round-trip time between two nodes of one region.
+const LocalRoundTrip = 500 * time.Microsecond
 
 const (
 	minMergedServerCount = 8

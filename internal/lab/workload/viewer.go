@@ -22,7 +22,7 @@ const (
 
 // Viewer is the schedule of one viewer.
 type Viewer struct {
-	// Index is unique in the run and independent of the sharding.
+	// Index is unique in the run.
 	Index int
 	// Stream and Region are indexes of Scenario.Streams and Scenario.Regions.
 	Stream int
@@ -45,14 +45,14 @@ type Switch struct {
 	Stream int
 }
 
-// GenerateViewers yields the viewers whose Index modulo shardCount is shardIndex, not ordered by
-// time. It holds in memory only the audiences that a leave or a raid's from key draws on.
-func (s *Scenario) GenerateViewers(shardIndex, shardCount int) iter.Seq[Viewer] {
+// GenerateViewers yields every viewer of the run, not ordered by time. It holds in memory only the
+// audiences that a leave or a raid's from key draws on.
+func (s *Scenario) GenerateViewers() iter.Seq[Viewer] {
 	return func(yield func(Viewer) bool) {
 		generator := &viewerGenerator{scenario: s, retainedStreams: make([]bool, len(s.Streams))}
 		isStopped := false
 		generator.yieldViewer = func(viewer Viewer) {
-			isStopped = isStopped || (viewer.Index%shardCount == shardIndex && !yield(viewer))
+			isStopped = isStopped || !yield(viewer)
 		}
 		for _, event := range s.Events {
 			if event.Type == EventLeave {

@@ -88,7 +88,7 @@ func TestViewersFollowTheWorkload(t *testing.T) {
 	var originCounts [3]float64
 	var silentCount float64
 	regionCounts := make([]float64, len(scenario.Regions))
-	for viewer := range scenario.GenerateViewers(0, 1) {
+	for viewer := range scenario.GenerateViewers() {
 		originCounts[viewer.Origin]++
 		if viewer.Origin == OriginInitial {
 			regionCounts[viewer.Region]++
@@ -109,18 +109,11 @@ func TestViewersFollowTheWorkload(t *testing.T) {
 	}
 }
 
-func TestShardsPartitionTheSameViewers(t *testing.T) {
+func TestRaidFromRepeatsItsFrontLoadedSwitches(t *testing.T) {
 	scenario := loadScenario(t, "raid-from", 0.01)
-	expected := slices.Collect(scenario.GenerateViewers(0, 1))
-	var actual []Viewer
-	for shardIndex := range 3 {
-		actual = slices.AppendSeq(actual, scenario.GenerateViewers(shardIndex, 3))
-	}
-	compareIndexes := func(a, b Viewer) int { return a.Index - b.Index }
-	slices.SortFunc(expected, compareIndexes)
-	slices.SortFunc(actual, compareIndexes)
-	if !reflect.DeepEqual(actual, expected) {
-		t.Error("the union of 3 shards differs from 1 shard")
+	expected := slices.Collect(scenario.GenerateViewers())
+	if !reflect.DeepEqual(slices.Collect(scenario.GenerateViewers()), expected) {
+		t.Error("a second call of GenerateViewers yields other viewers")
 	}
 	var switchCount, earlyCount float64
 	for _, viewer := range expected {

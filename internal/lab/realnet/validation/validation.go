@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/realnet"
+	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -22,7 +23,6 @@ const (
 	fullSegmentBytes   = 1_500_000
 	scaledSegmentBytes = 1500
 	segmentDuration    = 2 * time.Second
-	regionRoundTrip    = 500 * time.Microsecond
 	// warmUpSegmentCount lets the windows of the existing viewers open before the first join.
 	warmUpSegmentCount = 3
 )
@@ -66,7 +66,7 @@ func MeasureEmulated(ctx context.Context, scenario Scenario) (Joins, error) {
 		{Kind: linksim.KindServer, RateBps: scenario.ServerRateBps},
 		{},
 	} {
-		emulator, err := linksim.New(linksim.Options{RoundTrips: [][]time.Duration{{regionRoundTrip}}, Self: self})
+		emulator, err := linksim.New(linksim.Options{RoundTrips: [][]time.Duration{{workload.LocalRoundTrip}}, Self: self})
 		if err != nil {
 			return nil, err
 		}
@@ -86,7 +86,7 @@ func MeasureEmulated(ctx context.Context, scenario Scenario) (Joins, error) {
 // full-size segments.
 func MeasureReal(ctx context.Context, scenario Scenario, congestionControl string) (joins Joins, statistics realnet.ForwarderStatistics, err error) {
 	network, err := realnet.NewNetwork(realnet.Options{
-		RoundTrip: linksim.ClientRoundTrip + regionRoundTrip, ClientRateBps: linksim.ReferenceRateBps, CongestionControl: congestionControl,
+		RoundTrip: linksim.ClientRoundTrip + workload.LocalRoundTrip, ClientRateBps: linksim.ReferenceRateBps, CongestionControl: congestionControl,
 		BurstPackets: scenario.BurstPackets,
 	})
 	if err != nil {

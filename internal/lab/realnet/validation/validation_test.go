@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
 // The test checks lower bounds only, which a busy machine cannot break.
@@ -16,7 +17,7 @@ func TestBothTestbedsApplyDelayAndServerRate(t *testing.T) {
 	}
 	for _, serverRateBps := range []int64{1e9, 20e6} {
 		scenario := Scenario{ServerRateBps: serverRateBps, JoinCount: 1, BurstPackets: 1}
-		roundTrip := linksim.ClientRoundTrip + regionRoundTrip
+		roundTrip := linksim.ClientRoundTrip + workload.LocalRoundTrip
 		path := linksim.Path{RoundTrip: roundTrip, RateBps: min(serverRateBps, linksim.ReferenceRateBps)}
 		minimum := time.Duration(0.9 * float64(linksim.ComputeJoinFloor(roundTrip, path, fullSegmentBytes)))
 

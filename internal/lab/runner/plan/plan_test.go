@@ -92,7 +92,7 @@ func TestEveryViewerHasOneWorkerAndSmallStreamsStayWithTheirBroadcaster(t *testi
 			}
 		}
 	}
-	for viewer := range p.Scenario.GenerateViewers(0, 1) {
+	for viewer := range p.Scenario.GenerateViewers() {
 		if _, isAssigned := workers[viewer.Index]; !isAssigned {
 			t.Fatalf("viewer %d has no worker", viewer.Index)
 		}

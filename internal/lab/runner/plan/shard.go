@@ -73,7 +73,7 @@ func (s Shards) getWorker(viewerIndex int) int {
 // AssignViewers returns the shards of each stream, and the viewers of worker.
 func (p *Plan) AssignViewers(worker int) ([]Shards, []workload.Viewer) {
 	audienceSizes := make([]int, len(p.Scenario.Streams))
-	for viewer := range p.Scenario.GenerateViewers(0, 1) {
+	for viewer := range p.Scenario.GenerateViewers() {
 		audienceSizes[viewer.Stream]++
 	}
 	shards := make([]Shards, len(audienceSizes))
@@ -88,7 +88,7 @@ func (p *Plan) AssignViewers(worker int) ([]Shards, []workload.Viewer) {
 		}
 	}
 	var viewers []workload.Viewer
-	for viewer := range p.Scenario.GenerateViewers(0, 1) {
+	for viewer := range p.Scenario.GenerateViewers() {
 		if shards[viewer.Stream].getWorker(viewer.Index) == worker {
 			viewers = append(viewers, viewer)
 		}

@@ -93,7 +93,7 @@ func (c *Child) HasExited() bool {
 	}
 }
 
-// HasExitedByItself reports whether the child has exited without a call of Kill.
+// HasExitedByItself reports whether the child has exited without a call of KillProcess.
 func (c *Child) HasExitedByItself() bool { return c.HasExited() && !c.killed.Load() }
 
 // WaitForExit returns the exit error after the child has exited.

@@ -18,7 +18,7 @@ type HostUsage struct {
 func computeClockError(hosts []HostUsage) time.Duration {
 	var covered telemetry.ClockOffset
 	for _, host := range hosts {
-		covered.Extend(host.ClockOffset)
+		covered.ExtendInterval(host.ClockOffset)
 	}
 	return covered.Max - covered.Min
 }
@@ -30,7 +30,7 @@ func formatHosts(hosts []HostUsage) string {
 	for _, host := range hosts {
 		for _, sample := range host.Seconds {
 			secondCount++
-			total.Add(sample, 1)
+			total.AddScaled(sample, 1)
 			peak.BusyCores, peak.StolenCores = max(peak.BusyCores, sample.BusyCores), max(peak.StolenCores, sample.StolenCores)
 			peak.SentPacketCount = max(peak.SentPacketCount, sample.SentPacketCount)
 		}

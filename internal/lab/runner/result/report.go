@@ -121,7 +121,7 @@ func (m *Merger) describeViewers(violations []history.Violation) {
 		violation := &violations[index]
 		violationsByViewer[violation.ViewerID] = append(violationsByViewer[violation.ViewerID], violation)
 	}
-	for viewer := range m.plan.Scenario.GenerateViewers(0, 1) {
+	for viewer := range m.plan.Scenario.GenerateViewers() {
 		for _, violation := range violationsByViewer[plan.GetViewerID(viewer)] {
 			violation.Detail += fmt.Sprintf(" [region %s, slow link %t]", m.plan.Scenario.Regions[viewer.Region].Name, viewer.Slow)
 		}

@@ -24,8 +24,8 @@ type ClockOffset struct {
 	Max time.Duration `json:"max_ns"`
 }
 
-// Extend widens o to include other.
-func (o *ClockOffset) Extend(other ClockOffset) {
+// ExtendInterval widens o to include other.
+func (o *ClockOffset) ExtendInterval(other ClockOffset) {
 	o.Min, o.Max = min(o.Min, other.Min), max(o.Max, other.Max)
 }
 
@@ -66,7 +66,7 @@ func MeasureClockOffset(ctx context.Context, address string, readClock func() ti
 			}
 		}
 		if window != nil { // Drift within the window can invert the interval.
-			covered.Extend(ClockOffset{Min: min(window.Min, window.Max), Max: max(window.Min, window.Max)})
+			covered.ExtendInterval(ClockOffset{Min: min(window.Min, window.Max), Max: max(window.Min, window.Max)})
 		}
 	}
 	return covered, nil

@@ -23,8 +23,8 @@ type HostSample struct {
 	DropCount float64 `json:"dropped_packets,omitzero"`
 }
 
-// Add accumulates other, multiplied by factor.
-func (s *HostSample) Add(other HostSample, factor float64) {
+// AddScaled accumulates other, multiplied by factor.
+func (s *HostSample) AddScaled(other HostSample, factor float64) {
 	s.BusyCores += factor * other.BusyCores
 	s.StolenCores += factor * other.StolenCores
 	s.SentPacketCount += factor * other.SentPacketCount
@@ -44,7 +44,7 @@ func SampleHost(ctx context.Context, clock plan.Clock, duration time.Duration) (
 		}
 		if at > 0 {
 			sample := totals
-			sample.Add(previous, -1)
+			sample.AddScaled(previous, -1)
 			samples = append(samples, sample)
 		}
 		previous = totals

@@ -33,7 +33,7 @@ type Load struct {
 	ReplicaCount int `json:",omitempty"`
 	// UnrepairedCount is the number of window segments that have no second copy.
 	UnrepairedCount int `json:",omitempty"`
-	// ReservedShare is the ratio of reserved viewer bitrate to capacity. Add keeps the highest.
+	// ReservedShare is the ratio of reserved viewer bitrate to capacity. AddLoad keeps the highest.
 	ReservedShare float64 `json:",omitempty"`
 
 	// The remaining fields are those of a worker.
