@@ -3,22 +3,12 @@ package result
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
-	"bitlark.example/bitlark/internal/lab/workload"
-)
-
-const (
-	// A run is invalid if its workers' timers fire later than these limits.
-	maxScheduleLagP99 = 50 * time.Millisecond
-	maxScheduleLag    = time.Second
-	// maxLateInitialShare is the share of the initial viewers that may still be joining at time 0.
-	maxLateInitialShare = 0.01
 )
 
 // Outcome is the verdict and the figures of a run.
@@ -126,65 +116,6 @@ func (m *Merger) describeViewers(violations []history.Violation) {
 			violation.Detail += fmt.Sprintf(" [region %s, slow link %t]", m.plan.Scenario.Regions[viewer.Region].Name, viewer.Slow)
 		}
 	}
-}
-
-// listFaultIntervals returns the times at which the checker excuses skips and dropped viewers. A
-// broadcaster's restart excuses nothing.
-func (m *Merger) listFaultIntervals(clock plan.Clock, externalFaults []ExternalFault) []history.Interval {
-	var intervals []history.Interval
-	addInterval := func(start, end time.Duration, isOutage bool) {
-		intervals = append(intervals, history.Interval{
-			Start: clock.ConvertToTime(start).Round(0), End: clock.ConvertToTime(end).Round(0), IsOutage: isOutage,
-		})
-	}
-	for _, fault := range externalFaults {
-		addInterval(fault.Start, fault.End, fault.IsOutage)
-	}
-	for _, fault := range m.sum.Faults {
-		survivors := m.plan.ListNodes(func(node plan.Node) bool {
-			return node.Role == cluster.RoleServer && !slices.Contains(fault.Nodes, node.ID)
-		})
-		addInterval(fault.Start, fault.End, len(survivors) == 0)
-	}
-	for _, event := range m.plan.Scenario.Events {
-		if event.Type == workload.EventLinkDelay {
-			addInterval(event.At, event.At+event.For, false)
-		}
-	}
-	return intervals
-}
-
-func (m *Merger) listInvalidReasons(details Details, conditions Conditions) []string {
-	reasons := slices.Clone(m.sum.Failures)
-	addReason := func(isInvalid bool, format string, arguments ...any) {
-		if isInvalid {
-			reasons = append(reasons, fmt.Sprintf(format, arguments...))
-		}
-	}
-	client, lag := m.sum.Client, details.ScheduleLag
-	addReason(lag.P99 > report.ConvertDuration(maxScheduleLagP99) || lag.Max > report.ConvertDuration(maxScheduleLag),
-		"the load generator was behind its schedule by %v ms at p99 and %v ms at most, expected at most %v and %v",
-		lag.P99, lag.Max, maxScheduleLagP99, maxScheduleLag)
-	addReason(client.ResourceFailureCount > 0,
-		"the load generator had no file descriptor or port for %d requests", client.ResourceFailureCount)
-	addReason(float64(client.LateInitialViewerCount) > maxLateInitialShare*float64(m.plan.Scenario.Scaling.ViewerCount),
-		"%d of %d initial viewers had no segment when the measured period began",
-		client.LateInitialViewerCount, m.plan.Scenario.Scaling.ViewerCount)
-	var missingHosts []int
-	for host := range m.plan.Hosts {
-		// An external fault may destroy a host, but the history of its workers cannot be replaced.
-		isRequired := len(conditions.ExternalFaults) == 0 || len(m.plan.ListWorkers(host)) > 0
-		if isRequired && !slices.Contains(m.sum.Hosts, host) {
-			missingHosts = append(missingHosts, host)
-		}
-	}
-	addReason(len(missingHosts) > 0, "hosts %v have no result", missingHosts)
-	addReason(details.History.AcknowledgementCount == 0, "no upload was acknowledged")
-	for index, event := range m.plan.Scenario.Events {
-		isApplied := slices.ContainsFunc(m.sum.Faults, func(fault Fault) bool { return fault.Event == index })
-		addReason(plan.HasNodeTarget(event) && !isApplied, "the %s at %v hit no node", event.Type, event.At)
-	}
-	return reasons
 }
 
 func (m *Merger) listClusterSamples() []report.ClusterSample {

@@ -1,0 +1,89 @@
+package result
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+// repairDetectionTime is how long after a fault the survivors may take to notice the lost copies.
+const repairDetectionTime = 15 * time.Second
+
+// FaultFigures holds the victims and the recovery times of one fault.
+type FaultFigures struct {
+	Type         workload.EventType `json:"type"`
+	Role         workload.Role      `json:"role,omitempty"`
+	Nodes        []cluster.NodeID   `json:"nodes"`
+	StartSeconds float64            `json:"start_seconds"`
+	EndSeconds   float64            `json:"end_seconds"`
+	Resume       report.Percentiles `json:"displaced_resume_ms,omitzero"`
+	// Acknowledgement is from the start of an upload that needed a second attempt.
+	Acknowledgement report.Percentiles `json:"failover_acknowledgement_ms,omitzero"`
+	// RepairTime is from the fault until no server reports a segment without a second copy. It
+	// is 0 if no sample showed one, and infinite if the run ended first.
+	RepairTime report.Milliseconds `json:"repair_ms,omitzero"`
+}
+
+func (m *Merger) listFaultFigures() []FaultFigures {
+	var figures []FaultFigures
+	for _, fault := range m.sum.Faults {
+		event, recovery := m.plan.Scenario.Events[fault.Event], m.sum.Client.GetRecovery(fault.Event)
+		figures = append(figures, FaultFigures{
+			Type: event.Type, Role: event.Target.Role, Nodes: fault.Nodes,
+			StartSeconds: fault.Start.Seconds(), EndSeconds: fault.End.Seconds(),
+			Resume: recovery.Resume.ComputePercentiles(), Acknowledgement: recovery.Acknowledgement.ComputePercentiles(),
+			RepairTime: m.computeRepairTime(fault.Start),
+		})
+	}
+	return figures
+}
+
+func (m *Merger) computeRepairTime(faultAt time.Duration) report.Milliseconds {
+	var repairTime report.Milliseconds
+	isRepairing := false
+	for second := int(faultAt / time.Second); second < len(m.sum.Seconds); second++ {
+		// The samples of a second are taken within 500 ms after its end.
+		elapsed := time.Duration(second+1)*time.Second + time.Second/2 - faultAt
+		switch {
+		case m.sum.Seconds[second].UnrepairedCount > 0:
+			isRepairing, repairTime = true, report.Milliseconds(math.Inf(1))
+		case isRepairing:
+			return report.ConvertDuration(elapsed)
+		case elapsed > repairDetectionTime:
+			return 0
+		}
+	}
+	return repairTime
+}
+
+// listFaultIntervals returns the times at which the checker excuses skips and dropped viewers. A
+// broadcaster's restart excuses nothing.
+func (m *Merger) listFaultIntervals(clock plan.Clock, externalFaults []ExternalFault) []history.Interval {
+	var intervals []history.Interval
+	addInterval := func(start, end time.Duration, isOutage bool) {
+		intervals = append(intervals, history.Interval{
+			Start: clock.ConvertToTime(start).Round(0), End: clock.ConvertToTime(end).Round(0), IsOutage: isOutage,
+		})
+	}
+	for _, fault := range externalFaults {
+		addInterval(fault.Start, fault.End, fault.IsOutage)
+	}
+	for _, fault := range m.sum.Faults {
+		survivors := m.plan.ListNodes(func(node plan.Node) bool {
+			return node.Role == cluster.RoleServer && !slices.Contains(fault.Nodes, node.ID)
+		})
+		addInterval(fault.Start, fault.End, len(survivors) == 0)
+	}
+	for _, event := range m.plan.Scenario.Events {
+		if event.Type == workload.EventLinkDelay {
+			addInterval(event.At, event.At+event.For, false)
+		}
+	}
+	return intervals
+}
