@@ -18,6 +18,13 @@ func runFaultsDuringRaid(t *testing.T, duration time.Duration, events ...string)
 	return outcome
 }
 
+func checkViewersWereReleased(t *testing.T, outcome *result.Outcome) {
+	t.Helper()
+	if outcome.Report.MovedViewerCount == 0 && len(outcome.Details.AdmittedRefusalCounts) == 0 {
+		t.Error("no viewer was redirected or refused, expected the servers that were cut off to give up their viewers")
+	}
+}
+
 func TestLabKeepsPromisesWhileNodesAreKilledAndPaused(t *testing.T) {
 	outcome := runFaultsDuringRaid(t, 34*time.Second,
 		"at: 2s, type: pause, target: {role: ingest_owner, of: {rank: 4}}, for: 10s",
@@ -30,6 +37,19 @@ func TestLabKeepsPromisesWhileNodesAreKilledAndPaused(t *testing.T) {
 	checkAllServed(t, "failover acknowledgement", outcome.Report.FailoverAcknowledgement)
 }
 
+// Each role gets the fault that it does not get in TestLabKeepsPromisesWhileNodesAreKilledAndPaused.
+// The pauses of 13 s outlast the etcd lease.
+func TestLabKeepsPromisesWhileTheOtherRolesAreKilledAndPaused(t *testing.T) {
+	outcome := runFaultsDuringRaid(t, 34*time.Second,
+		"at: 2s, type: kill, target: {role: ingest_owner, of: {rank: 4}}, restart_after: 2s",
+		"at: 3s, type: pause, target: {role: directory, region: 0, count: 1}, for: 13s",
+		"at: 8s, type: pause, target: {role: ingest_backup, of: {rank: 4}}, for: 4s",
+		"at: 14s, type: kill, target: {role: replica_source, of: {rank: 4}}, restart_after: 2s",
+		"at: 19s, type: pause, target: {role: full_server}, for: 13s",
+	)
+	checkAllServed(t, "displaced resume", outcome.Report.DisplacedResume)
+}
+
 func TestLabKeepsPromisesDuringPartitions(t *testing.T) {
 	outcome := runFaultsDuringRaid(t, 34*time.Second,
 		"at: 1s, type: partition, target: {role: ingest_owner, of: {rank: 4}}, for: 8s, direction: outbound",
@@ -37,8 +57,22 @@ func TestLabKeepsPromisesDuringPartitions(t *testing.T) {
 		"at: 22s, type: partition, target: {region: 2}, for: 8s",
 		"at: 22s, type: link_delay, regions: [0, 1], rtt: 100ms, for: 8s",
 	)
-	if outcome.Report.MovedViewerCount == 0 && len(outcome.Details.AdmittedRefusalCounts) == 0 {
-		t.Error("no viewer was redirected or refused, expected the servers that were cut off to give up their viewers")
+	checkViewersWereReleased(t, outcome)
+}
+
+func TestLabKeepsPromisesWhileAServerIsCutOffAndRegionsAreCutOneWay(t *testing.T) {
+	outcome := runFaultsDuringRaid(t, 34*time.Second,
+		"at: 1s, type: partition, target: {role: full_server}, for: 8s",
+		"at: 11s, type: partition, target: {region: 1}, for: 8s, direction: outbound",
+		"at: 22s, type: partition, target: {region: 2}, for: 8s, direction: inbound",
+	)
+	checkViewersWereReleased(t, outcome)
+}
+
+func TestLabKeepsPromisesUnderRandomFaults(t *testing.T) {
+	outcome := newLabRun(t, 40*time.Second, "").runWorkload("--random-faults", "1s")
+	if actual := len(outcome.Details.Faults); actual < 2 {
+		t.Errorf("the seed gave %d faults on nodes, expected at least 2", actual)
 	}
 }
 

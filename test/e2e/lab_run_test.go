@@ -58,9 +58,9 @@ func (r *labRun) runCommand(arguments ...string) string {
 }
 
 // runWorkload fails the test on a violated promise, a crashed process or a fault without a victim.
-func (r *labRun) runWorkload() *result.Outcome {
+func (r *labRun) runWorkload(flags ...string) *result.Outcome {
 	r.t.Helper()
-	r.runCommand("run", "workload.yaml", "--data-dir", ".", "--report", "report.json")
+	r.runCommand(append([]string{"run", "workload.yaml", "--data-dir", ".", "--report", "report.json"}, flags...)...)
 	return r.readOutcome()
 }
 
