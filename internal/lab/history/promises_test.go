@@ -162,6 +162,20 @@ func TestOverloadPromise(t *testing.T) {
 			s.watchStream(ViewerInfo{Region: joinRegion}, 7, newDelivery(6.5, 3))
 		})
 	}
+	// The viewer is refused for capacity at seconds 4, 11 and laterSeconds, and with problem at second 12.
+	newLongStreakScript := func(joinSeconds float64, problem api.ProblemType, laterSeconds ...float64) func(*scenario) {
+		exchanges := []Exchange{first, newResponse(3, 0), newRefusal(4), newRefusal(11),
+			modifyExchange(newRefusal(12), func(e *Exchange) { e.Problem = problem })}
+		for _, seconds := range laterSeconds {
+			exchanges = append(exchanges, newRefusal(seconds))
+		}
+		return withFault(3, 20, false, func(s *scenario) {
+			s.publishSegments(10)
+			s.watchStream(ViewerInfo{}, 21, exchanges...)
+			s.watchStream(ViewerInfo{}, joinSeconds, newDelivery(joinSeconds, uint64(joinSeconds/2)))
+		})
+	}
+	outranked := expectOne(ClauseDisplacedOutranked)
 	dropped := expectOne(ClauseDropped)
 	runScenarios(t, []scenarioTest{
 		{"new viewer refused with a hint", newWatchScript(30, newRefusal(1), newRefusal(20)), nil},
@@ -179,7 +193,12 @@ func TestOverloadPromise(t *testing.T) {
 		{"admitted viewer cancels its request", newWatchScript(3, first, newResponse(3, 0)), nil},
 		{"admitted viewer refused under a fault", withFault(3, 3, false, newWatchScript(5, first, newRefusal(4))), nil},
 		{"slow viewer refused", func(s *scenario) { s.watchStream(ViewerInfo{SlowLink: true}, 5, first, newRefusal(4)) }, nil},
-		{"new viewer outranks a displaced one", newDisplacementScript(0), expectOne(ClauseDisplacedOutranked)},
+		{"new viewer outranks a displaced one", newDisplacementScript(0), outranked},
+		{"new viewer early in a long streak", newLongStreakScript(6.5, api.ProblemNoCapacity, 13, 20), outranked},
+		{"new viewer late in a long streak", newLongStreakScript(14.5, api.ProblemNoCapacity, 13, 16), outranked},
+		{"new viewer after a streak", newLongStreakScript(17.5, api.ProblemNoCapacity, 13, 16), nil},
+		{"new viewer in a second streak", newLongStreakScript(14.5, api.ProblemUnavailable, 13, 20), outranked},
+		{"new viewer in a second streak under 6 s", newLongStreakScript(14.5, api.ProblemUnavailable, 13, 16), nil},
 		{"new viewer in another region", newDisplacementScript(1), nil},
 	})
 }

@@ -130,6 +130,14 @@ func (a *aggregates) addFinding(key findingKey, added finding) {
 	a.Findings[key] = added
 }
 
+// replaceStreak moves one viewer from previous, which is zero for a new streak, to extended.
+func (a *aggregates) replaceStreak(previous, extended refusalStreak) {
+	if a.RefusalStreaks[previous]--; a.RefusalStreaks[previous] <= 0 {
+		delete(a.RefusalStreaks, previous)
+	}
+	a.RefusalStreaks[extended]++
+}
+
 func (a *aggregates) mergeAggregates(other aggregates) {
 	a.Totals.DeliveryCount += other.Totals.DeliveryCount
 	a.Totals.AcknowledgementCount += other.Totals.AcknowledgementCount

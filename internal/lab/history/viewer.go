@@ -41,9 +41,10 @@ type session struct {
 	releasedAt instant
 	// failedAt is the end of the last exchange if that one failed. The failure counts as a drop
 	// only if the viewer retries, because a viewer that leaves cancels its own request.
-	failedAt         time.Time
-	refusedSince     time.Time // The start of a run of refusals for capacity.
-	isStreakRecorded bool
+	failedAt     time.Time
+	refusedSince time.Time // The start of a run of refusals for capacity.
+	// recordedStreak is the key of that run in RefusalStreaks, once it has lasted FreshnessBound.
+	recordedStreak refusalStreak
 }
 
 // NewViewer starts the history of a viewer. The caller must call Close.
@@ -150,7 +151,7 @@ func (v *Viewer) observeNewest(at time.Time) {
 func (v *Viewer) markServed(at time.Time) {
 	session := &v.session
 	session.isServed, session.isAtServer, session.isInterrupted = true, true, false
-	session.refusedSince, session.isStreakRecorded = time.Time{}, false
+	session.refusedSince = time.Time{}
 	v.observeNewest(at)
 }
 
@@ -232,10 +233,11 @@ func (v *Viewer) recordRefusal(exchange Exchange) {
 	case exchange.Problem != api.ProblemNoCapacity || v.info.SlowLink:
 		session.refusedSince = time.Time{}
 	case session.refusedSince.IsZero():
-		session.refusedSince = exchange.FinishedAt
-	case exchange.SentAt.Sub(session.refusedSince) >= FreshnessBound && !session.isStreakRecorded:
-		session.isStreakRecorded = true
-		state.RefusalStreaks[refusalStreak{v.info.Region, session.refusedSince.Unix(), exchange.SentAt.Unix()}]++
+		session.refusedSince, session.recordedStreak = exchange.FinishedAt, refusalStreak{}
+	case exchange.SentAt.Sub(session.refusedSince) >= FreshnessBound:
+		streak := refusalStreak{v.info.Region, session.refusedSince.Unix(), exchange.SentAt.Unix()}
+		state.replaceStreak(session.recordedStreak, streak)
+		session.recordedStreak = streak
 	}
 }
 
