@@ -96,11 +96,12 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 
 func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
 
-// hasIgnoredInterruption reports whether the documented exception applies: after 15 s of 503, the
-// upload that holds up a broadcaster gets 409 although it may be saved.
-func (b *broadcaster) hasIgnoredInterruption(broadcastID string) bool {
+// isDocumentedRejection reports whether outcome is the one 409 that an upload may get although it
+// is saved: broadcast-ended, after 15 s of 503, while no other broadcast has started.
+func (b *broadcaster) isDocumentedRejection(broadcastID string, outcome ownership.Outcome) bool {
 	interruptedAt, found := b.interruptedAt[broadcastID]
-	return found && b.sim.now.Sub(interruptedAt) >= 15*time.Second
+	return found && b.sim.now.Sub(interruptedAt) >= 15*time.Second &&
+		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == ""
 }
 
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
@@ -118,7 +119,7 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 			}
 		case outcome.Problem.Type == api.ProblemBroadcastInterrupted:
 			b.interruptedAt[broadcastID] = cmp.Or(b.interruptedAt[broadcastID], b.sim.now)
-		case b.hasIgnoredInterruption(broadcastID) && isCurrentIndex:
+		case isCurrentIndex && b.isDocumentedRejection(broadcastID, outcome):
 		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
 			b.sim.checkRejection(target, upload)
 		}
