@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -155,38 +154,4 @@ func (s *Service) listReadSources(route *ingestpb.Route) []string {
 		slices.Reverse(holders)
 	}
 	return append(holders, route.FormerHolders...)
-}
-
-// ListWindow returns the segments of the window in ascending order, across broadcasts. During a
-// repair the list may have holes. It returns cluster.ErrStreamUnknown if there is no window.
-func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
-		var best *ingestpb.DescribeResponse
-		sources := s.listReadSources(route)
-		for _, id := range sources[:min(len(sources), 2)] {
-			described := s.describeStream(ctx, id, &ingestpb.DescribeRequest{Stream: stream, ListSegments: true})
-			if described.GetCurrent() && (best == nil || described.MissingCount < best.MissingCount) {
-				best = described
-			}
-			if best != nil && best.MissingCount == 0 {
-				break
-			}
-		}
-		if best != nil {
-			infos := make([]segment.Info, len(best.Segments))
-			for index, described := range best.Segments {
-				infos[index] = ingestpb.DecodeSegment(described).Info
-			}
-			return infos, nil
-		}
-		record, err := s.lookUpRecord(ctx, stream)
-		if err == nil && (record.Revision == 0 || record.Retired) {
-			return nil, cluster.ErrStreamUnknown
-		}
-		if !timing.SleepFor(ctx, readRetryDelay) {
-			return nil, fmt.Errorf("no holder of stream %q is current: %w", stream, errors.Join(err, ctx.Err()))
-		}
-	}
 }

@@ -1,0 +1,74 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// ListWindow returns the segments of the window in ascending order, across broadcasts. During a
+// repair the list may have holes. It returns cluster.ErrStreamUnknown if there is no window.
+func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
+		if listing := s.requestListing(ctx, stream, route); listing != nil {
+			infos := make([]segment.Info, len(listing.Segments))
+			for index, described := range listing.Segments {
+				infos[index] = ingestpb.DecodeSegment(described).Info
+			}
+			return infos, nil
+		}
+		record, err := s.lookUpRecord(ctx, stream)
+		if err == nil && (record.Revision == 0 || record.Retired) {
+			return nil, cluster.ErrStreamUnknown
+		}
+		if !timing.SleepFor(ctx, readRetryDelay) {
+			return nil, fmt.Errorf("no holder of stream %q is current: %w", stream, errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+// requestListing returns the most complete listing of a current holder of route, or nil. It asks
+// both holders at once, and after one answer waits at most readHedgeDelay for a better one.
+func (s *Service) requestListing(ctx context.Context, stream string, route *ingestpb.Route) (best *ingestpb.DescribeResponse) {
+	if route.GetOwner() == "" {
+		return nil
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	holders := []string{route.Owner, route.Backup}
+	listings := make(chan *ingestpb.DescribeResponse, len(holders))
+	for _, id := range holders {
+		calls.Go(func() {
+			listings <- s.describeStream(ctx, id, &ingestpb.DescribeRequest{Stream: stream, ListSegments: true})
+		})
+	}
+	var timeout <-chan time.Time
+	for range holders {
+		select {
+		case <-timeout:
+			return best
+		case listing := <-listings:
+			if listing.GetCurrent() && (best == nil || listing.MissingCount < best.MissingCount) {
+				best = listing
+			}
+			if best != nil && best.MissingCount == 0 {
+				return best
+			}
+			if listing != nil {
+				timeout = time.After(readHedgeDelay)
+			}
+		}
+	}
+	return best
+}
