@@ -57,14 +57,19 @@ type streamIndex struct {
 	// expiredBelow is the oldest number of the latest window listing.
 	expiredBelow uint64
 
-	// floors has, by viewer, the first number of a playlist that a hole in infos cut short.
-	floors map[uint64]uint64
+	floors map[uint64]playlistFloor // By viewer ID.
 
 	// newest and changed are from the latest snapshot. seenBy holds the viewers of markSeen whose
 	// playlist has listed newest.
 	newest  *segment.Segment
 	changed <-chan struct{}
 	seenBy  map[uint64]bool
+}
+
+// playlistFloor is the first number of a viewer's latest playlist. No later one may start below it.
+type playlistFloor struct {
+	number   uint64
+	listedAt time.Time
 }
 
 func newCatalog(window Window, logger *slog.Logger) *catalog {
@@ -90,7 +95,7 @@ func (c *catalog) listSegments(ctx context.Context, stream string, snapshot *rep
 func (c *catalog) useIndex(stream string) *streamIndex {
 	index := c.indexes[stream]
 	if index == nil {
-		index = &streamIndex{infos: make(map[uint64]segment.Info), floors: make(map[uint64]uint64)}
+		index = &streamIndex{infos: make(map[uint64]segment.Info), floors: make(map[uint64]playlistFloor)}
 		c.indexes[stream] = index
 	}
 	index.usedAt = time.Now()
@@ -108,7 +113,6 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 	newest := snapshot.Segments[len(snapshot.Segments)-1].Info
 	if index.newest == nil || newest.Number > index.newest.Number {
 		index.newest, index.seenBy = snapshot.Segments[len(snapshot.Segments)-1], make(map[uint64]bool)
-		maps.DeleteFunc(index.floors, func(_, floor uint64) bool { return floor+liveSegmentCount < newest.Number })
 	}
 	if newest.Number == index.newest.Number {
 		index.changed = snapshot.Changed
@@ -116,12 +120,12 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 	if len(index.infos) > maxListedCount+liveSegmentCount {
 		maps.DeleteFunc(index.infos, func(number uint64, _ segment.Info) bool { return number+maxListedCount <= newest.Number })
 	}
-	listed.firstNumber = max(listed.firstNumber, index.floors[listed.viewerID])
+	listed.firstNumber = max(listed.firstNumber, index.floors[listed.viewerID].number)
 	infos, hasHole := index.collectSegments(newest, listed)
 	listAge := time.Since(index.listedAt)
 	needsListing = mayList && ((hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge))
-	if hasHole && !needsListing && listed.viewerID != 0 {
-		index.floors[listed.viewerID] = infos[0].Number
+	if !needsListing && listed.viewerID != 0 {
+		index.floors[listed.viewerID] = playlistFloor{number: max(listed.firstNumber, infos[0].Number), listedAt: index.usedAt}
 	}
 	return infos, needsListing
 }
@@ -175,7 +179,7 @@ func (c *catalog) getFloor(stream string, viewerID uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if index := c.indexes[stream]; index != nil {
-		return index.floors[viewerID]
+		return index.floors[viewerID].number
 	}
 	return 0
 }
@@ -208,8 +212,11 @@ func computeOverdueTime(newest *segment.Segment) time.Time {
 	return newest.SavedAt.Add(newest.Duration * 3 / 2)
 }
 
-func (c *catalog) removeIdle(now time.Time) {
+func (c *catalog) removeIdleState(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool { return now.Sub(index.usedAt) > indexIdleTimeout })
+	for _, index := range c.indexes {
+		maps.DeleteFunc(index.floors, func(_ uint64, floor playlistFloor) bool { return now.Sub(floor.listedAt) > indexIdleTimeout })
+	}
 }

@@ -33,6 +33,8 @@ type fixture struct {
 	openErrors []error // Returned by the next calls of openSession.
 	listErr    error
 	listCount  int
+	// unlistedCount is the number of oldest segments that ListWindow omits.
+	unlistedCount int
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -134,7 +136,7 @@ func (f *fixture) ListWindow(context.Context, string) ([]segment.Info, error) {
 	defer f.mu.Unlock()
 	f.listCount++
 	var infos []segment.Info
-	for _, saved := range f.saved {
+	for _, saved := range f.saved[f.unlistedCount:] {
 		if time.Since(saved.SavedAt) <= segment.WindowDuration {
 			infos = append(infos, saved.Info)
 		}

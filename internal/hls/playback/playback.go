@@ -97,7 +97,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 // Run returns after ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	for timing.SleepFor(ctx, indexIdleTimeout/2) {
-		s.catalog.removeIdle(time.Now())
+		s.catalog.removeIdleState(time.Now())
 	}
 	return nil
 }

@@ -92,7 +92,7 @@ func TestRewindListsOnlyTheWindow(t *testing.T) {
 		f.saveSegments(2, nil)
 		time.Sleep(2 * time.Minute)
 		f.expectListed(t, target, 201, 202)
-		f.service.catalog.removeIdle(time.Now().Add(2 * indexIdleTimeout))
+		f.service.catalog.removeIdleState(time.Now().Add(2 * indexIdleTimeout))
 		if indexCount := len(f.service.catalog.indexes); indexCount != 0 {
 			t.Errorf("%d indexes remain, expected 0", indexCount)
 		}
@@ -138,6 +138,37 @@ func TestMediaSequenceNeverDecreases(t *testing.T) {
 			t.Errorf("Location of a move = %s, expected %s", actual, expected)
 		}
 	})
+}
+
+func TestRewindPlaylistNeverGainsOlderSegments(t *testing.T) {
+	for name, limitListing := range map[string]func(*fixture){
+		"unreadable window":   func(f *fixture) { f.listErr = errors.New("no holder") },
+		"holder under repair": func(f *fixture) { f.unlistedCount = 19 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				f.saveSegments(20, nil)
+				limitListing(f)
+				target := f.buildPath(0, playlistFile)
+				f.expectListed(t, target, 20, 20)
+				f.listErr, f.unlistedCount = nil, 0
+				time.Sleep(2 * maxListAge)
+				f.saveSegments(2, nil)
+				f.expectListed(t, target, 20, 22)
+			})
+		})
+	}
+}
+
+func TestRedirectKeepsALaggingServerFromListingOlderSegments(t *testing.T) {
+	f, lagging := newFixture(t), newFixture(t)
+	f.saveSegments(21, nil)
+	lagging.saveSegments(20, nil)
+	target := f.buildPath(1, playlistFile)
+	f.expectListed(t, target, 7, 21)
+	f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: f.SignToken(), Moved: true}}
+	lagging.expectListed(t, f.sendGet(target).Header().Get("Location"), 7, 20)
 }
 
 func TestPlaylistEndsOnlyIfNoBroadcastFollows(t *testing.T) {

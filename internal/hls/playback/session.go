@@ -65,7 +65,7 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
-		if path.firstNumber != 0 { // The next server may know older segments than this one has listed.
+		if path.firstNumber != 0 { // The next server may lag, or know older segments than this one has listed.
 			path.firstNumber = max(path.firstNumber, s.catalog.getFloor(path.stream, claims.ViewerID))
 		}
 		return path.buildPath(file)
@@ -103,9 +103,9 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return api.NewOfflineProblem(path.stream)
 	}
 	session.SignToken() // Commits a slot that this request has created.
-	listed := selection{firstNumber: path.firstNumber}
+	listed := selection{firstNumber: path.firstNumber, viewerID: path.viewerID}
 	if path.firstNumber != 0 {
-		listed.maxCount, listed.viewerID = liveSegmentCount, path.viewerID
+		listed.maxCount = liveSegmentCount
 	}
 	infos := s.catalog.listSegments(ctx, path.stream, snapshot, listed)
 	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
