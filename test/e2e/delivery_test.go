@@ -15,10 +15,6 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 )
 
-func listServedViewers(viewers []*testViewer) []*testViewer {
-	return slices.DeleteFunc(slices.Clone(viewers), func(viewer *testViewer) bool { return len(viewer.listEvents()) == 0 })
-}
-
 // TestOverloadRefusesOnlyNewViewers offers 150% of the capacity, and then frees half of the slots.
 func TestOverloadRefusesOnlyNewViewers(t *testing.T) {
 	// Each server has room for 17 new viewers of 1 Mbit/s.
@@ -47,7 +43,7 @@ func TestOverloadRefusesOnlyNewViewers(t *testing.T) {
 		if slices.Contains(admitted, viewer) {
 			continue
 		}
-		problem, isProblem := errors.AsType[*client.Problem](viewer.Retries.waitForMore(t, max(0, 1-len(viewer.Retries.listEvents()))))
+		problem, isProblem := errors.AsType[*client.Problem](viewer.Retries.waitForCount(t, 1))
 		if !isProblem || problem.Status != http.StatusServiceUnavailable || problem.RetryAfter < time.Second {
 			t.Errorf("a waiting viewer received %v, expected 503 with a retry hint", viewer.Retries.listEvents())
 		}
@@ -89,13 +85,13 @@ func TestViewersLeaveTheirServerWithoutSkipping(t *testing.T) {
 				viewers = append(viewers, startViewer(t, append([]string{servers[0].URL}, c.DirectoryURLs...), broadcast.Stream, ""))
 			}
 			for _, viewer := range viewers {
-				viewer.waitForMore(t, max(0, 1-len(viewer.listEvents())))
+				viewer.waitForCount(t, 1)
 			}
 			c.SignalNode(servers[0].ID, signal)
 			c.WaitForExit(servers[0].ID, progressTimeout)
 			lastNumber := broadcast.waitForMore(t, 2).Number
 			for _, viewer := range viewers {
-				for viewer.waitForMore(t, 0).Number < lastNumber {
+				for viewer.waitForCount(t, 1).Number < lastNumber {
 					viewer.waitForMore(t, 1)
 				}
 				if skippedCount := viewer.checkDeliveries(t, broadcast); skippedCount != 0 {

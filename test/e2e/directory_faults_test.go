@@ -33,16 +33,6 @@ func sendDirectoryLookup(ctx context.Context, directoryURL, stream string) (stri
 	return response.Header.Get("Location"), nil
 }
 
-func checkDirectoryViewers(t *testing.T, broadcast *testBroadcast, viewers ...*testViewer) {
-	t.Helper()
-	for _, viewer := range viewers {
-		viewer.waitForMore(t, 1)
-		if skippedCount, retries := viewer.checkDeliveries(t, broadcast), viewer.Retries.listEvents(); skippedCount > 0 || len(retries) > 0 {
-			t.Errorf("viewer skipped %d segments and retried after %v, expected neither", skippedCount, retries)
-		}
-	}
-}
-
 func TestViewersOutliveDirectoryNodes(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{ServersPerRegion: 3, DirectoriesPerRegion: 2})
 	local, remote := c.ListNodes(cluster.RoleDirectory, "region-0"), c.ListNodes(cluster.RoleDirectory, "region-1")
@@ -54,7 +44,7 @@ func TestViewersOutliveDirectoryNodes(t *testing.T) {
 	c.SignalNode(local[1].ID, syscall.SIGSTOP)
 	admitted.waitForMore(t, 12) // Longer than any freshness proof lasts.
 	late := startViewer(t, []string{remote[1].URL}, "chess", "region-0")
-	checkDirectoryViewers(t, broadcast, admitted, late)
+	checkViewersContinue(t, broadcast, admitted, late)
 
 	c.SignalNode(local[1].ID, syscall.SIGCONT)
 	c.RestartNodes(local[0].ID)
@@ -70,7 +60,7 @@ func TestViewersOutliveDirectoryNodes(t *testing.T) {
 			return nil
 		})
 	}
-	checkDirectoryViewers(t, broadcast, admitted, late)
+	checkViewersContinue(t, broadcast, admitted, late)
 }
 
 func TestUnfollowedLookupsDisplaceNoViewer(t *testing.T) {
@@ -92,9 +82,9 @@ func TestUnfollowedLookupsDisplaceNoViewer(t *testing.T) {
 	for range 10 {
 		viewers = append(viewers, startViewer(t, []string{local.URL}, "chess", ""))
 	}
-	checkDirectoryViewers(t, broadcast, viewers...)
+	checkViewersContinue(t, broadcast, viewers...)
 	for _, viewer := range viewers {
-		if server := c.GetNode(viewer.waitForMore(t, 0).Server); server.Region != local.Region {
+		if server := c.GetNode(viewer.waitForCount(t, 1).Server); server.Region != local.Region {
 			t.Errorf("viewer of %s is served by %s", local.Region, server.ID)
 		}
 		viewer.Stop()

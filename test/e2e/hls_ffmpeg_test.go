@@ -58,7 +58,7 @@ func listPlaylistURIs(playlist string) []string {
 	return slices.DeleteFunc(strings.Fields(playlist), func(line string) bool { return strings.HasPrefix(line, "#") })
 }
 
-// waitForLiveStream waits until the stream has a saved segment and every directory knows it.
+// waitForLiveStream waits until the first directory node serves segment 1 of stream.
 func waitForLiveStream(t *testing.T, c *testcluster.Cluster, stream string) {
 	t.Helper()
 	testwait.WaitUntil(t, progressTimeout, func() error {

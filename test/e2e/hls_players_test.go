@@ -179,7 +179,7 @@ func startStockPlayers(t *testing.T, entryURL string) map[string]videoPlayer {
 func TestPlayersContinueThroughFaults(t *testing.T) {
 	const stream = "show"
 	// No player buffers as much as this, so it needs segments that were saved after the fault.
-	const provingTime = 10 * time.Second
+	const minPlaybackTime = 10 * time.Second
 	browser := startBrowser(t)
 	c := testcluster.Start(t, testcluster.Options{ServersPerRegion: 4})
 	key := c.CreateKey(stream)
@@ -196,33 +196,33 @@ func TestPlayersContinueThroughFaults(t *testing.T) {
 	page.saveScreenshot("watch-1-joined")
 
 	c.KillNode(c.GetStream(stream).Owner)
-	waitForPlayback(t, "ingest failover", players, provingTime)
+	waitForPlayback(t, "ingest failover", players, minPlaybackTime)
 	page.saveScreenshot("watch-2-ingest-failover")
 
 	// After SIGINT ffmpeg ends its broadcast. The next run reuses its file names and timestamps.
 	_ = encoder.Signal(os.Interrupt)
 	<-encoder.Exited
 	startHLSEncoder(t, c.DirectoryURLs[0], stream, key, strings.Fields(*encoderOptions)...)
-	waitForPlayback(t, "broadcaster restart", players, provingTime)
+	waitForPlayback(t, "broadcaster restart", players, minPlaybackTime)
 
 	firstServers := waitForAudience(t, c, stream, len(players))
 	for _, server := range firstServers {
 		c.SignalNode(server, syscall.SIGTERM)
 	}
-	waitForPlayback(t, "move", players, provingTime)
+	waitForPlayback(t, "move", players, minPlaybackTime)
 	for _, server := range firstServers {
 		c.WaitForExit(server, progressTimeout)
 	}
 	delete(players, "ffmpeg") // These two keep asking their first server.
 	delete(players, "VLC")
-	waitForPlayback(t, "exit of the drained server", players, provingTime)
+	waitForPlayback(t, "exit of the drained server", players, minPlaybackTime)
 	page.saveScreenshot("watch-3-drain")
 
 	maps.DeleteFunc(players, func(name string, _ videoPlayer) bool { return name != "hls.js" && name != "watch page" })
 	for _, server := range waitForAudience(t, c, stream, 5) {
 		c.KillNode(server)
 	}
-	waitForPlayback(t, "server crash", players, provingTime)
+	waitForPlayback(t, "server crash", players, minPlaybackTime)
 	page.saveScreenshot("watch-4-server-crash")
 	if reloadCount := page.getReloadCount(); reloadCount != 0 {
 		t.Errorf("the watch page rejoined %d times, expected content steering to make that unnecessary", reloadCount)

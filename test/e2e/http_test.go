@@ -54,10 +54,14 @@ func fetchURL(t testing.TB, url string) (*http.Response, string) {
 	return response, string(body)
 }
 
-// readNodeMetric returns the sum of all series of the metric name on node.
+// readNodeMetric returns the sum of all series of the metric name on node. Only a counter may be
+// absent, because one with labels appears at its first event.
 func readNodeMetric(t testing.TB, node devcluster.Node, name string) (sum float64) {
 	t.Helper()
 	_, metrics := fetchURL(t, node.URL+"/metrics")
+	if !strings.Contains(metrics, "\n"+name) && !strings.Contains(name, "_total") {
+		t.Fatalf("node %s has no metric %s", node.ID, name)
+	}
 	for line := range strings.SplitSeq(metrics, "\n") {
 		if strings.HasPrefix(line, name) {
 			value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)

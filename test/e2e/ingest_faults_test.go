@@ -83,7 +83,7 @@ func TestPausedOwnerCannotGiveANumberTwoContents(t *testing.T) {
 			return nil
 		})
 	}
-	owner, elsewhere := c.ListNodes(cluster.RoleServer, "region-0")[0], c.ListNodes(cluster.RoleServer, "region-0")[1]
+	owner, otherServer := c.ListNodes(cluster.RoleServer, "region-0")[0], c.ListNodes(cluster.RoleServer, "region-0")[1]
 	uploadUntilSaved(owner, "first", 0, "before the pause")
 
 	c.SignalNode(owner.ID, syscall.SIGSTOP)
@@ -96,8 +96,8 @@ func TestPausedOwnerCannotGiveANumberTwoContents(t *testing.T) {
 			}
 		})
 	}
-	uploadUntilSaved(elsewhere, "first", 1, "same broadcast, other bytes")
-	uploadUntilSaved(elsewhere, "second", 0, "new broadcast")
+	uploadUntilSaved(otherServer, "first", 1, "same broadcast, other bytes")
+	uploadUntilSaved(otherServer, "second", 0, "new broadcast")
 	<-resume
 	c.SignalNode(owner.ID, syscall.SIGCONT)
 	queued.Wait()
@@ -175,7 +175,7 @@ func TestBroadcastAndViewerOutliveTheMetadataStore(t *testing.T) {
 	c.RestartNodes(stoppedIDs...)
 	viewer.waitForMore(t, 30)
 
-	checkDirectoryViewers(t, broadcast, viewer)
+	checkViewersContinue(t, broadcast, viewer)
 	t.Logf("longest wait for an acknowledgement: %v", checkIngestNumbers(t, broadcast, false))
 	if after := c.GetStream("chess"); after.Epoch != before.Epoch {
 		t.Errorf("stream = %+v after the outage, expected epoch %d", after, before.Epoch)

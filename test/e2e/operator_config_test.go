@@ -129,7 +129,8 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 	}
 }
 
-// The files of deploy/ and the reference pages must name only what the product has, and all of it.
+// The files of deploy/ must name only settings and metrics that exist, and docs/configuration.md
+// every setting.
 func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})

@@ -138,11 +138,9 @@ func TestServersAndRegionsJoinAndLeaveWithoutRestarts(t *testing.T) {
 		c.RunCommand("remove", id)
 	}
 	waitForServerState(t, c, "small", "")
-	checkDirectoryViewers(t, broadcast, viewers[0])
+	checkViewersContinue(t, broadcast, viewers[0])
 	for _, viewer := range viewers {
-		if skippedCount, retries := viewer.checkDeliveries(t, broadcast), viewer.Retries.listEvents(); skippedCount > 0 || len(retries) > 0 {
-			t.Errorf("viewer skipped %d segments and retried after %v, expected neither", skippedCount, retries)
-		}
+		viewer.checkNoSkipOrRetry(t, broadcast)
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if table := c.RunCommand("status"); strings.Contains(table, "west") || !strings.Contains(table, "chess   38") {

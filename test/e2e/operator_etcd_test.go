@@ -120,7 +120,7 @@ func TestRolledBackEtcdIsRefused(t *testing.T) {
 	if status != http.StatusServiceUnavailable {
 		t.Errorf("upload against a rolled-back etcd = %d %s %v, expected 503", status, body, err)
 	}
-	checkDirectoryViewers(t, running, viewer)
+	checkViewersContinue(t, running, viewer)
 	viewer.Stop()
 	running.Stop()
 

@@ -108,7 +108,7 @@ func (l *checkedLoad) waitForProgress() {
 		counts[index] = len(servers.listEvents())
 	}
 	for index, servers := range l.deliveries {
-		servers.waitForMore(l.t, counts[index]+1-len(servers.listEvents()))
+		servers.waitForCount(l.t, counts[index]+1)
 	}
 }
 

@@ -77,13 +77,6 @@ func forwardWithDelay(ctx context.Context, sender net.Conn, target string, delay
 	}
 }
 
-func countServedViewers(viewers []*testViewer) (count int) {
-	for _, viewer := range viewers {
-		count += min(len(viewer.listEvents()), 1)
-	}
-	return count
-}
-
 // Four routers with 5 s old load figures must not stampede onto one server.
 func TestBurstOfJoinsOnStaleReports(t *testing.T) {
 	const serverSlotCount, burstSize = 100, 800
@@ -112,7 +105,7 @@ func TestBurstOfJoinsOnStaleReports(t *testing.T) {
 		viewers[index] = startViewer(t, c.DirectoryURLs[index%4:][:1], "chess", "")
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
-		if count := countServedViewers(viewers); count < burstSize {
+		if count := len(listServedViewers(viewers)); count < burstSize {
 			return fmt.Errorf("%d of %d viewers are served", count, burstSize)
 		}
 		return nil
@@ -123,7 +116,7 @@ func TestBurstOfJoinsOnStaleReports(t *testing.T) {
 			t.Errorf("%s has %v viewers, expected at most %d", server.ID, count, serverSlotCount)
 		}
 	}
-	checkDirectoryViewers(t, broadcast, existing)
+	checkViewersContinue(t, broadcast, existing)
 }
 
 // One hot stream must fill every server before its viewers are refused. Each server has 10 slots,
@@ -139,7 +132,7 @@ func TestNoRefusalBesideSpareCapacity(t *testing.T) {
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
 			if freeBps := readNodeMetric(t, server, "bitlark_delivery_free_bps"); freeBps >= bitrateBps {
-				return fmt.Errorf("%s has %v bit/s free while %d viewers wait", server.ID, freeBps, joinCount-countServedViewers(viewers))
+				return fmt.Errorf("%s has %v bit/s free while %d viewers wait", server.ID, freeBps, joinCount-len(listServedViewers(viewers)))
 			}
 		}
 		for _, viewer := range viewers {
@@ -156,10 +149,10 @@ func TestNoRefusalBesideSpareCapacity(t *testing.T) {
 		return nil
 	})
 	// The 9 copies take at most one slot each.
-	if count := countServedViewers(viewers); count < 91 || count > 100 {
+	if count := len(listServedViewers(viewers)); count < 91 || count > 100 {
 		t.Errorf("%d viewers are served, expected 91 to 100", count)
 	}
-	t.Logf("%d of %d viewers are served", countServedViewers(viewers), joinCount)
+	t.Logf("%d of %d viewers are served", len(listServedViewers(viewers)), joinCount)
 }
 
 func TestIsolatedDirectoryNodeEvictsNobody(t *testing.T) {

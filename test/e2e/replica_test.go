@@ -49,12 +49,7 @@ func TestViewersOutliveTheSourceOfTheirReplica(t *testing.T) {
 				}
 			}
 			t.Logf("longest interval between 500 ms segments: %v", longestInterval)
-			if skippedCount := viewer.checkDeliveries(t, broadcast); skippedCount != 0 {
-				t.Errorf("viewer skipped %d segments, expected 0", skippedCount)
-			}
-			if retries := viewer.Retries.listEvents(); len(retries) != 0 {
-				t.Errorf("viewer retried after %v, expected no retry", retries)
-			}
+			viewer.checkNoSkipOrRetry(t, broadcast)
 			if readNodeMetric(t, subscriber, "bitlark_replica_source_failures_total") == 0 {
 				t.Errorf("server %s replaced no source", subscriber.ID)
 			}

@@ -42,7 +42,12 @@ func (l *eventLog[T]) listEvents() []T {
 // waitForMore waits for count events after the present ones, and returns the last event.
 func (l *eventLog[T]) waitForMore(t *testing.T, count int) T {
 	t.Helper()
-	expected := len(l.listEvents()) + count
+	return l.waitForCount(t, len(l.listEvents())+count)
+}
+
+// waitForCount waits for expected events in all, and returns the last event.
+func (l *eventLog[T]) waitForCount(t *testing.T, expected int) T {
+	t.Helper()
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if actual := len(l.listEvents()); actual < expected {
 			return fmt.Errorf("%d events of type %T, expected %d", actual, *new(T), expected)
@@ -192,4 +197,25 @@ func (v *testViewer) checkDeliveries(t *testing.T, broadcast *testBroadcast) (sk
 		t.Errorf("viewer has no delivery of %q", broadcast.Stream)
 	}
 	return skippedCount
+}
+
+func listServedViewers(viewers []*testViewer) []*testViewer {
+	return slices.DeleteFunc(slices.Clone(viewers), func(viewer *testViewer) bool { return len(viewer.listEvents()) == 0 })
+}
+
+// checkNoSkipOrRetry is checkDeliveries for a viewer that must not have noticed any fault.
+func (v *testViewer) checkNoSkipOrRetry(t *testing.T, broadcast *testBroadcast) {
+	t.Helper()
+	if skippedCount, retries := v.checkDeliveries(t, broadcast), v.Retries.listEvents(); skippedCount > 0 || len(retries) > 0 {
+		t.Errorf("viewer skipped %d segments and retried after %v, expected neither", skippedCount, retries)
+	}
+}
+
+// checkViewersContinue waits for a further delivery to each viewer, and expects no skip or retry.
+func checkViewersContinue(t *testing.T, broadcast *testBroadcast, viewers ...*testViewer) {
+	t.Helper()
+	for _, viewer := range viewers {
+		viewer.waitForMore(t, 1)
+		viewer.checkNoSkipOrRetry(t, broadcast)
+	}
 }
