@@ -94,7 +94,7 @@ const (
 	RoleMetadata     Role = "metadata"
 	// RoleReplicaSource is a server from which other replicas pull the stream.
 	RoleReplicaSource Role = "replica_source"
-	// RoleFullServer is the server with the most viewers.
+	// RoleFullServer is the server with the highest load.
 	RoleFullServer Role = "full_server"
 	// RoleHost is every node on one host.
 	RoleHost Role = "host"
