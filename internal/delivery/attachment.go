@@ -21,12 +21,15 @@ type attachment struct {
 	highestNumber uint64
 }
 
-// attachSession is called with slotTable.mu held.
-func (s *slot) attachSession(now time.Time) attachment {
+// attachSession is called with slotTable.mu held. A reservation is no request of the viewer, so it
+// says nothing about its link or progress.
+func (s *slot) attachSession(now time.Time, isReservation bool) attachment {
 	s.sessionCount++
 	s.audience.referenceCount++
-	s.link.observeRequest(now, s.audience.getDeclaredBitrate())
-	s.recordProgress(now)
+	if !isReservation {
+		s.link.observeRequest(now, s.audience.getDeclaredBitrate())
+		s.recordProgress(now)
+	}
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
 	}

@@ -135,15 +135,19 @@ func (f *fixture) setRouteTarget(target cluster.NodeID) {
 // saveSegment publishes the next segment of stream. After an end, or with another bitrate, it
 // starts a new broadcast.
 func (f *fixture) saveSegment(stream string, bitrateBps int64) {
+	f.saveSegmentOfSize(stream, bitrateBps, segmentDuration, segmentSize)
+}
+
+func (f *fixture) saveSegmentOfSize(stream string, bitrateBps int64, duration time.Duration, size int) {
 	f.mu.Lock()
 	if f.streams[stream] == nil {
 		f.streams[stream] = &testBroadcast{}
 	}
 	broadcast := f.streams[stream]
 	number := uint64(len(broadcast.segments) + 1)
-	body := fmt.Appendf(nil, "%s %*d", stream, segmentSize-len(stream)-1, number)
+	body := fmt.Appendf(nil, "%s %*d", stream, size-len(stream)-1, number)
 	saved := &segment.Segment{SavedAt: time.Now(), Body: body, Info: segment.Info{
-		Number: number, PreviousNumber: number - 1, Duration: segmentDuration, Size: len(body), Digest: sha256.Sum256(body),
+		Number: number, PreviousNumber: number - 1, Duration: duration, Size: len(body), Digest: sha256.Sum256(body),
 		Discontinuity: number > 1 && (!broadcast.location.Live || broadcast.location.BitrateBps != bitrateBps),
 	}}
 	broadcast.location = cluster.StreamLocation{Stream: stream, Epoch: 1, Owner: "a", Backup: "b", BitrateBps: bitrateBps, Live: true}

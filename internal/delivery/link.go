@@ -3,6 +3,7 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -10,10 +11,8 @@ import (
 const (
 	// defaultTransferTime is assumed until a viewer has received a segment.
 	defaultTransferTime = 300 * time.Millisecond
-	// slowTransferTime is the shortest transfer that counts as evidence of a slow link.
-	slowTransferTime = 2500 * time.Millisecond
 	// fastTransferTime is the longest transfer after which a slow sample is taken for a pause.
-	fastTransferTime = slowTransferTime / 2
+	fastTransferTime = api.SlowTransferTime / 2
 	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
 	maxPauseTransferTime = 4500 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
@@ -41,6 +40,8 @@ type linkEstimate struct {
 	// isDoubtful is true, until a refusal, if a first sample that is taken for a pause could as well
 	// be a link that meets no deadline.
 	isDoubtful bool
+	// isUninformative is true if the only sample is taken for a pause.
+	isUninformative bool
 
 	pending egress.Timeline // The transfer that no request has followed yet, or the zero value.
 	// hasBacklog is true if the kernel still had bytes of that transfer after fastTransferTime.
@@ -51,13 +52,13 @@ type linkEstimate struct {
 
 // newLinkEstimate returns the estimate for a sample that is known to include no pause.
 func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
-	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= slowTransferTime}
+	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= api.SlowTransferTime}
 }
 
 // boundLinkEstimate returns the estimate for a link that has carried size bytes in at most limit.
 func boundLinkEstimate(limit time.Duration, size int, bitrateBps int64) linkEstimate {
 	isDoubtful := limit > maxPauseTransferTime && isPlausibleLink(size, maxPauseTransferTime, bitrateBps)
-	return linkEstimate{transferTime: max(limit, defaultTransferTime), sampleSize: size, isDoubtful: isDoubtful}
+	return linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxPauseTransferTime), sampleSize: size, isDoubtful: isDoubtful}
 }
 
 // isPlausibleLink reports whether size bytes in transferTime are at least minLinkShare of bitrateBps.
@@ -73,7 +74,7 @@ func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
 // getTrustedSample returns what another server should know, which excludes a pause that it would
 // take for a slow link.
 func (e *linkEstimate) getTrustedSample() (transferTime time.Duration, size int) {
-	if !e.isSlow && e.transferTime >= slowTransferTime {
+	if e.transferTime == 0 || (!e.isSlow && e.transferTime >= api.SlowTransferTime) {
 		return 0, 0
 	}
 	return e.transferTime, e.sampleSize
@@ -91,9 +92,12 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	}
 	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
 	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
-	isSlow := transferTime >= slowTransferTime && !e.isPause(transferTime, isPlausible)
-	isDoubtful := e.transferTime == 0 && !isSlow && transferTime > deliveryBudget && isPlausible && !e.isVisible
-	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow, isDoubtful: isDoubtful}
+	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)
+	isUninformative := e.transferTime == 0 && !isSlow && transferTime >= api.SlowTransferTime && !e.isVisible
+	*e = linkEstimate{
+		transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow,
+		isUninformative: isUninformative, isDoubtful: isUninformative && isPlausible,
+	}
 }
 
 // isPause guesses whether the client was idle for most of the slow sample transferTime, which

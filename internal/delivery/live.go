@@ -116,13 +116,16 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	}
 	defer session.Close()
 	session.applyTransferReport(query.after)
+	session.sampleAcrossRestart()
 	next, transfer, err := session.waitForNext(request.Context(), query.after)
 	if err != nil {
 		return err
 	}
 	header := writer.Header()
 	if next == nil {
-		session.keepEstimateForIdleViewer() // The token carries the result.
+		session.keepEstimateForIdleViewer(query.after) // The token carries the result.
+	} else {
+		session.bodySize = len(next.Body)
 	}
 	link := *query
 	link.Token, link.Hops = session.SignToken(), 0

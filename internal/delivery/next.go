@@ -41,13 +41,10 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 	var isLinkBusy bool
 	holdUntil := s.limitWait(holdTime)
 	initialNewest := getNewest(s.audience.replica.GetSnapshot())
-	for isFirstRound := true; ; isFirstRound = false {
+	for {
 		snapshot, proofExpiresAt, err := s.waitForProof(ctx, isJoin)
 		if err != nil {
 			return nil, egress.Transfer{}, err
-		}
-		if isFirstRound {
-			s.sampleAcrossRestart(getNewest(snapshot)) // The replica may have just started.
 		}
 		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
 			after: after, queueTime: queueTime, holdUntil: holdUntil, hints: s.hints,

@@ -54,6 +54,8 @@ type Session struct {
 	hints      api.ViewerHints
 	// hasSlot is true if the viewer had a slot on this server before this request.
 	hasSlot bool
+	// bodySize is the size of the segment that a live response carries, or 0.
+	bodySize int
 	attachment
 }
 
@@ -161,6 +163,9 @@ func (s *Session) signTokenFor(server cluster.NodeID) string {
 	transferTime, transferBytes := s.link.getTrustedSample()
 	if s.hints.FollowsDeadlines() && transferTime > deliveryBudget {
 		transferTime = 0 // This client reports its link, and tries it again after a refusal.
+	}
+	if transferTime == 0 {
+		transferBytes = s.bodySize
 	}
 	return s.service.options.Signer.SignToken(token.Claims{
 		ViewerID:      s.viewer.claims.ViewerID,

@@ -82,7 +82,7 @@ func (t *slotTable) resumeSlot(now time.Time, viewer admissionRequest) (attached
 	if existing.link.transferTime == 0 && existing.highestNumber == 0 {
 		existing.link = newLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
 	}
-	return existing.attachSession(now), true
+	return existing.attachSession(now, viewer.isReservation), true
 }
 
 // admitViewer attaches a session to the viewer's slot, after creating it or switching its
@@ -109,7 +109,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer admissionRequest, source *
 	case viewer.isReservation && admitted.audience != joined:
 		err = errServerFull // A late request must not switch a viewer's stream.
 	case admitted.audience == joined:
-		return admitted.attachSession(now), nil
+		return admitted.attachSession(now, viewer.isReservation), nil
 	default:
 		err = t.vacateForSwitch(now, admitted, snapshot)
 	}
@@ -122,7 +122,7 @@ func (t *slotTable) admitViewer(now time.Time, viewer admissionRequest, source *
 	if !viewer.isReservation {
 		joined.admittedCount++
 	}
-	return admitted.attachSession(now), nil
+	return admitted.attachSession(now, viewer.isReservation), nil
 }
 
 func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBps int64) (*slot, error) {

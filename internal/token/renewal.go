@@ -23,7 +23,9 @@ func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err e
 	if err != nil {
 		return
 	}
-	claims.ExpiresAt = now.Add(Lifetime)
+	if claims.ExpiresAt = now.Add(Lifetime); claims.TransferTime == 0 {
+		claims.TransferBytes = 0 // No segment is sent with this token.
+	}
 	query.Set(api.QueryToken, s.SignToken(claims))
 	query.Del(api.QueryHops)
 	query.Del(api.QueryForwarded)

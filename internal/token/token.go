@@ -56,7 +56,8 @@ type Claims struct {
 	// TransferTime is how long the viewer needs for one segment, or 0 if that is unknown. It is
 	// truncated to milliseconds and saturates at 65 s.
 	TransferTime time.Duration
-	// TransferBytes is the size of the segment that took TransferTime.
+	// TransferBytes is the size of the segment that took TransferTime. If that is 0, it is the size
+	// of the segment that was sent with the token, if any.
 	TransferBytes int
 }
 

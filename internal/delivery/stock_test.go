@@ -1,0 +1,135 @@
+package delivery
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+var scheduleCount = flag.Int("schedules", 30, "number of seeded schedules for stock viewers")
+
+// stockViewer sends no deadline headers, ignores the Link of a 503, and reads each body from a
+// buffer that hides its link from the server. It checks promise 4 on its own exchanges.
+type stockViewer struct {
+	f       *fixture
+	random  *rand.Rand
+	linkBps int64
+	trace   []string
+
+	// coveredNumber is the highest number that the viewer has, or has a marker for.
+	coveredNumber uint64
+	// servedAt is when the viewer became served, or zero while it is not.
+	servedAt time.Time
+}
+
+func (v *stockViewer) checkLag() {
+	v.f.mu.Lock()
+	defer v.f.mu.Unlock()
+	saved := v.f.streams[testStream].segments
+	if v.servedAt.IsZero() || int(v.coveredNumber) >= len(saved) {
+		return
+	}
+	if age := time.Since(timing.GetLater(saved[v.coveredNumber].SavedAt, v.servedAt)); age > api.FreshnessBound {
+		v.f.t.Errorf("at %d bit/s, segment %d is settled at age %v, expected at most %v:\n%s",
+			v.linkBps, v.coveredNumber+1, age, api.FreshnessBound, strings.Join(v.trace[max(len(v.trace)-12, 0):], "\n"))
+		v.servedAt = time.Time{}
+	}
+}
+
+func (v *stockViewer) logEvent(format string, arguments ...any) {
+	v.trace = append(v.trace, time.Now().Format("04:05.000 ")+fmt.Sprintf(format, arguments...))
+}
+
+func drawServer(random *rand.Rand) string { return []string{"a", "b", "c"}[random.IntN(3)] }
+
+func (v *stockViewer) watchStream(ctx context.Context) {
+	link := formatJoinURL(drawServer(v.random))
+	for url := link; ctx.Err() == nil; {
+		result := v.f.sendRequest(http.MethodGet, url)
+		v.logEvent("%.8s %d segment %d of %d bytes, gap %q", url, result.Code, result.number, result.Body.Len(), result.Header().Get(api.HeaderGap))
+		v.checkLag()
+		switch url = result.next; result.Code {
+		case http.StatusOK:
+			v.coveredNumber = result.number - 1
+			time.Sleep(timing.ComputeTransferTime(result.Body.Len(), v.linkBps))
+			v.checkLag()
+			link, v.coveredNumber = url, result.number
+		case http.StatusNoContent:
+			link = url
+		case http.StatusTemporaryRedirect:
+			v.servedAt = time.Time{}
+			continue
+		default:
+			time.Sleep(time.Second)
+			url, v.servedAt = replaceServer(link, drawServer(v.random)), time.Time{}
+			continue
+		}
+		if v.servedAt.IsZero() {
+			v.servedAt = time.Now()
+		}
+		url = v.injectFault(link, result.Code == http.StatusOK)
+	}
+}
+
+// injectFault may fail the viewer's server, and returns the URL of the next request. Only a restart
+// during a body goes unnoticed.
+func (v *stockViewer) injectFault(link string, followsBody bool) string {
+	switch draw := v.random.IntN(12); {
+	case draw == 0 && followsBody:
+		v.logEvent("the server has restarted")
+		server := v.f.servers[cluster.NodeID(link[len("http://"):][:1])]
+		_, signed, _ := strings.Cut(link, "token=")
+		claims, _ := server.options.Signer.VerifyToken(signed, time.Now())
+		server.slots.dropSlot(claims.ViewerID)
+		server.slots.mu.Lock()
+		defer server.slots.mu.Unlock()
+		delete(server.slots.expiredLinks, claims.ViewerID)
+	case draw == 1: // Promise 4 bounds the time to resume only for the client package.
+		v.logEvent("the server has crashed")
+		v.servedAt = time.Time{}
+		time.Sleep(time.Duration(v.random.Int64N(int64(12 * time.Second))))
+		return replaceServer(link, drawServer(v.random))
+	}
+	return link
+}
+
+// TestStockViewersMeetEveryDeadline varies the links, segment sizes, stalls, moves and faults.
+func TestStockViewersMeetEveryDeadline(t *testing.T) {
+	for seed := range uint64(*scheduleCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+				defer cancel()
+				random, duration := rand.New(rand.NewPCG(seed, 0)), time.Second<<(seed%3)
+				saveSegment := func() {
+					f.saveSegmentOfSize(testStream, testBitrateBps, duration, int(duration.Seconds()*testBitrateBps/8*(0.8+random.Float64()/5)))
+				}
+				saveSegment()
+				var viewers sync.WaitGroup
+				for index, ratio := range []float64{0.3, 0.35, 0.4, 0.5, 0.6, 0.7, 0.8, 1.2, 50} {
+					viewer := &stockViewer{f: f, random: rand.New(rand.NewPCG(seed, uint64(index+1))), linkBps: int64(ratio * testBitrateBps)}
+					viewers.Go(func() { viewer.watchStream(ctx) })
+				}
+				for timing.SleepFor(ctx, duration) {
+					if random.IntN(15) == 0 {
+						time.Sleep(time.Duration(random.Int64N(int64(40 * time.Second))))
+					}
+					saveSegment()
+					f.setRouteTarget(cluster.NodeID(drawServer(random)))
+					f.servers[cluster.NodeID(drawServer(random))].options.Hub.SetDraining(testStream, random.IntN(5) == 0)
+				}
+				viewers.Wait()
+			})
+		})
+	}
+}
