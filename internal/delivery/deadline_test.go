@@ -232,6 +232,7 @@ func TestRefusedDisplacedViewerKeepsItsRank(t *testing.T) {
 				t.Errorf("refusal of %s has the Link %s, expected none without a valid token", outranked, next)
 			}
 		}
+		f.expectSlowLink(link) // It is admitted, but its link is unmeasured.
 		f.expectStatus(link, http.StatusOK)
 	})
 }

@@ -66,6 +66,7 @@ func TestSaturatedServerAdmitsOnlyDisplacedViewers(t *testing.T) {
 		}
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSegment(admitted, 2, "")
+		f.expectSlowLink(replaceServer(displaced, "a")) // It is admitted, but its link is unmeasured.
 		f.expectSegment(replaceServer(displaced, "a"), 2, "")
 
 		f.servers["a"].isSaturated.Store(false)

@@ -223,6 +223,13 @@ func (f *fixture) expectStatus(url string, status int) reply {
 	return result
 }
 
+func (f *fixture) expectSlowLink(url string) {
+	f.t.Helper()
+	if body := f.expectStatus(url, http.StatusServiceUnavailable).Body.String(); !strings.Contains(body, "slow-link") {
+		f.t.Fatalf("GET %s is refused with %s, expected slow-link", url, body)
+	}
+}
+
 func (f *fixture) expectSegment(url string, number uint64, gap string) reply {
 	f.t.Helper()
 	result := f.expectStatus(url, http.StatusOK)

@@ -116,7 +116,6 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	}
 	defer session.Close()
 	session.applyTransferReport(query.after)
-	session.sampleAcrossRestart()
 	next, transfer, err := session.waitForNext(request.Context(), query.after)
 	if err != nil {
 		return err

@@ -79,6 +79,7 @@ func TestResumeGetsTheSuccessorOrElseTheNewest(t *testing.T) {
 		for number := range uint64(3) {
 			link = f.expectSegment(link, number+2, "").next
 		}
+		f.expectSlowLink(replaceServer(links[2], "b"))
 		f.expectSegment(replaceServer(links[2], "b"), 4, "2-3")
 		time.Sleep(2 * time.Second)
 		f.expectSegment(replaceServer(links[1], "b"), 5, "2-4")

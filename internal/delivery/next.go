@@ -107,6 +107,9 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 	case isJoin:
 		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
 	}
+	if err := s.checkUnmeasuredLink(snapshot, after); err != nil {
+		return selection{}, err
+	}
 	choice.candidates = s.listCandidates(ctx, snapshot, after)
 	choice.now, choice.link = time.Now(), s.link
 	if s.link.transferTime == 0 && !s.hasSlot && choice.now.Sub(choice.candidates[0].SavedAt) > maxBlindResumeAge {
@@ -116,9 +119,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 	}
 	chosen := choice.selectSegment()
 	if chosen.isRefused {
-		s.resolveDoubt()
-		s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
-		return selection{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink,
+		return selection{}, s.refuseSlowLink(
 			"at an estimated %v for one segment, segment %d would arrive more than 6 s after it was saved",
 			choice.link.transferTime.Round(time.Millisecond), newest.Number)
 	}

@@ -152,8 +152,12 @@ func (s *Session) redirectToSlot(server cluster.NodeID, label string) *Redirect 
 	if !found || !target.Live {
 		return nil
 	}
+	return s.newSlotRedirect(target, label)
+}
+
+func (s *Session) newSlotRedirect(target cluster.Member, label string) *Redirect {
 	s.service.metrics.redirects.WithLabelValues(label).Inc()
-	redirect := &Redirect{Target: target, Token: s.signTokenFor(server), Hops: s.request.Hops + 1, Moved: true}
+	redirect := &Redirect{Target: target, Token: s.signTokenFor(target.ID), Hops: s.request.Hops + 1, Moved: true}
 	if s.isSwitch() {
 		redirect.Token = s.request.Token // The target must see the switch too.
 	}

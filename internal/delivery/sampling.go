@@ -1,10 +1,15 @@
 package delivery
 
 import (
+	"maps"
+	"net/http"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -35,56 +40,70 @@ func (s *Session) lacksSample() bool {
 	return isArriving && (s.link.transferTime == 0 || s.link.isUninformative) && !s.hints.FollowsDeadlines()
 }
 
-// getTokenTransfer returns the transfer with which the viewer's token was sent, if that was the
-// first. Its start is by the wall clock of the token's server, and up to a second early.
-func (s *Session) getTokenTransfer() (transfer egress.Timeline, found bool) {
+// boundLink returns what follows from the viewer having segment after by now: its transfer began
+// after the segment was saved, and with the token if that names one. The token's time is by another
+// server's wall clock, and up to a second early.
+func (s *Session) boundLink(snapshot *replica.Snapshot, after uint64) linkEstimate {
+	var startedAt time.Time
+	size := len(getNewest(snapshot).Body)
+	if index := slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number == after }); index >= 0 {
+		startedAt, size = snapshot.Segments[index].SavedAt, len(snapshot.Segments[index].Body)
+	}
 	claims := s.viewer.claims
-	transfer = egress.Timeline{StartedAt: claims.ExpiresAt.Add(-token.Lifetime), Size: claims.TransferBytes}
-	return transfer, claims.TransferTime == 0 && transfer.Size > 0 && transfer.StartedAt.Before(s.receivedAt)
+	if issuedAt := claims.ExpiresAt.Add(-token.Lifetime); claims.TransferTime == 0 && claims.TransferBytes > 0 && issuedAt.Before(s.receivedAt) {
+		startedAt, size = timing.GetLater(startedAt, issuedAt), claims.TransferBytes
+	}
+	return boundLinkEstimate(s.receivedAt.Sub(startedAt), size, s.audience.getDeclaredBitrate())
 }
 
-// sampleAcrossRestart takes a sample from the age of this server's own token, if the slot has ended
-// with the previous process during a first transfer.
-func (s *Session) sampleAcrossRestart() {
-	transfer, found := s.getTokenTransfer()
-	if !found || s.hasSlot || !s.lacksSample() || s.viewer.claims.Server != s.service.options.Self.ID {
-		return
-	}
-	sampled := linkEstimate{pending: transfer}
-	if sampled.observeRequest(s.receivedAt, s.audience.getDeclaredBitrate()); sampled.isSlow || sampled.isDoubtful {
-		s.link = sampled
-		s.storeEstimate()
-	}
-}
-
-// keepEstimateForIdleViewer precedes a 204, after which the viewer is served and its next body must
-// be in time. A slow sample must not expire, and a missing one is bounded by the age of the
-// viewer's segment after, or of its token.
+// keepEstimateForIdleViewer precedes a 204, after which the viewer's next body must be in time. A
+// slow sample must not expire, and a missing one is replaced by a bound.
 func (s *Session) keepEstimateForIdleViewer(after uint64) {
-	switch newest := getNewest(s.audience.replica.GetSnapshot()); {
+	switch snapshot := s.audience.replica.GetSnapshot(); {
 	case s.link.isSlow:
 		s.link.sampledAt = time.Now()
-	case s.lacksSample() && newest != nil:
-		var startedAt time.Time
-		if newest.Number == after {
-			startedAt = newest.SavedAt
-		}
-		if transfer, found := s.getTokenTransfer(); found {
-			startedAt = timing.GetLater(startedAt, transfer.StartedAt)
-		}
-		s.link = boundLinkEstimate(s.receivedAt.Sub(startedAt), len(newest.Body), s.audience.getDeclaredBitrate())
+	case s.lacksSample() && len(snapshot.Segments) > 0:
+		s.link = s.boundLink(snapshot, after)
 	default:
 		return
 	}
 	s.storeEstimate()
 }
 
-// resolveDoubt follows a refusal for a slow link. A doubtful link is measured again by a first segment.
-func (s *Session) resolveDoubt() {
-	if s.link.isDoubtful {
-		s.link = linkEstimate{}
-		s.storeEstimate()
+// checkUnmeasuredLink precedes a body. If the link may meet no deadline, it ends the viewer's service
+// once, so that a first segment can measure the link. Directories route every retry with one token
+// to the same server.
+func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) error {
+	isOwnToken := s.viewer.claims.Server == s.service.options.Self.ID
+	followsMove := isOwnToken && s.hasSlot && s.request.Hops > 0
+	if !followsMove && s.viewer.kind == placement.ViewerDisplaced && s.link.transferTime == 0 && s.lacksSample() {
+		bound := s.boundLink(snapshot, after)
+		// This server may have restarted during the transfer, in which case the bound is a sample.
+		bound.isSlow = !bound.isDoubtful && isOwnToken &&
+			bound.transferTime >= api.SlowTransferTime && bound.transferTime < maxPauseTransferTime
+		if bound.isDoubtful || bound.isSlow {
+			s.link = bound
+		}
 	}
+	if !s.link.isDoubtful {
+		return nil
+	}
+	// After a 204 a bound is no evidence of lag, and an admitted viewer must not be refused for it.
+	wasIdle := isOwnToken && s.hasSlot && !s.link.isUninformative
+	s.link = linkEstimate{}
+	s.storeEstimate()
+	if wasIdle {
+		return s.newSlotRedirect(s.service.options.Self, "measure")
+	}
+	if !s.service.slots.recordDoubt(s.viewer.claims.ViewerID, doubtRefusal{after, s.receivedAt}) {
+		return nil
+	}
+	return s.refuseSlowLink("segment %d may have needed more than %v on this link", after, maxPauseTransferTime)
+}
+
+func (s *Session) refuseSlowLink(format string, arguments ...any) error {
+	s.service.metrics.refusals.WithLabelValues("slow_link").Inc()
+	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink, format, arguments...)
 }
 
 func (s *Session) storeEstimate() {
@@ -95,4 +114,25 @@ func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	update(&updated.link)
+}
+
+// doubtRefusal is a refusal of a viewer whose last segment was after.
+type doubtRefusal struct {
+	after     uint64
+	refusedAt time.Time
+}
+
+// recordDoubt reports whether refusal is the first since the viewer's last segment.
+func (t *slotTable) recordDoubt(viewerID uint64, refusal doubtRefusal) (isFirst bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	previous, found := t.doubtRefusals[viewerID]
+	t.doubtRefusals[viewerID] = refusal
+	return !found || previous.after != refusal.after
+}
+
+// expireLinkRecords is called with t.mu held.
+func (t *slotTable) expireLinkRecords(now time.Time) {
+	maps.DeleteFunc(t.expiredLinks, func(_ uint64, link linkEstimate) bool { return now.Sub(link.pending.StartedAt) > token.Lifetime })
+	maps.DeleteFunc(t.doubtRefusals, func(_ uint64, refusal doubtRefusal) bool { return now.Sub(refusal.refusedAt) > token.Lifetime })
 }

@@ -69,20 +69,54 @@ func TestLinkThatIsTooSlowStaysKnownOnAnotherServer(t *testing.T) {
 }
 
 func TestDoubtAboutALinkOutlastsAnIdleBroadcast(t *testing.T) {
-	for _, nextServer := range []string{"a", "b"} {
-		for transferTime, isRefused := range map[time.Duration]bool{time.Second: false, 7 * time.Second: true} {
-			runScenario(t, func(t *testing.T, f *fixture) {
-				link := replaceServer(f.joinViewers("a", 1)[0], nextServer)
-				time.Sleep(transferTime)
-				for range 15 {
-					link = f.expectStatus(link, http.StatusNoContent).next
-				}
-				f.saveSegment(testStream, testBitrateBps)
-				if isRefused {
-					f.expectStatus(link, http.StatusServiceUnavailable)
-				}
+	for _, testCase := range []struct {
+		nextServer     string
+		transferTime   time.Duration
+		expectedStatus int
+	}{
+		{"a", time.Second, http.StatusOK},
+		{"b", time.Second, http.StatusOK},
+		{"a", 7 * time.Second, http.StatusServiceUnavailable},
+		{"b", 7 * time.Second, http.StatusTemporaryRedirect},
+	} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := replaceServer(f.joinViewers("a", 1)[0], testCase.nextServer)
+			time.Sleep(testCase.transferTime)
+			for range 15 {
+				link = f.expectStatus(link, http.StatusNoContent).next
+			}
+			f.saveSegment(testStream, testBitrateBps)
+			switch result := f.expectStatus(link, testCase.expectedStatus); result.Code {
+			case http.StatusServiceUnavailable:
 				f.expectSegment(link, 2, "")
-			})
-		}
+			case http.StatusTemporaryRedirect:
+				f.expectSegment(result.next, 2, "")
+			}
+		})
 	}
+}
+
+func TestLateUnmeasuredResumeIsRefusedOnce(t *testing.T) {
+	for delay, isRefused := range map[time.Duration]bool{3500 * time.Millisecond: false, 7 * time.Second: true, 25 * time.Second: true} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := replaceServer(f.joinViewers("a", 1)[0], "b")
+			time.Sleep(delay)
+			f.saveSegment(testStream, testBitrateBps)
+			if isRefused {
+				f.expectStatus(link, http.StatusServiceUnavailable)
+			}
+			f.expectSegment(link, 2, "")
+		})
+	}
+}
+
+func TestSampleUnderAMillisecondTravelsInTheToken(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(200 * time.Microsecond)
+		link = replaceServer(f.expectStatus(link, http.StatusNoContent).next, "b")
+		time.Sleep(20 * time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(link, 2, "")
+	})
 }

@@ -59,9 +59,6 @@ type selection struct {
 // selectSegment returns the viewer's successor if that is in time. Otherwise a gap is unavoidable,
 // and it returns the newest segment, a wait for a newer one, or a refusal.
 func (s *selector) selectSegment() selection {
-	if s.link.isDoubtful {
-		return selection{isRefused: true}
-	}
 	oldest, newest := s.candidates[0], s.candidates[len(s.candidates)-1]
 	newestTime := s.link.predictTransferTime(len(newest.Body))
 	newestStart := newest.SavedAt.Add(s.getBudget(newest) - newestTime)

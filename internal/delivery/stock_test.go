@@ -30,13 +30,15 @@ type stockViewer struct {
 	coveredNumber uint64
 	// servedAt is when the viewer became served, or zero while it is not.
 	servedAt time.Time
+	// isResuming is true from a crash to the next complete response.
+	isResuming bool
 }
 
 func (v *stockViewer) checkLag() {
 	v.f.mu.Lock()
 	defer v.f.mu.Unlock()
 	saved := v.f.streams[testStream].segments
-	if v.servedAt.IsZero() || int(v.coveredNumber) >= len(saved) {
+	if v.servedAt.IsZero() || v.isResuming || int(v.coveredNumber) >= len(saved) {
 		return
 	}
 	if age := time.Since(timing.GetLater(saved[v.coveredNumber].SavedAt, v.servedAt)); age > api.FreshnessBound {
@@ -71,14 +73,26 @@ func (v *stockViewer) watchStream(ctx context.Context) {
 			continue
 		default:
 			time.Sleep(time.Second)
-			url, v.servedAt = replaceServer(link, drawServer(v.random)), time.Time{}
+			url, v.servedAt, v.isResuming = replaceServer(link, drawServer(v.random)), time.Time{}, false
 			continue
 		}
 		if v.servedAt.IsZero() {
 			v.servedAt = time.Now()
 		}
+		v.isResuming = false
 		url = v.injectFault(link, result.Code == http.StatusOK)
 	}
+}
+
+// eraseServerState makes the server of link lose what it knows of the viewer.
+func (v *stockViewer) eraseServerState(link string) {
+	server := v.f.servers[cluster.NodeID(link[len("http://"):][:1])]
+	_, signed, _ := strings.Cut(link, "token=")
+	claims, _ := server.options.Signer.VerifyToken(signed, time.Now())
+	server.slots.dropSlot(claims.ViewerID)
+	server.slots.mu.Lock()
+	defer server.slots.mu.Unlock()
+	delete(server.slots.expiredLinks, claims.ViewerID)
 }
 
 // injectFault may fail the viewer's server, and returns the URL of the next request. Only a restart
@@ -87,16 +101,11 @@ func (v *stockViewer) injectFault(link string, followsBody bool) string {
 	switch draw := v.random.IntN(12); {
 	case draw == 0 && followsBody:
 		v.logEvent("the server has restarted")
-		server := v.f.servers[cluster.NodeID(link[len("http://"):][:1])]
-		_, signed, _ := strings.Cut(link, "token=")
-		claims, _ := server.options.Signer.VerifyToken(signed, time.Now())
-		server.slots.dropSlot(claims.ViewerID)
-		server.slots.mu.Lock()
-		defer server.slots.mu.Unlock()
-		delete(server.slots.expiredLinks, claims.ViewerID)
+		v.eraseServerState(link)
 	case draw == 1: // Promise 4 bounds the time to resume only for the client package.
 		v.logEvent("the server has crashed")
-		v.servedAt = time.Time{}
+		v.eraseServerState(link)
+		v.isResuming = true
 		time.Sleep(time.Duration(v.random.Int64N(int64(12 * time.Second))))
 		return replaceServer(link, drawServer(v.random))
 	}

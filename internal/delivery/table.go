@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"errors"
-	"maps"
 	"net/netip"
 	"sync"
 	"time"
@@ -34,7 +33,8 @@ type slotTable struct {
 	addressCounts map[netip.Addr]int
 	forwards      map[uint64]forward
 	// expiredLinks holds the links of slots that have expired during a transfer, by viewer ID.
-	expiredLinks map[uint64]linkEstimate
+	expiredLinks  map[uint64]linkEstimate
+	doubtRefusals map[uint64]doubtRefusal
 }
 
 // forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
@@ -65,6 +65,7 @@ func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
 		addressCounts:      make(map[netip.Addr]int),
 		forwards:           make(map[uint64]forward),
 		expiredLinks:       make(map[uint64]linkEstimate),
+		doubtRefusals:      make(map[uint64]doubtRefusal),
 	}
 }
 
@@ -221,7 +222,7 @@ func (t *slotTable) expireIdle(now time.Time) int {
 			t.removeSlot(candidate)
 		}
 	}
-	maps.DeleteFunc(t.expiredLinks, func(_ uint64, link linkEstimate) bool { return now.Sub(link.pending.StartedAt) > token.Lifetime })
+	t.expireLinkRecords(now)
 	for viewerID, candidate := range t.forwards {
 		if now.After(candidate.expiresAt) {
 			delete(t.forwards, viewerID)

@@ -45,7 +45,9 @@ func (s *Service) renewRetriedToken(request *http.Request) {
 	if errors.Is(err, token.ErrInvalid) || !s.retries.recordLookup(now, claims.ViewerID, err == nil) || err == nil {
 		return
 	}
-	claims.ExpiresAt, claims.TransferTime, claims.TransferBytes = now.Add(token.Lifetime), 0, 0 // The link is measured again.
+	if claims.ExpiresAt = now.Add(token.Lifetime); claims.TransferTime == 0 || claims.TransferTime >= api.SlowTransferTime {
+		claims.TransferTime, claims.TransferBytes = 0, 0 // The link is measured again.
+	}
 	query.Set(api.QueryToken, s.options.Signer.SignToken(claims))
 	request.URL.RawQuery = query.Encode()
 }

@@ -54,7 +54,7 @@ type Claims struct {
 	// ExpiresAt is truncated to seconds.
 	ExpiresAt time.Time
 	// TransferTime is how long the viewer needs for one segment, or 0 if that is unknown. It is
-	// truncated to milliseconds and saturates at 65 s.
+	// rounded up to milliseconds and saturates at 65 s.
 	TransferTime time.Duration
 	// TransferBytes is the size of the segment that took TransferTime. If that is 0, it is the size
 	// of the segment that was sent with the token, if any.
@@ -99,7 +99,7 @@ func (s *Signer) SignToken(claims Claims) string {
 	payload = append(payload, formatVersion)
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(claims.ExpiresAt.Unix()))
-	payload = binary.BigEndian.AppendUint16(payload, uint16(min(claims.TransferTime.Milliseconds(), math.MaxUint16)))
+	payload = binary.BigEndian.AppendUint16(payload, uint16(min((claims.TransferTime+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
 	payload = binary.BigEndian.AppendUint32(payload, uint32(claims.TransferBytes))
 	payload = append(payload, byte(len(claims.Stream)))
 	payload = append(payload, claims.Stream...)
