@@ -1,0 +1,55 @@
+# The link of a stock viewer, across failures
+
+## Problem
+
+The [independent check](independent-check.md) found 31 late segments of stock viewers in one round and 11 in the next, nearly all on links
+of 0.3 times the bitrate. Two rounds of fixes had each patched one trace. This time all traces of both rounds were classified first.
+
+| Class | Cause |
+|---|---|
+| A second body on the same server, after its restart | The token's age counted as a sample only between 5.75 and 10 s, which misses 4 s segments |
+| Four late bodies in a row under a clock step | The same rule. After a step back, the token seemed older than the process |
+| A body on a link of 0.5 or 0.8, late by under 0.2 s, with no fault | The sample subtracted every wait between chunks, although a slow client was still reading meanwhile. One transfer of 11.1 s was measured as 7.8 s |
+| A body after a planned move | A token could not tell a link that is too slow from a pause, so neither was believed |
+| A resume right after a first segment | No server has ever measured that link |
+
+## A seeded test instead of traces
+
+`TestStockViewersMeetEveryDeadline` runs nine links from 0.3 to 50 times the bitrate for five minutes of virtual time, with segments of 1, 2
+or 4 s, stalls, planned moves, restarts and crashes. A schedule takes 60 ms, where a run of the checker takes seven minutes.
+
+| After this change | Late segments | Schedules |
+|---|---|---|
+| Exact link time, slow samples in the token, expired slots remembered | 263 | 150 |
+| Doubt about a link survives a second failure; the test restarts a server unnoticed only during a body | 12 | 150 |
+| A reservation for a move no longer counts as the viewer's request; the token names its body's size | 7 | 400 |
+| A viewer that returns to a server with an old slot counts as arriving | 0 | 600 |
+| The test counts a viewer as served across a crash, as the checker does; the refusal below | 27 | 200 |
+| A crash in the test erases the server's records; a restarted server takes its bound for a sample | 0 | 600 |
+
+The reservation bug had not appeared in any real run. It gave a slow link a fast sample, after which a true slow one was taken for a pause.
+
+## The unmeasured resume
+
+A viewer that needs 12 s for a segment and a fast one that waited out an outage send the same request.
+
+| Option | Result |
+|---|---|
+| Judge the resume's body as a first segment | Proposed, because a refusal only delays the same bytes. The independent review rejected it: the viewer is served by the documented definition, and the product has evidence |
+| Refuse until the token's age is implausible for any link | Not built. It does not cover a long outage, and holds a fast viewer for up to 14 s |
+| Tell all servers of the region about the refusal | Not built: 85 messages for each viewer |
+| **Each server refuses once** | Chosen. It seemed to need a new routing rule to terminate, but displaced viewers are already routed by a hash of their ID |
+
+The cost falls on a fast stock viewer that loses its server before its second response, and then needs more than 4.5 s to return: one
+`Retry-After` of a second. A link that is too slow is refused twice between its first segments instead of once.
+
+If the stream is idle, the viewer gets 204 and is served again, and the refusal would come when the next segment does, up to 90 s after the
+fault. That breaks promise 5 for a fast viewer, so the server redirects it to itself instead. [viewer-deadlines.md](viewer-deadlines.md)
+rejected such a redirect for slow viewers in general, and that stands: it happens once for each resume, and the link is measured afterwards.
+
+**Found by a real run.** The bound refused a fast viewer of an idle stream, 33 s after a restart. Its sample was under a millisecond, which the token
+truncated to "unmeasured". The token now rounds up.
+
+## Limits
+
+A link that turns slow behind a buffer that hides it from the kernel looks like a pause for one body. So does one below a fifth of the declared bitrate.
