@@ -42,6 +42,7 @@ func (s *server) savePositions(ctx context.Context, path string) {
 		if current := s.metadata.GetPosition(); current != saved {
 			if err := writePosition(path, current); err != nil {
 				s.Logger.Warn("etcd position not saved", "error", err)
+				return
 			}
 			saved = current
 		}
