@@ -56,5 +56,42 @@ after a discontinuity now keeps its initialization section.
 
 **Wrong guess:** GStreamer paused for 22 s at the same restart, and that section looked like the cause.
 Sending it only to VLC changed nothing (22.0 and 20.3 s, against 22.1 and 23.0 s). The pause is about the
-length of the first broadcast, so GStreamer seems to wait for the old timestamps. A fix would have to
-rewrite timestamps in the media. It remains a documented limit.
+length of the first broadcast, so GStreamer seems to wait for the old timestamps.
+
+## GStreamer and fragmented MP4
+
+Longest pause in seconds on a mock server, with a restart after 18 s and 40 s of playback; one run each.
+
+| Server | `playbin` | `playbin3` |
+|---|---|---|
+| Timestamps start again at 0 | 18.1 | 16.9 |
+| The same with `EXT-X-PROGRAM-DATE-TIME` | 18.1 | 16.2 |
+| The same without `sidx` | 18.1 | 16.5 |
+| The second broadcast starts at 3,600 s | never resumes | never resumes |
+| The second broadcast continues the timestamps | 0.0 | 0.0 |
+| It continues them after a gap of 3 s | 3.0 | 3.5 |
+| Continuous, but the first segment has the timestamp 20 s | 21.3, at the join | 1.0 |
+| Continuous from 3,600 s | never starts | 1.0 |
+
+Only a continuous timeline helps, and the last two rows show a second limit: `playbin` cannot join an old broadcast at all.
+
+- **A fixed offset for each discontinuity** would need no state, but the fourth row rules it out.
+- **Rewriting `tfdt` at playback** needs the sum of all earlier broadcasts, which leave the window, and gives up the shared bytes.
+- **Rewriting at ingest** makes a file's bytes depend on the state of the server that receives it, so a retry at another
+  server could conflict with the saved upload.
+- **The encoder can take its offset from the clock.** Chosen. On a real cluster the pause of `playbin3` at the restart fell from
+  21.1 to 0.8 s, and the other five players stayed within 2.5 s (one run each, without `playbin`).
+
+## The media sequence number must not decrease
+
+A server that lacks the descriptions of older segments starts the playlist later than another server would.
+
+| Cause of a decrease | Change |
+|---|---|
+| The listing asked the nearer holder first, and a silent one used up the whole 1 s | Both are asked at once |
+| Only a live playlist with a hole had a floor; a rewind playlist, or one cut by a holder under repair, grew backwards | Every playlist sets the viewer's floor, which also removed two conditions |
+| The target of a move lagged by one segment | The redirect always carries the floor |
+
+One case remains: a server that gets no listing from either holder, and then crashes within 15 segments. Its floor cannot reach the
+steering manifest's backup URLs. Refusing the short playlist would close the case, and was rejected: ffmpeg and `playbin` exit at a 503,
+whereas only hls.js survives the crash, and it then loads another URL.
