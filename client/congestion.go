@@ -20,7 +20,7 @@ const (
 )
 
 func (v *Viewer) suspectsCongestion(now time.Time) bool {
-	return v.slotURL != nil && v.timeouts.countOverloadStalls(now) > 0
+	return v.timeouts.isAdmitted && v.timeouts.countOverloadStalls(now) > 0
 }
 
 // forbidRedirects returns a copy of target that a server refuses instead of redirecting it.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
 )
 
 const (
@@ -21,9 +23,11 @@ const (
 
 // lookupAttempt is the request to one directory node.
 type lookupAttempt struct {
-	index  int
-	target *url.URL
-	cancel context.CancelFunc
+	index     int
+	target    *url.URL
+	cancel    context.CancelFunc
+	sentAt    time.Time
+	isOverdue bool
 	// The attempt's goroutine owns these until it sends the attempt on hedgedLookup.finished.
 	response *http.Response
 	err      error
@@ -55,6 +59,7 @@ func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, erro
 	}
 	if result.err == nil {
 		v.rotation.recordResponse(result.index)
+		v.timeouts.lookupTime, v.wasOverdue = time.Since(result.sentAt), result.isOverdue
 	}
 	return result.target, result.response, result.err
 }
@@ -100,15 +105,18 @@ func (l *hedgedLookup) startAttempt(ctx context.Context, index int) {
 	v := l.viewer
 	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[index], ""), "://")
 	ctx, cancel := context.WithCancel(ctx)
-	attempt := &lookupAttempt{index: index, target: v.buildLiveURL(scheme, host), cancel: cancel}
+	now := time.Now()
+	attempt := &lookupAttempt{index: index, target: v.buildLiveURL(scheme, host), cancel: cancel, sentAt: now, isOverdue: v.timeouts.isOverdue(now)}
 	l.attempts = append(l.attempts, attempt)
 	l.pendingCount++
-	now := time.Now()
 	wait, _ := v.timeouts.planPoll(now, true) // The URL may be a server's.
 	if wait <= minWait || (v.slotURL != nil && (v.hasLostTarget || len(l.attempts) > regionFailureAttempts)) {
 		attempt.target = forbidRedirects(attempt.target) // Excludes nodes that may be down.
 	}
 	request := v.newPollRequest(ctx, attempt.target, wait)
+	if attempt.isOverdue {
+		request.Header[api.HeaderOverdue] = []string{"1"}
+	}
 	go func() {
 		attempt.response, attempt.err = v.options.Transport.RoundTrip(request) //nolint:bodyclose // The receiver closes it.
 		l.finished <- attempt

@@ -35,18 +35,21 @@ func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (D
 	if delay := time.Until(v.retryAt); delay > 0 && !timing.SleepFor(ctx, delay) {
 		return Delivery{}, false, nil // ReceiveSegment examines the cause of the interruption.
 	}
+	if v.isRedirected && !v.wasOverdue && v.timeouts.isOverdue(time.Now()) {
+		v.target, v.isRedirected = nil, false
+	}
 	isLookup := v.target == nil
 	target, delivery, isDelivered, err := v.exchangeRequest(ctx, cancel)
-	v.watchdog.stopTimer()
+	defer v.watchdog.stopTimer()
 	if err == nil {
 		return delivery, isDelivered, nil
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, ErrStalled) {
-		err = ErrStalled
+		err = v.watchdog.getTimeoutCause()
 	} else if cause != nil {
 		return Delivery{}, false, nil //nolint:nilerr // The node has not failed, so the request is repeated.
 	}
-	return Delivery{}, false, v.handleFailure(v.wrapError(target, err), isLookup)
+	return Delivery{}, false, v.handleFailure(v.wrapError(target, err), target.Host, isLookup)
 }
 
 func (v *Viewer) wrapError(target *url.URL, err error) error {
@@ -79,7 +82,7 @@ func (v *Viewer) newPollRequest(ctx context.Context, target *url.URL, wait time.
 	if isReturning := v.slotURL != nil && v.timeouts.dueAt.IsZero(); isReturning || wait < api.MaxHoldTime {
 		request.Header[api.HeaderWait] = []string{strconv.FormatInt(wait.Milliseconds(), 10)}
 	}
-	if v.lastTransfer.Size > 0 {
+	if v.lastTransfer.Size > 0 && !v.isReportWithheld {
 		request.Header[api.HeaderTransfer] = []string{api.FormatTransferReport(v.lastTransfer)}
 	}
 	return request
@@ -114,11 +117,11 @@ func (v *Viewer) handleResponse(target *url.URL, response *http.Response, sentAt
 	v.timeouts.recordResponse(now, now.Sub(sentAt))
 	switch response.StatusCode {
 	case http.StatusOK:
-		abortAt := v.timeouts.beginBody(now, deadline)
-		v.watchdog.watchBody(response.Body, v.timeouts.getSilenceTimeout(now, 0), abortAt)
+		limit := v.timeouts.beginBody(now, deadline, v.lastTransfer.Time >= api.SlowTransferTime)
+		v.watchdog.watchBody(response.Body, response.ContentLength, v.timeouts.getSilenceTimeout(now, 0), limit)
 		delivery, err = readDelivery(response, &v.watchdog)
-		if report, isMeasured := v.watchdog.measureTransfer(response.ContentLength); isMeasured {
-			v.lastTransfer, v.timeouts.transferTime = report, report.Time
+		if report, isMeasured := v.watchdog.measureTransfer(); isMeasured {
+			v.lastTransfer, v.isReportWithheld = report, false
 		}
 		if err != nil {
 			return Delivery{}, false, err
@@ -143,6 +146,9 @@ func (v *Viewer) handleResponse(target *url.URL, response *http.Response, sentAt
 		}
 		return Delivery{}, false, v.followRedirect(target, response.Header.Get("Location"))
 	default:
+		if v.target != nil {
+			v.timeouts.recordServerResponse(now, target.Host)
+		}
 		if link, err := parseNextLink(target, response.Header); err == nil && v.slotURL != nil {
 			v.renewToken(link.Query().Get(api.QueryToken))
 		}
@@ -159,7 +165,9 @@ func (v *Viewer) followLink(target *url.URL, header http.Header, deadline api.De
 	v.setSlotURL(link)
 	v.target, v.isRedirected = link, false
 	v.retryState = retryState{}
-	v.timeouts.recordService(time.Now(), deadline.Next)
+	now := time.Now()
+	v.timeouts.recordServerResponse(now, target.Host)
+	v.timeouts.recordService(now, deadline.Next)
 	return nil
 }
 
@@ -192,8 +200,8 @@ func (v *Viewer) followRedirect(target *url.URL, location string) error {
 	return nil
 }
 
-// handleFailure schedules the next directory request. It returns an error if ReceiveSegment must end.
-func (v *Viewer) handleFailure(err error, isLookup bool) error {
+// handleFailure schedules the directory request that follows err at host. It returns an error if ReceiveSegment must end.
+func (v *Viewer) handleFailure(err error, host string, isLookup bool) error {
 	problem, isProblem := errors.AsType[*Problem](err)
 	if isProblem && v.stayAtServer(problem, err) {
 		return nil
@@ -204,7 +212,8 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	v.failureCount++
 	delay := computeBackoff(v.failureCount)
 	if v.rotation.hasResponder && v.timeouts.isUrgent(time.Now()) {
-		delay = min(delay, maxUrgentBackoff) // The directory will soon notice the node that has failed.
+		// The directory will soon notice the node that has failed.
+		delay = max(min(delay, maxUrgentBackoff, time.Until(v.timeouts.getCutoff())), 0)
 	} else if isLookup && !isProblem && !errors.Is(err, ErrStalled) && v.failureCount > maxLookupAttempts {
 		delay *= outageBackoffFactor
 	}
@@ -213,13 +222,10 @@ func (v *Viewer) handleFailure(err error, isLookup bool) error {
 	switch {
 	case isRefusal:
 		delay, v.timeouts.dueAt = max(problem.RetryAfter, rejoinDelay), time.Time{}
-		if problem.Type == api.ProblemSlowLink {
-			v.lastTransfer = api.TransferReport{} // The next segment measures the link again.
-		}
-	case errors.Is(err, ErrStalled) && v.lastTransfer.Time > api.FreshnessBound-api.ResumeReserve:
-		// The viewer's own link explains the timeout, so it is no sign of congestion.
+		v.isReportWithheld = v.isReportWithheld || problem.Type == api.ProblemSlowLink
+	case errors.Is(err, errSlowBody):
 	case errors.Is(err, ErrStalled) || !isProblem && v.suspectsCongestion(time.Now()):
-		delay += v.timeouts.recordStall(time.Now())
+		delay += v.timeouts.recordStall(time.Now(), host)
 	case isTransient(err):
 	case problem.Status == http.StatusNotFound:
 		return v.endSession(fmt.Errorf("%w: %w", ErrStreamOffline, err))
@@ -261,7 +267,7 @@ func (v *Viewer) reportRetry(cause error, delay time.Duration) {
 // endSession makes the next request a new join, and returns err.
 func (v *Viewer) endSession(err error) error {
 	v.setSlotURL(nil)
-	v.retryState, v.timeouts.dueAt = retryState{}, time.Time{}
+	v.retryState, v.timeouts.isAdmitted, v.timeouts.dueAt = retryState{}, false, time.Time{}
 	v.retryAt = time.Now().Add(rejoinDelay)
 	return err
 }

@@ -14,16 +14,6 @@ const (
 	roundTripAllowance = DefaultStallTimeout - api.MaxHoldTime
 	// handshakeAllowance extends the timeout of a request that probably opens a connection.
 	handshakeAllowance = 300 * time.Millisecond
-	// minWait is the time that a server gets to start a replica, if the deadline leaves that much.
-	minWait = 500 * time.Millisecond
-	// A further directory node is asked after a delay between these.
-	minHedgeDelay = 50 * time.Millisecond
-	maxHedgeDelay = 700 * time.Millisecond
-	// distantResumeTime is a lookup and a first response on new connections to a distant region.
-	distantResumeTime = time.Second
-	// urgentHedgeCount is how many lookups start before that time is needed. The fourth node asked
-	// is the eighth in the list, which is in the third region.
-	urgentHedgeCount = 4
 
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
 	urgentStallCount    = 2
@@ -49,24 +39,29 @@ const (
 type timeoutPolicy struct {
 	stallTimeout time.Duration // Immutable after construction.
 
-	// hasToken is true while the viewer outranks new ones.
-	hasToken bool
-	// transferTime is the last measurement of a body. A refusal does not erase it.
-	transferTime time.Duration
+	// isAdmitted is true from a 200 or 204 to the end of the session.
+	isAdmitted bool
+	// lookupTime is the response time of the last lookup since a 200 or 204, or 0.
+	lookupTime time.Duration
 	// dueAt is when the viewer is owed its next segment or a marker. It is zero from the start, or
 	// a refusal, to the next complete 200 or 204.
 	dueAt time.Time
 	// stallCount outlives a successful resume, until stallsExpireAt.
 	stallCount     int
 	stallsExpireAt time.Time
+	// resumeStallCount is the part of stallCount since a server last answered. stalledHost had the newest.
+	resumeStallCount int
+	stalledHost      string
 	// congestedSince is the first overload stall after a response since the viewer was served, or zero.
 	congestedSince time.Time
 	// hasResponse is true if any node has answered since the last stall.
 	hasResponse bool
 }
 
-// recordStall returns the delay before the next attempt.
-func (p *timeoutPolicy) recordStall(now time.Time) time.Duration {
+// recordStall notes a timeout at host, and returns the delay before the next attempt.
+func (p *timeoutPolicy) recordStall(now time.Time, host string) time.Duration {
+	p.resumeStallCount++
+	p.stalledHost = host
 	p.stallCount = min(p.countStalls(now)+1, urgentStallCount+maxOpenTimeoutDoublings)
 	p.stallsExpireAt = now.Add(stallMemory << min(p.stallCount-1, maxTimeoutDoublings))
 	overloadCount, hadResponse := p.countOverloadStalls(now), p.hasResponse
@@ -92,9 +87,19 @@ func (p *timeoutPolicy) recordResponse(now time.Time, responseTime time.Duration
 	}
 }
 
+// recordServerResponse notes a 200, a 204 or a refusal from the server host. If another server has
+// stalled and the resume was prompt, that server had failed, so its stall is forgotten. In a
+// congested cluster few resumes are prompt.
+func (p *timeoutPolicy) recordServerResponse(now time.Time, host string) {
+	if p.resumeStallCount == 1 && p.stalledHost != host && p.lookupTime < maxExchangeTime && p.countOverloadStalls(now) == 0 {
+		p.stallCount--
+	}
+	p.resumeStallCount = 0
+}
+
 // recordService notes a 200 or 204, after which the next segment is owed at dueAt.
 func (p *timeoutPolicy) recordService(now, dueAt time.Time) {
-	p.dueAt, p.congestedSince = dueAt, time.Time{}
+	p.isAdmitted, p.dueAt, p.lookupTime, p.congestedSince = true, dueAt, 0, time.Time{}
 	if p.stallCount <= urgentStallCount+1 {
 		p.stallsExpireAt = timing.GetEarlier(p.stallsExpireAt, now.Add(recoveryTime))
 	}
@@ -107,17 +112,17 @@ func (p *timeoutPolicy) countStalls(now time.Time) int {
 	return p.stallCount
 }
 
-// countOverloadStalls returns the recent stalls that failures of nodes do not explain.
+// countOverloadStalls returns the recent stalls that failures of nodes do not explain. The
+// stalls of a resume count once it has ended, so a viewer never gives up a deadline that it has begun to meet.
 func (p *timeoutPolicy) countOverloadStalls(now time.Time) int {
-	if !p.hasToken {
+	if !p.isAdmitted {
 		return p.countStalls(now)
 	}
-	return max(p.countStalls(now)-urgentStallCount, 0)
-}
-
-// isUrgent reports whether the viewer has a deadline that it can still try to meet.
-func (p *timeoutPolicy) isUrgent(now time.Time) bool {
-	return now.Before(p.dueAt) && p.countOverloadStalls(now) == 0
+	count := p.countStalls(now) - urgentStallCount
+	if now.Before(p.dueAt) && count <= p.resumeStallCount {
+		return 0
+	}
+	return max(count, 0)
 }
 
 // getSilenceTimeout returns the longest silence that the viewer accepts at now, whatever its deadline.
@@ -131,48 +136,4 @@ func (p *timeoutPolicy) getSilenceTimeout(now time.Time, allowance time.Duration
 		return max(timeout, p.dueAt.Add(-api.ResumeReserve).Sub(now))
 	}
 	return timeout
-}
-
-// planPoll returns the longest hold to allow a server, and the timeout for its response headers.
-func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, timeout time.Duration) {
-	var handshakeTime time.Duration
-	if isNewConnection {
-		handshakeTime = handshakeAllowance
-	}
-	timeout = p.getSilenceTimeout(now, handshakeTime)
-	if !p.isUrgent(now) {
-		return api.MaxHoldTime, timeout
-	}
-	remainingTime, roundTripTime := p.dueAt.Sub(now), max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
-	wait = max(remainingTime-api.ResumeReserve-roundTripTime, min(minWait, remainingTime-handshakeAllowance), 0)
-	if shortTimeout := wait + roundTripTime + handshakeTime; shortTimeout < remainingTime || !isNewConnection {
-		return wait, min(timeout, shortTimeout)
-	}
-	return wait, timeout // No other server could answer sooner than the one just chosen.
-}
-
-// beginBody applies the headers of a 200. It returns when to give the body up, or the zero time.
-func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline) time.Time {
-	if p.dueAt.IsZero() || deadline.Body.IsZero() {
-		if p.transferTime >= api.SlowTransferTime {
-			return deadline.FirstAbort
-		}
-		return time.Time{} // On an unknown link, a first segment takes as long as it needs.
-	}
-	if p.dueAt = deadline.Body; !p.isUrgent(now) {
-		return time.Time{}
-	}
-	return deadline.Abort
-}
-
-// getHedgeDelay returns how long attemptCount lookups stay the only ones, and false for no limit.
-func (p *timeoutPolicy) getHedgeDelay(now time.Time, attemptCount int) (time.Duration, bool) {
-	if p.isUrgent(now) {
-		delay := (p.dueAt.Sub(now) - distantResumeTime) / urgentHedgeCount
-		return min(max(delay, minHedgeDelay<<(attemptCount/urgentHedgeCount*2)), maxHedgeDelay), true
-	}
-	if p.hasToken {
-		return maxHedgeDelay, p.countOverloadStalls(now) == 0
-	}
-	return maxHedgeDelay << (attemptCount - 1), p.countOverloadStalls(now) == 0
 }

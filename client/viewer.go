@@ -63,11 +63,12 @@ type Viewer struct {
 	isRedirected bool     // target came from a Location header.
 	retryAt      time.Time
 	retryState
-	quickReplyCount int // Consecutive 204 responses that were not held.
-	lastNumber      uint64
-	lastTransfer    api.TransferReport
-	timeouts        timeoutPolicy
-	watchdog        watchdog
+	quickReplyCount  int // Consecutive 204 responses that were not held.
+	lastNumber       uint64
+	lastTransfer     api.TransferReport
+	isReportWithheld bool // From a slow-link refusal until the next body has measured the link again.
+	timeouts         timeoutPolicy
+	watchdog         watchdog
 
 	mu            sync.Mutex // Guards the fields below.
 	slotURL       *url.URL   // The newest URL with a token, or nil. Written only by ReceiveSegment.
@@ -83,6 +84,7 @@ type retryState struct {
 	redirectCount   int  // Restarts at each directory request.
 	failedJoinCount int  // Attempts that a directory answered and no server served.
 	hasLostTarget   bool // The target of a redirect has not responded.
+	wasOverdue      bool // The last lookup that was answered was overdue.
 	stayCount       int  // See stayAtServer.
 }
 
@@ -196,7 +198,7 @@ func (v *Viewer) beginStep(cancel context.CancelCauseFunc) error {
 func (v *Viewer) setSlotURL(slotURL *url.URL) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.slotURL, v.timeouts.hasToken = slotURL, slotURL != nil
+	v.slotURL = slotURL
 }
 
 func newRequest(ctx context.Context, method string, target *url.URL) *http.Request {

@@ -2,19 +2,38 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 )
 
+// maxTimelyTransferTime is the longest transfer that leaves time for another response in the freshness bound.
+const maxTimelyTransferTime = api.FreshnessBound - api.ResumeReserve
+
+// errSlowBody is the ErrStalled of a body that was still arriving, which is no sign of congestion.
+var errSlowBody = fmt.Errorf("body cannot arrive before its deadline: %w", ErrStalled)
+
+// bodyLimit is when a body is given up. The zero value is no limit.
+type bodyLimit struct {
+	abortAt time.Time
+	// reloadAt, unless zero, is from when a silence of api.MaxReadInterval ends the body.
+	reloadAt time.Time
+	// exemptsSlowBody lets a body finish that needs more than maxTimelyTransferTime, because a retry
+	// would be no sooner. It applies to a first segment on a link that is not known to be slow.
+	exemptsSlowBody bool
+}
+
 // watchdog cancels a request with ErrStalled when no byte of its response arrives for timeout, or
-// at abortAt. As an io.Reader it reads body, counts each read as progress, and measures the link.
+// at limit. As an io.Reader it reads body, counts each read as progress, and measures the link.
 type watchdog struct {
 	timer   *time.Timer
 	timeout time.Duration
-	abortAt time.Time // Zero for no limit.
+	limit   bodyLimit
 	body    io.Reader
+	// contentLength is negative if it is unknown.
+	contentLength int
 
 	firstReadAt, lastReadAt   time.Time
 	firstByteCount, byteCount int
@@ -25,8 +44,8 @@ func (w *watchdog) startTimer(timeout time.Duration, cancel context.CancelCauseF
 	w.timer = time.AfterFunc(timeout, func() { cancel(ErrStalled) })
 }
 
-func (w *watchdog) watchBody(body io.Reader, timeout time.Duration, abortAt time.Time) {
-	w.body, w.timeout, w.abortAt = body, timeout, abortAt
+func (w *watchdog) watchBody(body io.Reader, contentLength int64, timeout time.Duration, limit bodyLimit) {
+	w.body, w.contentLength, w.timeout, w.limit = body, int(contentLength), timeout, limit
 }
 
 func (w *watchdog) stopTimer() {
@@ -34,10 +53,21 @@ func (w *watchdog) stopTimer() {
 	*w = watchdog{}
 }
 
+// getTimeoutCause returns the error for a request that the watchdog has just canceled.
+func (w *watchdog) getTimeoutCause() error {
+	if time.Since(w.lastReadAt) < api.MaxReadInterval {
+		return errSlowBody
+	}
+	return ErrStalled
+}
+
 func (w *watchdog) Read(buffer []byte) (int, error) {
 	timeout := w.timeout
-	if !w.abortAt.IsZero() {
-		timeout = min(timeout, time.Until(w.abortAt))
+	if !w.limit.abortAt.IsZero() && !w.isExempt() {
+		timeout = min(timeout, time.Until(w.limit.abortAt))
+	}
+	if !w.limit.reloadAt.IsZero() {
+		timeout = min(timeout, max(time.Until(w.limit.reloadAt), api.MaxReadInterval))
 	}
 	w.timer.Reset(timeout)
 	length, err := w.body.Read(buffer)
@@ -50,10 +80,15 @@ func (w *watchdog) Read(buffer []byte) (int, error) {
 	return length, err
 }
 
-// measureTransfer extrapolates the reads so far to a body of contentLength, which is negative if
-// unknown. It starts at the first read, because a body may wait at the server after its headers.
-func (w *watchdog) measureTransfer(contentLength int64) (report api.TransferReport, isMeasured bool) {
-	size, timedByteCount := max(int(contentLength), w.byteCount), w.byteCount-w.firstByteCount
+func (w *watchdog) isExempt() bool {
+	report, _ := w.measureTransfer()
+	return w.limit.exemptsSlowBody && report.Time > maxTimelyTransferTime
+}
+
+// measureTransfer extrapolates the reads so far to the whole body. It starts at the first read,
+// because a body may wait at the server after its headers.
+func (w *watchdog) measureTransfer() (report api.TransferReport, isMeasured bool) {
+	size, timedByteCount := max(w.contentLength, w.byteCount), w.byteCount-w.firstByteCount
 	if timedByteCount == 0 {
 		return api.TransferReport{Size: size}, w.byteCount == size
 	}

@@ -16,6 +16,8 @@ const (
 	ResumeReserve = 900 * time.Millisecond
 	// MaxHoldTime is the longest that a running server takes to send response headers.
 	MaxHoldTime = 2500 * time.Millisecond
+	// MaxReadInterval is the longest time between two reads of a body that nothing holds back.
+	MaxReadInterval = 750 * time.Millisecond
 	// SlowTransferTime is the shortest transfer that counts as evidence of a slow link.
 	SlowTransferTime = 2500 * time.Millisecond
 )
@@ -27,7 +29,10 @@ type Deadline struct {
 	Next, Body time.Time
 	// Abort is when the client gives up an incomplete body.
 	Abort time.Time
-	// FirstAbort replaces Abort for a client that is not served yet and knows that its link is slow.
+	// Reload is from when the client gives up a body that is silent for MaxReadInterval. Another
+	// server can then still send the same segment.
+	Reload time.Time
+	// FirstAbort replaces Abort for a client that is not served yet.
 	FirstAbort time.Time
 }
 
@@ -44,6 +49,7 @@ func FormatDeadline(deadline Deadline, receivedAt time.Time) string {
 	appendTime("next", deadline.Next)
 	appendTime("body", deadline.Body)
 	appendTime("abort", deadline.Abort)
+	appendTime("reload", deadline.Reload)
 	appendTime("first", deadline.FirstAbort)
 	return string(buffer)
 }
@@ -57,7 +63,10 @@ func ParseDeadline(value string, sentAt time.Time) Deadline {
 		}
 		return time.Time{}
 	}
-	return Deadline{Next: parseTime("next"), Body: parseTime("body"), Abort: parseTime("abort"), FirstAbort: parseTime("first")}
+	return Deadline{
+		Next: parseTime("next"), Body: parseTime("body"),
+		Abort: parseTime("abort"), Reload: parseTime("reload"), FirstAbort: parseTime("first"),
+	}
 }
 
 // TransferReport is the content of HeaderTransfer: a client's measurement of its last body. The

@@ -12,9 +12,14 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// minAllowedTime is what a body on a fast link may take. The estimate knows neither the slow start
-// of a new connection nor the queue that overdue transfers form in the network.
-const minAllowedTime = 1500 * time.Millisecond
+const (
+	// minAllowedTime is what a body on a fast link may take. The estimate knows neither the slow start
+	// of a new connection nor the queue that overdue transfers form in the network.
+	minAllowedTime = 1500 * time.Millisecond
+	// reloadBudget is the latest age at the last byte of a body that another server repeats, less the
+	// lookup and the round trip which that server adds to its estimate.
+	reloadBudget = deliveryBudget - api.ResumeReserve/2
+)
 
 // limitWait returns the instant that is limit after the request, or the end of the client's own
 // limit if that is earlier.
@@ -101,16 +106,23 @@ func (s *Session) boundNextSave(after uint64) time.Time {
 // planBody returns the deadlines of a body that starts by latestStart, and the scheduling deadline
 // of its later chunks. The client keeps api.ResumeReserve unless the body needs that time.
 func planBody(sent *segment.Segment, link *linkEstimate, latestStart time.Time) (api.Deadline, time.Time) {
-	allowedTime, earliestAbort := link.predictTransferTime(len(sent.Body)), latestStart
+	transferTime := link.predictTransferTime(len(sent.Body))
+	allowedTime, earliestAbort := transferTime, latestStart
 	if link.isAdequate(sent) { // A needless abort would make this viewer skip.
 		allowedTime, earliestAbort = allowedTime+allowedTime/4, latestStart.Add(minAllowedTime)
 	}
-	latestStart = timing.GetLater(latestStart, sent.SavedAt.Add(resumableBudget-allowedTime))
+	chunkDeadline := timing.GetLater(latestStart, sent.SavedAt.Add(resumableBudget-allowedTime))
 	deadline := api.Deadline{Body: sent.SavedAt.Add(api.FreshnessBound)}
-	if abortAt := timing.GetLater(latestStart.Add(allowedTime+jitterMargin), earliestAbort); abortAt.Before(deadline.Body) {
+	if abortAt := timing.GetLater(chunkDeadline.Add(allowedTime+jitterMargin), earliestAbort); abortAt.Before(deadline.Body) {
 		deadline.Abort = abortAt
 	}
-	return deadline, latestStart
+	// A marker needs a newer segment, which the failure of this server may delay if it is the owner.
+	latestReload := sent.SavedAt.Add(reloadBudget - transferTime)
+	reloadAt := timing.GetLater(latestReload, chunkDeadline.Add(api.MaxReadInterval))
+	if latestStart.Add(transferTime).Before(latestReload) && reloadAt.Before(deadline.Abort) {
+		deadline.Reload = reloadAt
+	}
+	return deadline, chunkDeadline
 }
 
 // planFirstAbort returns when a first body stops being useful: its viewer could not even be told

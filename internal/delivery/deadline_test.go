@@ -60,7 +60,9 @@ func (p *testPath) settleUpTo(number uint64) {
 
 func (p *testPath) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
-	if request.URL.Host == "d" {
+	if request.Header.Get(api.HeaderOverdue) != "" {
+		api.WriteError(recorder, api.NewProblem(http.StatusServiceUnavailable, api.ProblemResumeTimeout, "refused by the test"))
+	} else if request.URL.Host == "d" {
 		server := map[bool]string{false: "a", true: "b"}[request.URL.Query().Has(api.QueryToken)]
 		http.Redirect(recorder, request, "http://"+server+request.URL.RequestURI(), http.StatusTemporaryRedirect)
 	} else if p.waitOnLink(request, testRoundTrip/2) == nil {
@@ -148,6 +150,28 @@ func TestViewerThatIsBehindSurvivesPauseOfItsServer(t *testing.T) {
 					t.Errorf("pause after %v: %d deliveries, expected at least 5 and the last from server b", pauseDelay, len(deliveries))
 				}
 			})
+		}
+	}
+}
+
+// TestViewerSurvivesPauseOfItsServerWithoutANewerSegment has no segment that could carry a marker.
+func TestViewerSurvivesPauseOfItsServerWithoutANewerSegment(t *testing.T) {
+	for _, transferTime := range []time.Duration{time.Second, 1650 * time.Millisecond, 1900 * time.Millisecond} {
+		for pauseDelay := 50 * time.Millisecond; pauseDelay < transferTime; pauseDelay += 390 * time.Millisecond {
+			for _, joinDelay := range []time.Duration{50 * time.Millisecond, 1900 * time.Millisecond} {
+				runScenario(t, func(t *testing.T, f *fixture) {
+					const lastSaveDelay = 2 * segmentDuration
+					path := &testPath{f: f, getTransferTime: func() time.Duration { return transferTime }}
+					time.AfterFunc(lastSaveDelay+time.Millisecond, f.startBroadcast())
+					path.pausedAt = time.Now().Add(lastSaveDelay + pauseDelay + joinDelay)
+					time.Sleep(joinDelay)
+					deliveries, retries := path.watchFor(15*time.Second, 0)
+					// A viewer that has joined late is behind, and may get a refusal instead.
+					if isBehind := joinDelay > time.Second; deliveries[len(deliveries)-1].Number != 3 || (!isBehind && len(retries) > 1) {
+						t.Errorf("transfer %v, pause after %v: %d deliveries with the retries %v, expected 3 and no refusal", transferTime, pauseDelay, len(deliveries), retries)
+					}
+				})
+			}
 		}
 	}
 }

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// addDelay makes each response of node arrive after delay.
+func addDelay(node fakeNode, delay time.Duration) fakeNode {
+	return func(request *http.Request) (*http.Response, error) {
+		if !timing.SleepFor(request.Context(), delay) {
+			return nil, context.Cause(request.Context())
+		}
+		return node(request)
+	}
+}
+
+// newDirectoryNode refuses an overdue lookup, and passes any other to node.
+func newDirectoryNode(node fakeNode) fakeNode {
+	return func(request *http.Request) (*http.Response, error) {
+		if request.Header.Get(api.HeaderOverdue) == "1" {
+			return newRejectingNode(http.StatusServiceUnavailable, api.ProblemResumeTimeout, time.Second)(request)
+		}
+		return node(request)
+	}
+}
+
+// stallingBody falls silent at stallAt.
+type stallingBody struct {
+	io.ReadCloser
+	request *http.Request
+	stallAt time.Time
+}
+
+func (b stallingBody) Read(buffer []byte) (int, error) {
+	if time.Now().After(b.stallAt) {
+		_, err := hangRequest(b.request)
+		return 0, err
+	}
+	return b.ReadCloser.Read(buffer)
+}
+
+// newStallingNode is newSlowNode with a body that falls silent after stallDelay.
+func newStallingNode(transferTime, stallDelay time.Duration) fakeNode {
+	return func(request *http.Request) (*http.Response, error) {
+		response, err := newSlowNode(transferTime)(request)
+		response.Body = stallingBody{response.Body, request, time.Now().Add(stallDelay)}
+		return response, err
+	}
+}
+
+// newUnreliableNode treats each request in a random way. Its segment is due at dueAt, and it names no abort time.
+func newUnreliableNode(random *rand.Rand, dueAt time.Time) fakeNode {
+	drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
+	return func(request *http.Request) (*http.Response, error) {
+		remainingTime := time.Until(dueAt)
+		nodes := []fakeNode{
+			hangRequest, newRedirectingNode("b"), newRejectingNode(http.StatusBadGateway, "", 0),
+			newSlowNode(drawDuration(8 * time.Second)), newStallingNode(2*time.Second, drawDuration(2*time.Second)),
+		}
+		response, err := addDelay(nodes[random.IntN(len(nodes))], drawDuration(remainingTime+time.Second))(request)
+		if err == nil {
+			response.Header.Set(api.HeaderDeadline, fmt.Sprint("body=", remainingTime.Milliseconds()))
+		}
+		return response, err
+	}
+}
+
+func TestViewerHasASegmentOrARefusalByItsDeadlineWhateverServersDo(t *testing.T) {
+	for seed := range uint64(2000) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			remainingTime := time.Duration(400+random.IntN(5600)) * time.Millisecond
+			directory := addDelay(newDirectoryNode(newRedirectingNode("b")), time.Duration(random.IntN(95))*time.Millisecond)
+			viewer, transport := startViewer(t, map[string]fakeNode{
+				"d0": newRedirectingNode("a"), "d1": directory, "a": addDeadline(serveNextSegment, remainingTime),
+			}, "d0", "d1")
+			expectDelivery(t, viewer, "a", 10)
+			dueAt := time.Now().Add(remainingTime)
+			transport.setNode("d0", []fakeNode{directory, hangRequest, nil}[random.IntN(3)])
+			transport.setNode("a", newUnreliableNode(random, dueAt))
+			transport.setNode("b", newUnreliableNode(random, dueAt))
+			// A redirect by the viewer's own server would move the deadline.
+			viewer.isRedirected = true
+
+			ctx, cancel := context.WithDeadline(t.Context(), dueAt)
+			defer cancel()
+			viewer.options.OnRetry = func(cause error, _ time.Duration) {
+				if problem, isProblem := errors.AsType[*Problem](cause); isProblem && problem.Type == api.ProblemResumeTimeout {
+					cancel()
+				}
+			}
+			if _, err := viewer.ReceiveSegment(ctx); errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("seed %d: no segment and no refusal within %v; requests:\n%s", seed, remainingTime, strings.Join(transport.listURLs(), "\n"))
+			}
+		})
+	}
+}
+
+func TestViewerFollowsARedirectOfAnOverdueLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{
+			"d": newSequenceNode(newRedirectingNode("a"), newRedirectingNode("b")), "a": addDeadline(serveNextSegment, minExchangeTime), "b": serveNextSegment,
+		}, "d")
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		if expectDelivery(t, viewer, "b", 11); len(transport.requests) != 5 {
+			t.Errorf("requests = %q, expected one lookup in the resume", transport.listURLs())
+		}
+	})
+}
+
+func TestPromptResumesDoNotCountAsCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{}, "d")
+		for index := range uint64(10) {
+			server := fmt.Sprint("server-", index)
+			transport.setNode(fmt.Sprint("server-", index-1), hangRequest)
+			transport.setNode(server, addDeadline(serveNextSegment, 5700*time.Millisecond))
+			transport.setNode("d", newRedirectingNode(server))
+			if _, elapsed := expectDelivery(t, viewer, server, 10+index); elapsed > DefaultStallTimeout {
+				t.Fatalf("resume %d took %v, expected at most %v", index, elapsed, DefaultStallTimeout)
+			}
+		}
+	})
+}
+
+func TestViewerGivesUpAFirstSegmentThatAPauseDelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, _ := startViewer(t, map[string]fakeNode{
+			"d": newSequenceNode(newRedirectingNode("a"), newRedirectingNode("b")),
+			"a": newStallingNode(4*time.Second, 3500*time.Millisecond), "b": serveNextSegment,
+		}, "d")
+		if _, elapsed := expectDelivery(t, viewer, "b", 10); elapsed > 5500*time.Millisecond+stallBackoff {
+			t.Errorf("join took %v, expected at most the 5.5s of the field first and a backoff", elapsed)
+		}
+	})
+}
