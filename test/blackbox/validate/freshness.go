@@ -76,3 +76,18 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		}
 	}
 }
+
+// validateSelfRedirects checks that a server redirects a viewer to itself at most once after each lookup.
+// A redirect stops the viewer's 6 s, so a server could otherwise repeat it in place of every late segment.
+func (v *validator) validateSelfRedirects(exchanges []*history.Exchange) {
+	redirectCount := 0
+	for index, e := range exchanges[1:] {
+		switch previous := exchanges[index]; {
+		case !e.AtServer:
+			redirectCount = 0
+		case previous.HasStatus(http.StatusTemporaryRedirect) && previous.Node == e.Node:
+			redirectCount++
+			v.checkCondition(redirectCount == 1, "freshness/self-redirect", previous, "%d redirects to the same server since the last lookup", redirectCount)
+		}
+	}
+}

@@ -61,6 +61,7 @@ func ValidateHistory(record *history.History) *Report {
 		v.validateOrder(exchanges)
 		v.validateFreshness(exchanges)
 		v.validateResume(exchanges)
+		v.validateSelfRedirects(exchanges)
 		v.validateAdmission(exchanges)
 		v.validateSwitch(exchanges)
 	}

@@ -145,6 +145,11 @@ func listPlantedViolations() []plantedViolation {
 			f.addResponse(503, "no-capacity", 11)
 			f.addExchange(history.KindLive, "joiner", 200, 5, 10.1)
 		}},
+		{"freshness/self-redirect", func(f *fixture) {
+			for _, finishedAt := range []float64{2.5, 3, 3.5} {
+				f.addServerResponse(307, finishedAt)
+			}
+		}},
 		{"freshness/resume-refused", func(f *fixture) { f.addRefusedResume(10.1) }},
 		{"overload/displaced-outranked", func(f *fixture) { f.addOutrankedViewer(); f.addExchange(history.KindEntry, "joiner", 200, 0, 6.1) }},
 		{"overload/displaced-outranked", func(f *fixture) {
