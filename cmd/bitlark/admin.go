@@ -15,8 +15,8 @@ const drainPollInterval = 500 * time.Millisecond
 
 // AdminFlags select a cluster and authorize its admin API.
 type AdminFlags struct {
-	URLs           []string `name:"url" env:"BITLARK_URL" default:"http://127.0.0.1:8080" help:"Base URLs of directory nodes, in order of preference."`
-	AdminTokenFile string   `default:"bitlark-data/admin-token" type:"path" help:"File with the admin token. The default is that of bitlark dev."`
+	URLFlag
+	AdminTokenFile string `default:"bitlark-data/admin-token" type:"path" help:"File with the admin token. The default is that of bitlark dev."`
 }
 
 func (f AdminFlags) newAdmin() (*client.Admin, error) {

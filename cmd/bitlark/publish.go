@@ -13,12 +13,6 @@ import (
 	"bitlark.example/bitlark/internal/media"
 )
 
-// StreamArguments select a stream of a cluster.
-type StreamArguments struct {
-	Stream string   `arg:"" help:"Stream name."`
-	URLs   []string `name:"url" env:"BITLARK_URL" default:"http://127.0.0.1:8080" help:"Base URLs of directory nodes, in order of preference."`
-}
-
 // PublishCommand publishes MPEG-TS from standard input, or a test pattern.
 type PublishCommand struct {
 	StreamArguments
