@@ -1130,7 +1130,9 @@ type TailQuery struct {
 	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	HolderBootId uint64                 `protobuf:"fixed64,2,opt,name=holder_boot_id,json=holderBootId,proto3" json:"holder_boot_id,omitempty"`
 	// True if a jump has closed the epoch.
-	Closed        bool `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The sender stores this entry of the epoch. The report omits the body of an entry up to it.
+	StoredNumber  uint64 `protobuf:"varint,4,opt,name=stored_number,json=storedNumber,proto3" json:"stored_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1188,13 @@ func (x *TailQuery) GetClosed() bool {
 	return false
 }
 
+func (x *TailQuery) GetStoredNumber() uint64 {
+	if x != nil {
+		return x.StoredNumber
+	}
+	return 0
+}
+
 type TailReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1193,8 +1202,10 @@ type TailReport struct {
 	// fields below are unset.
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// False if the sender has restarted without any segment of the stream.
-	HasEntries    bool     `protobuf:"varint,3,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
-	Newest        *Segment `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
+	HasEntries bool     `protobuf:"varint,3,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
+	Newest     *Segment `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The same as in Prepared. In this state, newest is durable on the sender.
+	StateId       uint64 `protobuf:"fixed64,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1266,13 @@ func (x *TailReport) GetNewest() *Segment {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *TailReport) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
 }
 
 // Fetch asks for a copy of one entry, for repair.
@@ -1483,18 +1501,20 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\bstate_id\x18\x01 \x01(\x06R\astateId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
 	"\vrecord_json\x18\x03 \x01(\fR\n" +
-	"recordJson\"_\n" +
+	"recordJson\"\x84\x01\n" +
 	"\tTailQuery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +
-	"\x06closed\x18\x03 \x01(\bR\x06closed\"\x8a\x01\n" +
+	"\x06closed\x18\x03 \x01(\bR\x06closed\x12#\n" +
+	"\rstored_number\x18\x04 \x01(\x04R\fstoredNumber\"\xa5\x01\n" +
 	"\n" +
 	"TailReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1f\n" +
 	"\vhas_entries\x18\x03 \x01(\bR\n" +
 	"hasEntries\x12/\n" +
-	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\"T\n" +
+	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\x12\x19\n" +
+	"\bstate_id\x18\x05 \x01(\x06R\astateId\"T\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +

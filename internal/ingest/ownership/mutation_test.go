@@ -26,6 +26,7 @@ func listMutations() []mutation {
 		{"seal before the swap", "transition.go", "\t\ts.sealEpoch(reason)\n\t}\n", "\t}\n", anySafetyViolation},
 		{"keep the unacknowledged tail", "transition.go", "s.pending != nil && s.pending.replicating", "false", anySafetyViolation},
 		{"copy the tail before the swap", "transition.go", "s.selectHolders(tail)", "s.selectHolders(nil)", "not saved twice|not repaired"},
+		{"copy the tail to a restarted holder that lacks it", "recovery.go", " && report.storedKey == tail.getKey()", "", "not saved twice|not repaired"},
 		{"write on the owner first", "save.go", "!s.window.isDurable(pending.getKey())",
 			"(s.role == roleBackup && !s.window.isDurable(pending.getKey()))", "not saved twice"},
 		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},

@@ -38,7 +38,7 @@ func (s *stream) selectCandidate(ranking []cluster.NodeID, tail *unsavedSegment)
 	for _, id := range ranking {
 		c := s.transition.openCandidate(id)
 		isPrepared := now.Sub(c.preparedAt) <= preparedLifetime
-		if isPrepared && (tail == nil || c.storedTail == tail.getKey()) {
+		if isPrepared && (tail == nil || c.storedTail == tail.getKey() || s.hasReportedTail(c, tail)) {
 			return c
 		}
 		// Only a server that has just answered is sent a body, and only once.

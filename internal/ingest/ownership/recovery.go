@@ -25,7 +25,11 @@ type recovery struct {
 
 type tailReport struct {
 	hasEntries bool
-	newest     *unsavedSegment // Nil if the holder stores no entry of the epoch.
+	// newest is the holder's newest entry of the epoch or a later one, or nil if it stores none.
+	newest *unsavedSegment
+	// storedKey is durable on the holder in its state stateID.
+	storedKey entryKey
+	stateID   uint64
 }
 
 // InspectStream makes this server check that the stream has a running holder, and otherwise recover it.
@@ -69,9 +73,15 @@ func (s *stream) advanceRecovery() {
 		s.scheduleRead(recordRecheckDelay)
 	}
 	for _, holder := range []metadata.Holder{s.record.Owner, s.record.Backup} {
-		if s.recovery.tailReports[holder.ID] == nil {
-			s.sendTailQuery(holder, s.record.Epoch)
+		if s.recovery.tailReports[holder.ID] != nil {
+			continue
 		}
+		// Holders usually have the same tail. Its body would wait for slow start on a new connection.
+		var storedNumber uint64
+		if newest := s.window.findNewestEntry(s.record.Epoch); newest != nil && isRestartedHolder && holder.ID != self {
+			storedNumber = newest.Number
+		}
+		s.sendTailQuery(holder, s.record.Epoch, storedNumber)
 	}
 }
 
@@ -84,33 +94,43 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	}
 	var newest *entry
 	if answer.Final {
-		answer.HasEntries = !isRestarted
+		answer.HasEntries, answer.StateId, newest = !isRestarted, s.stateID, s.window.findNewestEntry(tailQuery.Epoch)
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
-			if e.Epoch == tailQuery.Epoch && (newest == nil || e.Number > newest.Number) {
-				newest = e
-			}
 		}
 	}
-	switch {
-	case newest == nil:
-		s.sendMessage(from, message, nil)
-	case newest.durable: // Otherwise the next query finds the write completed.
+	if newest != nil {
 		answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord)
+	}
+	switch {
+	case newest != nil && !newest.durable: // The next query finds the write completed.
+	case newest == nil || newest.Number <= tailQuery.StoredNumber:
+		s.sendMessage(from, message, nil)
+	default:
 		s.node.effects.SendStored(from, message, s.getLogKey(newest.getKey()))
 	}
 }
 
 func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailReport, body []byte) {
-	report := &tailReport{hasEntries: answer.HasEntries}
+	report := &tailReport{hasEntries: answer.HasEntries, stateID: answer.StateId}
+	isRecovering := s.recovery != nil && answer.Epoch == s.record.Epoch
 	if answer.Newest != nil {
 		report.newest = &unsavedSegment{
 			SegmentRecord: ingestpb.DecodeSegment(answer.Newest),
 			body:          body,
 			replicatingAt: s.node.now.Add(-segment.WindowDuration),
 		}
+		report.storedKey = report.newest.getKey()
+		if len(body) == 0 {
+			if !isRecovering {
+				return
+			}
+			// The entry that the query named may have been unreadable. The next query then names another.
+			if report.newest = s.recovery.findLongestTail(); report.newest == nil || report.newest.Number < answer.Newest.Number {
+				return
+			}
+		}
 	}
-	isRecovering := s.recovery != nil && answer.Epoch == s.record.Epoch
 	switch {
 	case isRecovering && answer.Final:
 		s.recovery.tailReports[from] = report
@@ -149,6 +169,15 @@ func HasLostHolder(roster *cluster.Roster, record metadata.StreamRecord) bool {
 func isRunning(roster *cluster.Roster, holder metadata.Holder) bool {
 	member, found := roster.GetMember(holder.ID)
 	return found && member.Live && member.BootID == holder.BootID
+}
+
+// hasReportedTail reports whether the tail report of c shows that it needs no copy of tail.
+func (s *stream) hasReportedTail(c *candidate, tail *unsavedSegment) bool {
+	if s.recovery == nil {
+		return false
+	}
+	report := s.recovery.tailReports[c.holder.ID]
+	return report != nil && report.stateID == c.stateID && report.storedKey == tail.getKey()
 }
 
 func (r *recovery) findLongestTail() *unsavedSegment {

@@ -70,6 +70,18 @@ func (sim *simulation) interruptTakeover(coordinator *server) {
 	}
 }
 
+// interruptSave sometimes crashes both holders when only the owner has written a segment.
+func (sim *simulation) interruptSave(writer *server) {
+	if writer.member.ID != sim.record.Owner.ID || !sim.now.Before(sim.faultsEndAt) || !sim.drawChance(0.05) {
+		return
+	}
+	sim.logEvent("crash of both holders during a save")
+	for _, holder := range []*server{writer, sim.findServer(sim.record.Backup.ID)} {
+		downtime := min(sim.drawDuration(30*time.Second), sim.faultsEndAt.Sub(sim.now))
+		sim.scheduleEvent(0, func() { holder.crashProcess(downtime) })
+	}
+}
+
 func (sim *simulation) injectFault(target *server) {
 	duration := sim.drawFaultDuration(30 * time.Second)
 	until := sim.now.Add(duration)

@@ -139,6 +139,9 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 
 func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	sim, target := s.sim, s.sim.findServer(to)
+	if len(payload) > 0 && target != s {
+		sim.sentBodyCount++
+	}
 	// Servers on the cut side of a partition still reach each other.
 	isCut := func(a, b *server) bool { return sim.now.Before(a.sendCutUntil) && !sim.now.Before(b.sendCutUntil) }
 	if isCut(s, target) || (sim.now.Before(target.receiveCutUntil) && !sim.now.Before(s.receiveCutUntil)) || sim.drawChance(sim.lossProbability) {
@@ -174,6 +177,7 @@ func (s *server) WriteEntry(entry segmentlog.Entry) {
 		}
 		s.disk[entry.Key] = entry
 		sim.recordWrite(s, entry)
+		sim.interruptSave(s)
 		node.HandleWriteResult(sim.now, entry.Key, nil)
 	})
 }

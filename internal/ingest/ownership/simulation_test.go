@@ -71,6 +71,8 @@ type simulation struct {
 	trace        []string
 	reasonCounts map[ownership.Reason]int
 	violation    error
+	// sentBodyCount counts the segment bodies that servers have sent to each other.
+	sentBodyCount int
 }
 
 func newSimulation(seed uint64, regionCount, serverCount int) *simulation {

@@ -48,7 +48,7 @@ func (s *stream) queryWitnesses() {
 	for _, r := range s.record.Ranges {
 		if r.Last > s.window.expiredThrough {
 			for _, witness := range r.Witnesses {
-				s.sendTailQuery(witness, r.Epoch)
+				s.sendTailQuery(witness, r.Epoch, 0)
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 	}
 }
 
-func (s *stream) sendTailQuery(holder metadata.Holder, epoch uint64) {
-	tailQuery := &ingestpb.TailQuery{Epoch: epoch, HolderBootId: uint64(holder.BootID), Closed: epoch < s.record.Epoch}
+func (s *stream) sendTailQuery(holder metadata.Holder, epoch, storedNumber uint64) {
+	tailQuery := &ingestpb.TailQuery{Epoch: epoch, HolderBootId: uint64(holder.BootID), Closed: epoch < s.record.Epoch, StoredNumber: storedNumber}
 	s.sendMessage(holder.ID, &ingestpb.Message{Kind: &ingestpb.Message_TailQuery{TailQuery: tailQuery}}, nil)
 }

@@ -76,6 +76,16 @@ func (w *window) isDurable(key entryKey) bool {
 	return w.entries[key] != nil && w.entries[key].durable
 }
 
+// findNewestEntry returns nil if the window has no entry of epoch.
+func (w *window) findNewestEntry(epoch uint64) (newest *entry) {
+	for _, e := range w.entries {
+		if e.Epoch == epoch && (newest == nil || e.Number > newest.Number) {
+			newest = e
+		}
+	}
+	return newest
+}
+
 func (w *window) markDurable(e *entry) {
 	e.durable = true
 	w.indexEntry(e)
