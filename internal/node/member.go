@@ -23,7 +23,7 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 
-	publicListener net.Listener
+	publicAddress  string
 	privateStreams []string
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
@@ -37,10 +37,11 @@ type identity struct {
 	position metadata.Position
 }
 
-// newMember opens the listeners of a node. They stay open until runServices returns or ctx ends.
+// newMember opens the internal listener of a node. It stays open until runServices returns or ctx ends.
 func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
 		Environment:    environment.applyDefaults(settings.ID),
+		publicAddress:  settings.Listen,
 		privateStreams: settings.PrivateStreams,
 		self: cluster.Member{
 			ID:          cluster.NodeID(settings.ID),
@@ -64,9 +65,12 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			return nil
 		})
 	}
-	if m.publicListener, err = openListener(ctx, m.Environment, "listen", settings.Listen); err != nil {
+	// An unusable address is reported at once, although servePublic opens it only after registration.
+	listener, err := openListener(ctx, m.Environment, "listen", m.publicAddress)
+	if err != nil {
 		return nil, err
 	}
+	listener.Close()
 	return m, m.connectCluster(ctx, settings, own.position)
 }
 

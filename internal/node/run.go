@@ -33,7 +33,6 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 		for _, service := range m.services {
 			group.Go(func() error { return service(groupContext) })
 		}
-		m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
 		return m.servePublic(groupContext, handler, handOver)
 	})
 	if err := group.Wait(); !errors.Is(err, errStopped) && ctx.Err() == nil {
@@ -42,11 +41,17 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 	return nil
 }
 
-// servePublic never returns nil.
+// servePublic opens the public listener, and never returns nil. Until then the node refuses
+// connections, which clients pass at once. They would wait for a timeout on an accepted one.
 func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
+	listener, err := openListener(ctx, m.Environment, "listen", m.publicAddress)
+	if err != nil {
+		return err
+	}
+	m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return httpserver.Serve(groupContext, m.publicListener, handler, httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
+		return httpserver.Serve(groupContext, listener, handler, httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
 	})
 	group.Go(func() error {
 		select {
