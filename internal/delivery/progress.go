@@ -55,9 +55,10 @@ func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Seg
 }
 
 // WaitForViewers returns once no viewer of stream on an adequate link still waits for segment
-// number, or when ctx ends. The owner may then save the next segment ahead of the bitrate.
+// number, or when ctx ends. The owner may then save the next segment ahead of the bitrate. That needs
+// spare CPU time too: after an outage all streams have a backlog, and all viewers are reconnecting.
 func (s *Service) WaitForViewers(ctx context.Context, stream string, number uint64) {
-	for s.slots.hasWaitingViewer(time.Now(), stream, number) && timing.SleepFor(ctx, pollInterval) {
+	for (s.options.IsSaturated() || s.slots.hasWaitingViewer(time.Now(), stream, number)) && timing.SleepFor(ctx, pollInterval) {
 	}
 }
 

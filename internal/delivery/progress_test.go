@@ -94,3 +94,14 @@ func TestOnlyAnOvercommittedBusyServerReportsOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestServerWithoutSpareCPUTimeConfirmsNothing(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		const saturationTime = 3 * time.Second
+		f.servers["a"].isSaturated.Store(true)
+		time.AfterFunc(saturationTime, func() { f.servers["a"].isSaturated.Store(false) })
+		if actual := f.measureWait(1); actual < saturationTime || actual > saturationTime+pollInterval {
+			t.Errorf("confirmation took %v, expected the %v of saturation", actual, saturationTime)
+		}
+	})
+}
