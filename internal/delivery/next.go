@@ -92,13 +92,16 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 // chooseNext completes and runs choice. It returns the zero selection if snapshot has nothing above choice.after.
 func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, isJoin bool, choice selector) (selection, error) {
 	newest, after := getNewest(snapshot), choice.after
+	isOffline, hasNoSuccessor := isJoin && snapshot.Ended && (after == 0 || newest == nil), newest == nil || newest.Number <= after
 	switch {
-	case isJoin && snapshot.Ended && (after == 0 || newest == nil):
+	case (isOffline || hasNoSuccessor) && snapshot.IsEndUnconfirmed(s.receivedAt):
+		return selection{}, nil
+	case isOffline:
 		if waitUntil := s.receivedAt.Add(restartGrace); time.Now().Before(waitUntil) {
 			return selection{waitUntil: waitUntil}, nil
 		}
 		return selection{}, api.NewOfflineProblem(s.request.Stream)
-	case newest == nil || newest.Number <= after:
+	case hasNoSuccessor:
 		if snapshot.Ended {
 			return selection{}, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded,
 				"the broadcast of stream %s has ended and has no segment after %d", s.request.Stream, after)

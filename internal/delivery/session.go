@@ -178,11 +178,22 @@ func (s *Session) signTokenFor(server cluster.NodeID) string {
 }
 
 // WaitUntilCurrent returns a snapshot with a recent freshness proof, which has a segment unless its
-// broadcast has ended. It returns within maxResponseTime of the request. After an error the viewer must
-// go elsewhere; a refusal keeps its slot.
+// broadcast has ended. The proof of an end is younger than the request. It returns within maxResponseTime
+// of the request. After an error the viewer must go elsewhere; a refusal keeps its slot.
 func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
-	snapshot, _, err := s.waitForProof(ctx, !s.hasSlot)
-	return snapshot, err
+	for {
+		snapshot, _, err := s.waitForProof(ctx, !s.hasSlot)
+		if err != nil || !snapshot.IsEndUnconfirmed(s.receivedAt) {
+			return snapshot, err
+		}
+		remainingTime := time.Until(s.limitWait(startupTimeout))
+		if remainingTime <= 0 {
+			return nil, s.redirectOrRefuse(ctx, causeStale)
+		}
+		if err := timing.WaitForChange(ctx, snapshot.Changed, remainingTime); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // waitForProof implements WaitUntilCurrent. It also returns when the proof expires.

@@ -127,7 +127,8 @@ func TestAcquireSharesOneLookupAndKeepsNothingAfterAnError(t *testing.T) {
 		viewers.Wait()
 		time.Sleep(2 * roundTrip)
 		c.assertSource("a", "owner")
-		assertEqual(t, "locate count", c.locateCount.Load(), 2)
+		// The callers that joined the first lookup of the unknown stream share a second one.
+		assertEqual(t, "locate count", c.locateCount.Load(), 3)
 		assertEqual(t, "replicas of b", countReplicas(c.hubs["b"]), 0)
 	})
 }

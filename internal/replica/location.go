@@ -21,6 +21,22 @@ type locateCall struct {
 	err  error // Valid after done is closed.
 }
 
+// waitForLocation releases mu, and returns once the Locator has answered or started is closed.
+func (r *Replica) waitForLocation(ctx context.Context, started <-chan struct{}) error {
+	call := r.startLocate(time.Now())
+	r.mu.Unlock()
+	select {
+	case <-started:
+		return nil
+	case <-call.done:
+		return call.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.hub.lifetime.Done():
+		return errHubStopped
+	}
+}
+
 func (r *Replica) startLocate(now time.Time) *locateCall {
 	if r.locateCall != nil {
 		return r.locateCall

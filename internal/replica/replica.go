@@ -30,9 +30,17 @@ type Snapshot struct {
 	Segments []*segment.Segment
 	// Ended is true if the broadcast has ended and Segments ends with its last segment.
 	Ended bool
-	// Changed is closed on a new newest segment, on a change of Ended or Location, and on a proof
-	// that follows none or an outdated one. It is not closed on each proof.
+	// EndProvenAt is, if Ended, the newest instant at which no later broadcast had saved a segment.
+	EndProvenAt time.Time
+	// Changed is closed on a new newest segment, on a change of Ended, EndProvenAt or Location, and
+	// on a proof that follows none or an outdated one. It is not closed on each proof.
 	Changed <-chan struct{}
+}
+
+// IsEndUnconfirmed reports whether the broadcast has ended, but another may have begun before
+// requestedAt. The next proof decides.
+func (s *Snapshot) IsEndUnconfirmed(requestedAt time.Time) bool {
+	return s.Ended && s.EndProvenAt.Before(requestedAt)
 }
 
 // Replica is the copy of one stream on this server. It exists while it is an origin or has
@@ -105,18 +113,11 @@ func (h *Hub) AcquireReplica(ctx context.Context, stream string) (*Replica, erro
 	if r.isStarted() {
 		started = nil
 	}
-	call := r.startLocate(time.Now())
-	r.mu.Unlock()
-
-	var err error
-	select {
-	case <-started:
-	case <-call.done:
-		err = call.err
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-h.lifetime.Done():
-		err = errHubStopped
+	isEarlierCall := r.locateCall != nil
+	err := r.waitForLocation(ctx, started)
+	if isEarlierCall && !r.isStarted() && errors.Is(err, cluster.ErrStreamUnknown) {
+		r.mu.Lock() // The stream may have begun between that call and this request.
+		err = r.waitForLocation(ctx, started)
 	}
 	if !r.isStarted() {
 		r.ReleaseReference()
@@ -197,14 +198,17 @@ func (r *Replica) removeFromHub(now time.Time) {
 	r.publishSnapshot(false)
 }
 
-// publishSnapshot stores the state for lock-free readers. It closes Changed if notify is true or
-// Ended has changed.
-func (r *Replica) publishSnapshot(notify bool) {
+// publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
+// the end has changed.
+func (r *Replica) publishSnapshot(isChanged bool) {
 	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
 	for index, retained := range r.segments {
 		next.Segments[index] = retained.Segment
 	}
-	if previous := r.GetSnapshot(); previous != nil && (notify || previous.Ended != next.Ended) {
+	if next.Ended {
+		next.EndProvenAt = r.proof.ValidAt
+	}
+	if previous := r.GetSnapshot(); previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)) {
 		defer close(r.changed)
 		r.changed = make(chan struct{})
 	}

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	// retentionDuration is the age after which the freshness promise has no use for a segment.
-	retentionDuration = 6 * time.Second
+	retentionDuration = api.FreshnessBound
 	// minRetentionDuration lets several viewers share an older segment that was fetched.
 	minRetentionDuration = 2 * time.Second
 	maxRetainedSegments  = 64
@@ -96,7 +97,11 @@ func (r *Replica) addProof(proof segment.Proof, now time.Time) {
 		return
 	}
 	r.sendStatus(now, false, false)
-	r.publishCurrentAt()
+	if r.hasEnded() {
+		r.publishSnapshot(false)
+	} else {
+		r.publishCurrentAt()
+	}
 }
 
 func (r *Replica) addPendingProof(proof segment.Proof, now time.Time) {
