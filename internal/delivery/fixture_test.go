@@ -46,6 +46,8 @@ type fixture struct {
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
 	isIsolated      atomic.Bool
+	// hasWaitingViewers is set by a refusal at the hop limit.
+	hasWaitingViewers atomic.Bool
 }
 
 type testServer struct {
@@ -115,9 +117,12 @@ func (f *fixture) ReadSegment(_ context.Context, stream string, number uint64) (
 	return f.streams[stream].segments[number-1], nil
 }
 
-func (f *fixture) RouteViewer(context.Context, placement.RouteRequest) (cluster.Member, time.Duration, error) {
+func (f *fixture) RouteViewer(_ context.Context, request placement.RouteRequest) (cluster.Member, time.Duration, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if request.IsRefused {
+		f.hasWaitingViewers.Store(true)
+	}
 	if f.routeTarget == "" {
 		return cluster.Member{}, 4 * time.Second, nil
 	}
@@ -125,6 +130,8 @@ func (f *fixture) RouteViewer(context.Context, placement.RouteRequest) (cluster.
 }
 
 func (f *fixture) IsIsolated() bool { return f.isIsolated.Load() }
+
+func (f *fixture) HasWaitingViewers(string) bool { return f.hasWaitingViewers.Load() }
 
 func (f *fixture) setRouteTarget(target cluster.NodeID) {
 	f.mu.Lock()

@@ -24,3 +24,16 @@ func TestFreedCapacityGoesToRefusedDisplacedViewer(t *testing.T) {
 		f.expectStatus(formatJoinURL("a"), http.StatusOK)
 	})
 }
+
+func TestRefusalAtHopLimitStopsDirectJoinsAtOtherServers(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		displaced := replaceServer(f.joinViewers("c", 1)[0], "a")
+		f.servers["a"].copyBps.Store(100 * testBitrateBps)
+		time.Sleep(2 * maintenanceInterval)
+		f.setRouteTarget("b")
+		f.expectStatus(displaced+"&hops=3", http.StatusServiceUnavailable)
+		f.expectStatus(formatJoinURL("b"), http.StatusServiceUnavailable)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(replaceServer(displaced, "b"), 2, "")
+	})
+}

@@ -60,10 +60,13 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 	service := s.service
 	var target cluster.Member
 	var retryAfter time.Duration
+	ctx, cancel := context.WithDeadline(ctx, s.limitWait(maxResponseTime))
+	defer cancel()
 	if s.request.Hops < api.MaxHops && !s.hasSpentResumeTime() {
-		ctx, cancel := context.WithDeadline(ctx, s.limitWait(maxResponseTime))
-		defer cancel()
 		target, retryAfter = service.routeViewer(ctx, s.viewer)
+	} else if reason == causeFull && s.viewer.kind == placement.ViewerDisplaced {
+		s.viewer.isRefused = true
+		service.routeViewer(ctx, s.viewer) // The directory node stops the admission of new viewers first.
 	}
 	if target.ID == "" {
 		if s.viewer.kind != placement.ViewerNew {
@@ -109,6 +112,7 @@ func (s *Service) routeViewer(ctx context.Context, viewer admissionRequest) (clu
 		Region:         cmp.Or(viewer.region, s.options.Self.Region),
 		Kind:           viewer.kind,
 		ExcludedServer: s.options.Self.ID,
+		IsRefused:      viewer.isRefused,
 	}
 	if viewer.kind != placement.ViewerNew {
 		request.ViewerID = viewer.claims.ViewerID

@@ -33,6 +33,8 @@ type Router interface {
 	RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error)
 	// IsIsolated reports whether the server's region is cut off from all others.
 	IsIsolated() bool
+	// HasWaitingViewers reports whether displaced viewers of region are waiting for capacity anywhere.
+	HasWaitingViewers(region string) bool
 }
 
 // Options configures a Service.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,6 +145,10 @@ func (s *Service) acquireSlot(ctx context.Context, viewer admissionRequest) (att
 	source, err := s.options.Hub.AcquireReplica(ctx, viewer.stream)
 	if err != nil {
 		return attachment{}, fmt.Errorf("acquire replica of stream %s: %w", viewer.stream, err)
+	}
+	if viewer.kind == placement.ViewerNew && s.options.Router.HasWaitingViewers(cmp.Or(viewer.region, s.options.Self.Region)) {
+		source.ReleaseReference()
+		return attachment{}, errServerFull
 	}
 	return s.slots.admitViewer(time.Now(), viewer, source)
 }

@@ -53,6 +53,8 @@ type admissionRequest struct {
 	address netip.Addr
 	// isReservation is true if another server asks, ahead of a planned move.
 	isReservation bool
+	// isRefused is true once the viewer is certain to be refused for capacity.
+	isRefused bool
 }
 
 func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {

@@ -180,6 +180,7 @@ type fixture struct {
 	t           testing.TB
 	metadata    *fakeMetadata
 	signer      *token.Signer
+	fabric      *peertest.Fabric
 	servers     map[cluster.NodeID]*fakeServer
 	directories map[cluster.NodeID]directoryNode
 	// unreachableServer is the cluster.NodeID of a server that can send but not receive.
@@ -220,7 +221,7 @@ func startFixture(t testing.TB) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{
-		t: t, signer: signer, metadata: &fakeMetadata{Roster: fabric.Roster, records: make(map[string]metadata.StreamRecord)},
+		t: t, signer: signer, fabric: fabric, metadata: &fakeMetadata{Roster: fabric.Roster, records: make(map[string]metadata.StreamRecord)},
 		servers: make(map[cluster.NodeID]*fakeServer), directories: make(map[cluster.NodeID]directoryNode),
 	}
 	fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {

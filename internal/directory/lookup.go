@@ -77,9 +77,13 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	if err := s.checkRoutable(request.Context(), route.Stream, acceptsEnded); err != nil {
 		return "", err
 	}
-	decision := s.routeViewer(time.Now(), route)
+	decision, refusalDelay := s.routeViewer(time.Now(), route)
 	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
 	if !found {
+		if hints := api.ParseViewerHints(request.Header); hints.HasWait {
+			refusalDelay = min(refusalDelay, hints.Wait)
+		}
+		timing.SleepFor(request.Context(), refusalDelay)
 		return "", api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
 			"no server has capacity for a viewer of stream %q", route.Stream).WithRetryAfter(decision.RetryAfter)
 	}
@@ -142,17 +146,17 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 	if route.Region == "" && s.options.ResolveRegion != nil {
 		route.Region = s.options.ResolveRegion(request)
 	}
-	if _, known := s.options.Metadata.GetRoster().GetCoordinates(route.Region); !known {
-		route.Region = s.options.Self.Region
-	}
+	route.Region = s.normalizeRegion(route.Region)
 	if route.IsLastAttempt = query.Get(api.QueryHops) == strconv.Itoa(api.MaxHops); route.IsLastAttempt {
 		route.Region = s.options.Self.Region // A summary may not show yet that the viewer's region has failed.
 	}
 	return route, query, nil
 }
 
-func (s *Service) routeViewer(now time.Time, request placement.RouteRequest) placement.Decision {
-	decision := s.options.Policy.RouteViewer(now, s.random, request)
-	s.sendCommands(decision.Commands)
-	return decision
+// normalizeRegion replaces a name that no member has by this node's region.
+func (s *Service) normalizeRegion(region string) string {
+	if _, known := s.options.Metadata.GetRoster().GetCoordinates(region); !known {
+		return s.options.Self.Region
+	}
+	return region
 }

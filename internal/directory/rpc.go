@@ -63,14 +63,17 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 }
 
 func (r *rpcServer) answerRouteRequest(request *directorypb.RouteRequest) *directorypb.RouteResponse {
-	decision := r.routeViewer(time.Now(), placement.RouteRequest{
+	decision, refusalDelay := r.routeViewer(time.Now(), placement.RouteRequest{
 		Stream:         request.Stream,
-		Region:         request.Region,
+		Region:         r.normalizeRegion(request.Region),
 		Kind:           placement.ViewerKind(request.Kind),
 		ViewerID:       request.ViewerId,
 		ExcludedServer: cluster.NodeID(request.ExcludedServer),
+		IsRefused:      request.Refused,
 	})
-	return &directorypb.RouteResponse{Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter)}
+	return &directorypb.RouteResponse{
+		Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter), RefusalDelayNanoseconds: int64(refusalDelay),
+	}
 }
 
 func (r *rpcServer) ListReplicas(ctx context.Context, request *directorypb.ListRequest) (*directorypb.ListResponse, error) {

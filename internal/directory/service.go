@@ -25,6 +25,7 @@ import (
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/priority"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -73,13 +74,16 @@ type Service struct {
 	warm      chan struct{} // Closed when it knows the other regions too.
 	locations sync.Map      // Stream name to *cluster.StreamLocation.
 	retries   retryLog
+	// ownMarks were set by this node. knownMarks also has those of other nodes.
+	ownMarks, knownMarks *priority.Table
 
 	// mutex serializes the calls of the policy that need it, and guards the fields below and the
 	// state of each session. A lookup takes it only to send a command.
-	mutex        sync.Mutex
-	policyRoster *cluster.Roster
-	sessions     map[cluster.NodeID]*session
-	summaryTimes map[string]time.Time // The newest summary's arrival, by region.
+	mutex            sync.Mutex
+	policyRoster     *cluster.Roster
+	sessions         map[cluster.NodeID]*session
+	summaryTimes     map[string]time.Time // The newest summary's arrival, by region.
+	askedMarkSources map[cluster.NodeID]bool
 }
 
 // runtimeSource is the lock-free random source of the runtime.
@@ -97,6 +101,8 @@ func New(options Options) *Service {
 		warm:         make(chan struct{}),
 		sessions:     make(map[cluster.NodeID]*session),
 		summaryTimes: make(map[string]time.Time),
+
+		ownMarks: priority.NewTable(), knownMarks: priority.NewTable(), askedMarkSources: make(map[cluster.NodeID]bool),
 	}
 	s.forwarder = newForwarder(s)
 	s.metrics = newMetrics(s)
@@ -138,6 +144,10 @@ func (s *Service) Run(ctx context.Context) error {
 		cluster.RunPerKey(groupContext, s.options.Metadata, s.listSummaryRegions, s.followSummaries)
 		return nil
 	})
+	group.Go(func() error {
+		cluster.RunPerKey(groupContext, s.options.Metadata, s.listMarkSources, s.followMarks)
+		return nil
+	})
 	s.warmUp(groupContext)
 	for timing.SleepFor(groupContext, placement.PlanInterval) {
 		s.planReplicas()
@@ -146,7 +156,8 @@ func (s *Service) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// warmUp waits for every live server of the region, and then for a summary of every other region.
+// warmUp waits for every live server of the region, and then for a summary of every other region
+// and the marks of every other directory node.
 func (s *Service) warmUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
 	defer cancel()
@@ -166,7 +177,9 @@ func (s *Service) warmUp(ctx context.Context) {
 	})
 	s.planReplicas()
 	close(s.reported)
-	waitUntil(func(roster *cluster.Roster) bool { return len(s.summaryTimes) >= len(s.listSummaryRegions(roster)) })
+	waitUntil(func(roster *cluster.Roster) bool {
+		return len(s.summaryTimes) >= len(s.listSummaryRegions(roster)) && s.hasAllMarks(roster)
+	})
 	close(s.warm)
 }
 

@@ -46,13 +46,16 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	sender.Go(func() {
 		heartbeats := time.NewTicker(wire.HeartbeatInterval)
 		defer heartbeats.Stop()
-		for command := new(directorypb.Command); stream.Send(command) == nil; { // Recv reports the same failure.
+		command, marksChanged := r.buildHeartbeat()
+		for stream.Send(command) == nil { // Recv reports the same failure.
 			select {
 			case <-ctx.Done():
 				return
 			case command = <-current.commands:
 			case <-heartbeats.C:
-				command = &directorypb.Command{Isolated: r.options.Policy.IsIsolated(time.Now())}
+				command, marksChanged = r.buildHeartbeat()
+			case <-marksChanged:
+				command, marksChanged = r.buildHeartbeat()
 			}
 		}
 	})
@@ -74,6 +77,13 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 			return status.Errorf(codes.Aborted, "report session of server %q has expired or was replaced", server)
 		}
 	}
+}
+
+// buildHeartbeat also returns a channel that is closed when the heartbeat's marks are outdated.
+func (s *Service) buildHeartbeat() (*directorypb.Command, <-chan struct{}) {
+	now := time.Now()
+	marks, changed := s.knownMarks.ListMarks(now)
+	return &directorypb.Command{Isolated: s.options.Policy.IsIsolated(now), Marks: &directorypb.RegionMarks{RemainingNanoseconds: marks}}, changed
 }
 
 // applyReport returns false if report lists changes to a state that this node has discarded.

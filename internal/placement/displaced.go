@@ -31,10 +31,23 @@ func (l *lookup) chooseEarlyReturn() cluster.NodeID {
 // ExcludedServer has capacity.
 func (l *lookup) routeDisplacedWithoutCapacity() Decision {
 	server := l.topology.serversByID[l.ExcludedServer]
-	if server == nil || !server.isAvailable(l.now) || server.displacedFreeBps.Load() < l.location.BitrateBps {
+	lacksCapacity := server == nil || !server.isAvailable(l.now) || server.displacedFreeBps.Load() < l.location.BitrateBps
+	if lacksCapacity {
 		l.policy.refusesNewViewersUntil.Store(int64(l.now + DisplacedPriorityDuration))
 	}
-	return Decision{Target: l.chooseReturnTarget()}
+	return Decision{Target: l.chooseReturnTarget(), LacksCapacity: lacksCapacity}
+}
+
+// isMostlyFull reports whether fewer than half of this region's servers have ample capacity for new
+// viewers. Any client can make one full server refuse it, so that alone must stop no new viewer.
+func (l *lookup) isMostlyFull() bool {
+	ampleCount := 0
+	for _, server := range l.topology.servers {
+		if server.isAvailable(l.now) && float64(server.newViewerFreeBps.Load()) > ampleCapacityShare*float64(server.capacityBps.Load()) {
+			ampleCount++
+		}
+	}
+	return 2*ampleCount < len(l.topology.servers)
 }
 
 // chooseReturnTarget returns ExcludedServer if it is reporting to this node, or a directory node of

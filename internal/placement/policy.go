@@ -80,6 +80,9 @@ type RouteRequest struct {
 	// IsLastAttempt is true if the viewer has no time for a target that may be down. An isolated
 	// node cannot tell whether it is cut off or the other regions have failed.
 	IsLastAttempt bool
+	// IsRefused is true if ExcludedServer has no capacity for a displaced viewer, and may not redirect
+	// it. The target is then ignored.
+	IsRefused bool
 }
 
 // Decision is the answer to a RouteRequest.
@@ -88,6 +91,8 @@ type Decision struct {
 	Target cluster.NodeID
 	// RetryAfter is the retry hint of a refusal.
 	RetryAfter time.Duration
+	// LacksCapacity is true if the viewer is displaced and must be expected to wait for capacity.
+	LacksCapacity bool
 	// Commands are sent at once, so a replica starts while the redirect is in flight.
 	Commands []Command
 }

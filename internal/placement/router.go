@@ -43,12 +43,17 @@ func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request Rou
 		decision = l.chooseTarget()
 	}
 	if decision.Target == "" {
-		decision.RetryAfter = minRetryAfter
-		if request.Kind == ViewerNew { // A displaced viewer retries first.
-			decision.RetryAfter += time.Duration(random.Int64N(int64(retryJitter)))
-		}
+		decision.RetryAfter = DrawRetryAfter(random, request.Kind)
 	}
 	return decision
+}
+
+// DrawRetryAfter returns the hint of a refusal. A displaced viewer retries before a new one.
+func DrawRetryAfter(random *rand.Rand, kind ViewerKind) time.Duration {
+	if kind == ViewerNew {
+		return minRetryAfter + time.Duration(random.Int64N(int64(retryJitter)))
+	}
+	return minRetryAfter
 }
 
 func (l *lookup) chooseTarget() Decision {
@@ -59,6 +64,9 @@ func (l *lookup) chooseTarget() Decision {
 		}
 		return Decision{}
 	case ViewerDisplaced:
+		if l.IsRefused {
+			return Decision{LacksCapacity: l.isMostlyFull()}
+		}
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
 		if l.policy.degraded.Load() {

@@ -19,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/directory/wire"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/priority"
 )
 
 const (
@@ -52,6 +53,7 @@ type Agent struct {
 	order         atomic.Pointer[callOrder]
 	routeCalls    chan *routeCall
 	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
+	marks         *priority.Table
 	fallbackCount prometheus.Counter
 }
 
@@ -67,6 +69,7 @@ func New(options Options) *Agent {
 		options:    options,
 		pool:       wire.NewPool(options.Network),
 		routeCalls: make(chan *routeCall),
+		marks:      priority.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",
 			Help: "Streams located in etcd because no directory node answered.",
@@ -104,6 +107,9 @@ func (a *Agent) IsIsolated() bool {
 	isolatedAt := a.isolatedAt.Load()
 	return isolatedAt != nil && time.Since(*isolatedAt) < heartbeatTimeout
 }
+
+// HasWaitingViewers reports whether a displaced viewer of region has recently found no capacity.
+func (a *Agent) HasWaitingViewers(region string) bool { return a.marks.IsMarked(time.Now(), region) }
 
 // callDirectory asks the directory nodes in order. A node of the server's region that answers
 // moves to the front, so a paused node delays only one call.

@@ -161,6 +161,7 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 		if command.Isolated {
 			r.isolatedAt.Store(new(time.Now()))
 		}
+		r.marks.MergeMarks(time.Now(), command.Marks.GetRemainingNanoseconds())
 		notify.SendSignal(heartbeats)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/directory/directorypb"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -31,7 +32,8 @@ type routeCall struct {
 }
 
 // RouteViewer returns the node to which a viewer should be redirected. For a refusal the target's
-// ID is "" and retryAfter is the hint. Concurrent calls share one message. It needs Run.
+// ID is "" and retryAfter is the hint. A displaced viewer's refusal returns once other nodes have
+// the mark of its region. Concurrent calls share one message. It needs Run.
 func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
 	call := &routeCall{canceled: ctx.Done(), done: make(chan struct{}), request: &directorypb.RouteRequest{
 		Stream:         request.Stream,
@@ -39,6 +41,7 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		Kind:           uint32(request.Kind),
 		ViewerId:       request.ViewerID,
 		ExcludedServer: string(request.ExcludedServer),
+		Refused:        request.IsRefused,
 	}}
 	select {
 	case a.routeCalls <- call:
@@ -53,6 +56,7 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 	if err != nil {
 		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, err)
 	}
+	timing.SleepFor(ctx, time.Duration(call.response.RefusalDelayNanoseconds))
 	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(call.response.Target))
 	return target, time.Duration(call.response.RetryNanoseconds), nil
 }

@@ -388,7 +388,9 @@ type Command struct {
 	Sources         []string               `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	HoldNanoseconds int64                  `protobuf:"varint,4,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
 	// On a heartbeat: the result of Policy.IsIsolated.
-	Isolated      bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	Isolated bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// On a heartbeat: all marks that the node knows.
+	Marks         *RegionMarks `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *Command) GetIsolated() bool {
 		return x.Isolated
 	}
 	return false
+}
+
+func (x *Command) GetMarks() *RegionMarks {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 type LocateRequest struct {
@@ -572,6 +581,7 @@ type RouteRequest struct {
 	ExcludedServer string                 `protobuf:"bytes,5,opt,name=excluded_server,json=excludedServer,proto3" json:"excluded_server,omitempty"`
 	// Further requests.
 	Batch         []*RouteRequest `protobuf:"bytes,6,rep,name=batch,proto3" json:"batch,omitempty"`
+	Refused       bool            `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,15 +658,24 @@ func (x *RouteRequest) GetBatch() []*RouteRequest {
 	return nil
 }
 
+func (x *RouteRequest) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a refusal.
 	Target           string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	RetryNanoseconds int64  `protobuf:"varint,2,opt,name=retry_nanoseconds,json=retryNanoseconds,proto3" json:"retry_nanoseconds,omitempty"`
 	// The responses to a prefix of RouteRequest.batch. The caller repeats the remainder.
-	Batch         []*RouteResponse `protobuf:"bytes,3,rep,name=batch,proto3" json:"batch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Batch []*RouteResponse `protobuf:"bytes,3,rep,name=batch,proto3" json:"batch,omitempty"`
+	// How long a refusal waits for the mark of its region to reach other nodes.
+	RefusalDelayNanoseconds int64 `protobuf:"varint,4,opt,name=refusal_delay_nanoseconds,json=refusalDelayNanoseconds,proto3" json:"refusal_delay_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RouteResponse) Reset() {
@@ -710,6 +729,13 @@ func (x *RouteResponse) GetBatch() []*RouteResponse {
 	return nil
 }
 
+func (x *RouteResponse) GetRefusalDelayNanoseconds() int64 {
+	if x != nil {
+		return x.RefusalDelayNanoseconds
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -746,6 +772,52 @@ func (*WatchRequest) Descriptor() ([]byte, []int) {
 	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
+// RegionMarks lists the regions whose displaced viewers are waiting for capacity.
+type RegionMarks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By region.
+	RemainingNanoseconds map[string]int64 `protobuf:"bytes,1,rep,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RegionMarks) Reset() {
+	*x = RegionMarks{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionMarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionMarks) ProtoMessage() {}
+
+func (x *RegionMarks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionMarks.ProtoReflect.Descriptor instead.
+func (*RegionMarks) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RegionMarks) GetRemainingNanoseconds() map[string]int64 {
+	if x != nil {
+		return x.RemainingNanoseconds
+	}
+	return nil
+}
+
 type RegionSummary struct {
 	state            protoimpl.MessageState  `protogen:"open.v1"`
 	Region           string                  `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -759,7 +831,7 @@ type RegionSummary struct {
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +843,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +856,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionSummary) GetRegion() string {
@@ -831,7 +903,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +915,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +928,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetStream() string {
@@ -876,7 +948,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +960,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +973,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetReplicas() map[string]*ReplicaReport {
@@ -922,7 +994,7 @@ type RegionSummary_Server struct {
 
 func (x *RegionSummary_Server) Reset() {
 	*x = RegionSummary_Server{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1006,7 @@ func (x *RegionSummary_Server) String() string {
 func (*RegionSummary_Server) ProtoMessage() {}
 
 func (x *RegionSummary_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1019,7 @@ func (x *RegionSummary_Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary_Server.ProtoReflect.Descriptor instead.
 func (*RegionSummary_Server) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *RegionSummary_Server) GetId() string {
@@ -1009,31 +1081,39 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06backup\x18\x04 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vbitrate_bps\x18\x05 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
-	"\x04live\x18\x06 \x01(\bR\x04live\"\xbd\x01\n" +
+	"\x04live\x18\x06 \x01(\bR\x04live\"\xf3\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
 	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x1a\n" +
-	"\bisolated\x18\x05 \x01(\bR\bisolated\"?\n" +
+	"\bisolated\x18\x05 \x01(\bR\bisolated\x124\n" +
+	"\x05marks\x18\x06 \x01(\v2\x1e.bitlark.directory.RegionMarksR\x05marks\"?\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\"i\n" +
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asources\"\xcf\x01\n" +
+	"\asources\x18\x02 \x03(\tR\asources\"\xe9\x01\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x1b\n" +
 	"\tviewer_id\x18\x04 \x01(\x04R\bviewerId\x12'\n" +
 	"\x0fexcluded_server\x18\x05 \x01(\tR\x0eexcludedServer\x125\n" +
-	"\x05batch\x18\x06 \x03(\v2\x1f.bitlark.directory.RouteRequestR\x05batch\"\x8c\x01\n" +
+	"\x05batch\x18\x06 \x03(\v2\x1f.bitlark.directory.RouteRequestR\x05batch\x12\x18\n" +
+	"\arefused\x18\a \x01(\bR\arefused\"\xc8\x01\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
-	"\x05batch\x18\x03 \x03(\v2 .bitlark.directory.RouteResponseR\x05batch\"\x0e\n" +
-	"\fWatchRequest\"\xdc\x02\n" +
+	"\x05batch\x18\x03 \x03(\v2 .bitlark.directory.RouteResponseR\x05batch\x12:\n" +
+	"\x19refusal_delay_nanoseconds\x18\x04 \x01(\x03R\x17refusalDelayNanoseconds\"\x0e\n" +
+	"\fWatchRequest\"\xc5\x01\n" +
+	"\vRegionMarks\x12m\n" +
+	"\x15remaining_nanoseconds\x18\x01 \x03(\v28.bitlark.directory.RegionMarks.RemainingNanosecondsEntryR\x14remainingNanoseconds\x1aG\n" +
+	"\x19RemainingNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdc\x02\n" +
 	"\rRegionSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12-\n" +
@@ -1050,12 +1130,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\v2-.bitlark.directory.ListResponse.ReplicasEntryR\breplicas\x1a]\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x012\xae\x03\n" +
+	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x012\xff\x03\n" +
 	"\tDirectory\x12R\n" +
 	"\x0fExchangeReports\x12\x1f.bitlark.directory.ServerReport\x1a\x1a.bitlark.directory.Command(\x010\x01\x12S\n" +
 	"\fLocateStream\x12 .bitlark.directory.LocateRequest\x1a!.bitlark.directory.LocateResponse\x12P\n" +
 	"\vRouteViewer\x12\x1f.bitlark.directory.RouteRequest\x1a .bitlark.directory.RouteResponse\x12U\n" +
 	"\x0eWatchSummaries\x12\x1f.bitlark.directory.WatchRequest\x1a .bitlark.directory.RegionSummary0\x01\x12O\n" +
+	"\n" +
+	"WatchMarks\x12\x1f.bitlark.directory.WatchRequest\x1a\x1e.bitlark.directory.RegionMarks0\x01\x12O\n" +
 	"\fListReplicas\x12\x1e.bitlark.directory.ListRequest\x1a\x1f.bitlark.directory.ListResponseB8Z6bitlark.example/bitlark/internal/directory/directorypbb\x06proto3"
 
 var (
@@ -1070,7 +1152,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*ServerReport)(nil),         // 0: bitlark.directory.ServerReport
 	(*ServerLoad)(nil),           // 1: bitlark.directory.ServerLoad
@@ -1082,37 +1164,43 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*RouteRequest)(nil),         // 7: bitlark.directory.RouteRequest
 	(*RouteResponse)(nil),        // 8: bitlark.directory.RouteResponse
 	(*WatchRequest)(nil),         // 9: bitlark.directory.WatchRequest
-	(*RegionSummary)(nil),        // 10: bitlark.directory.RegionSummary
-	(*ListRequest)(nil),          // 11: bitlark.directory.ListRequest
-	(*ListResponse)(nil),         // 12: bitlark.directory.ListResponse
-	(*RegionSummary_Server)(nil), // 13: bitlark.directory.RegionSummary.Server
-	nil,                          // 14: bitlark.directory.ListResponse.ReplicasEntry
+	(*RegionMarks)(nil),          // 10: bitlark.directory.RegionMarks
+	(*RegionSummary)(nil),        // 11: bitlark.directory.RegionSummary
+	(*ListRequest)(nil),          // 12: bitlark.directory.ListRequest
+	(*ListResponse)(nil),         // 13: bitlark.directory.ListResponse
+	nil,                          // 14: bitlark.directory.RegionMarks.RemainingNanosecondsEntry
+	(*RegionSummary_Server)(nil), // 15: bitlark.directory.RegionSummary.Server
+	nil,                          // 16: bitlark.directory.ListResponse.ReplicasEntry
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: bitlark.directory.ServerReport.load:type_name -> bitlark.directory.ServerLoad
 	2,  // 1: bitlark.directory.ServerReport.replicas:type_name -> bitlark.directory.ReplicaReport
 	3,  // 2: bitlark.directory.Command.location:type_name -> bitlark.directory.StreamLocation
-	3,  // 3: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
-	7,  // 4: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
-	8,  // 5: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
-	13, // 6: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
-	14, // 7: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	2,  // 8: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 9: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 10: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 11: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 12: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	11, // 13: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	4,  // 14: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 15: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 16: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	10, // 17: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	12, // 18: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 3: bitlark.directory.Command.marks:type_name -> bitlark.directory.RegionMarks
+	3,  // 4: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
+	7,  // 5: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
+	8,  // 6: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
+	14, // 7: bitlark.directory.RegionMarks.remaining_nanoseconds:type_name -> bitlark.directory.RegionMarks.RemainingNanosecondsEntry
+	15, // 8: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
+	16, // 9: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
+	2,  // 10: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 11: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 12: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 13: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 14: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	9,  // 15: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
+	12, // 16: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	4,  // 17: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 18: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 19: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	11, // 20: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	10, // 21: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.RegionMarks
+	13, // 22: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1126,7 +1214,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Directory_LocateStream_FullMethodName    = "/bitlark.directory.Directory/LocateStream"
 	Directory_RouteViewer_FullMethodName     = "/bitlark.directory.Directory/RouteViewer"
 	Directory_WatchSummaries_FullMethodName  = "/bitlark.directory.Directory/WatchSummaries"
+	Directory_WatchMarks_FullMethodName      = "/bitlark.directory.Directory/WatchMarks"
 	Directory_ListReplicas_FullMethodName    = "/bitlark.directory.Directory/ListReplicas"
 )
 
@@ -40,6 +41,8 @@ type DirectoryClient interface {
 	RouteViewer(ctx context.Context, in *RouteRequest, opts ...grpc.CallOption) (*RouteResponse, error)
 	// WatchSummaries fails while the node has no report, so the caller asks another node.
 	WatchSummaries(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RegionSummary], error)
+	// WatchMarks sends the marks that the node itself has set, at once and after each change.
+	WatchMarks(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RegionMarks], error)
 	ListReplicas(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 }
 
@@ -103,6 +106,25 @@ func (c *directoryClient) WatchSummaries(ctx context.Context, in *WatchRequest, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Directory_WatchSummariesClient = grpc.ServerStreamingClient[RegionSummary]
 
+func (c *directoryClient) WatchMarks(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RegionMarks], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Directory_ServiceDesc.Streams[2], Directory_WatchMarks_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, RegionMarks]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Directory_WatchMarksClient = grpc.ServerStreamingClient[RegionMarks]
+
 func (c *directoryClient) ListReplicas(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListResponse)
@@ -127,6 +149,8 @@ type DirectoryServer interface {
 	RouteViewer(context.Context, *RouteRequest) (*RouteResponse, error)
 	// WatchSummaries fails while the node has no report, so the caller asks another node.
 	WatchSummaries(*WatchRequest, grpc.ServerStreamingServer[RegionSummary]) error
+	// WatchMarks sends the marks that the node itself has set, at once and after each change.
+	WatchMarks(*WatchRequest, grpc.ServerStreamingServer[RegionMarks]) error
 	ListReplicas(context.Context, *ListRequest) (*ListResponse, error)
 	mustEmbedUnimplementedDirectoryServer()
 }
@@ -149,6 +173,9 @@ func (UnimplementedDirectoryServer) RouteViewer(context.Context, *RouteRequest) 
 }
 func (UnimplementedDirectoryServer) WatchSummaries(*WatchRequest, grpc.ServerStreamingServer[RegionSummary]) error {
 	return status.Error(codes.Unimplemented, "method WatchSummaries not implemented")
+}
+func (UnimplementedDirectoryServer) WatchMarks(*WatchRequest, grpc.ServerStreamingServer[RegionMarks]) error {
+	return status.Error(codes.Unimplemented, "method WatchMarks not implemented")
 }
 func (UnimplementedDirectoryServer) ListReplicas(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
@@ -228,6 +255,17 @@ func _Directory_WatchSummaries_Handler(srv interface{}, stream grpc.ServerStream
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Directory_WatchSummariesServer = grpc.ServerStreamingServer[RegionSummary]
 
+func _Directory_WatchMarks_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(DirectoryServer).WatchMarks(m, &grpc.GenericServerStream[WatchRequest, RegionMarks]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Directory_WatchMarksServer = grpc.ServerStreamingServer[RegionMarks]
+
 func _Directory_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRequest)
 	if err := dec(in); err != nil {
@@ -276,6 +314,11 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WatchSummaries",
 			Handler:       _Directory_WatchSummaries_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "WatchMarks",
+			Handler:       _Directory_WatchMarks_Handler,
 			ServerStreams: true,
 		},
 	},
