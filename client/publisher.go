@@ -18,6 +18,9 @@ import (
 // DefaultMaxBacklog is the backlog that the cluster accepts at once.
 const DefaultMaxBacklog = 15 * time.Second
 
+// maxPacedBacklog bounds the backlog that the cluster's own pacing may add to MaxBacklog.
+const maxPacedBacklog = 45 * time.Second
+
 // closeTimeout bounds Publisher.Close.
 const closeTimeout = 5 * time.Second
 
@@ -36,7 +39,8 @@ type PublisherOptions struct {
 	// cluster's maximum.
 	BitrateBps int64
 	// MaxBacklog is the age at which an unacknowledged segment is dropped, so that a broadcast
-	// returns to live after an outage. An upload that began earlier gets at least 5 s.
+	// returns to live after an outage. An upload that began earlier gets at least 5 s. Up to
+	// 45 s for which the cluster has held earlier segments back for its viewers do not count.
 	// Default: DefaultMaxBacklog.
 	MaxBacklog time.Duration
 	// Transport must allow concurrent calls. Default: http.DefaultTransport.
@@ -66,6 +70,8 @@ type Publisher struct {
 	broadcastID string
 	nextIndex   uint64
 	hedgeDelay  time.Duration
+	// pacedBacklog is how much earlier the last upload would have ended if none had waited for viewers.
+	pacedBacklog time.Duration
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
 	isClosed      bool
@@ -115,7 +121,9 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	if segment.CompletedAt.IsZero() {
 		segment.CompletedAt = time.Now()
 	}
-	timeout := p.options.MaxBacklog - time.Since(segment.CompletedAt)
+	age := time.Since(segment.CompletedAt)
+	p.pacedBacklog = max(min(p.pacedBacklog, age, maxPacedBacklog), 0)
+	timeout := p.options.MaxBacklog + p.pacedBacklog - age
 	if timeout > 0 {
 		// In a full queue each segment has only its own duration left. On a slower path every upload
 		// would be canceled with its connection, and the publisher would never catch up.
@@ -137,6 +145,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.hedgeDelay = request.adaptHedgeDelay()
+			p.pacedBacklog += time.Duration(result.PacedMilliseconds) * time.Millisecond
 			p.setUploadURLs(result.UploadURLs)
 			return result.Number, nil
 		}

@@ -54,7 +54,12 @@ type UploadResult struct {
 	Number uint64 `json:"number"`
 	// UploadURLs are base URLs: the owner first, then fallbacks.
 	UploadURLs []string `json:"upload_urls"`
+	// PacedMilliseconds is how long the save waited for the stream's viewers.
+	PacedMilliseconds int64 `json:"paced_ms,omitempty"`
 }
+
+// MaxRatePercent is the sustained share of its declared bitrate that a broadcast may send.
+const MaxRatePercent = 125
 
 // ParseStreamName validates name and folds it to lower case.
 func ParseStreamName(name string) (string, error) {

@@ -15,9 +15,9 @@ const (
 	// MaxLead is how far the media of a source that is faster than real time, such as a file, may
 	// run ahead. It is the three segments that an HLS player needs to start.
 	MaxLead = 6 * time.Second
-	// queueCapacity holds client.DefaultMaxBacklog of 1 s segments. A full queue blocks the
+	// queueCapacity holds the Publisher's longest backlog, 60 s, of 1 s segments. A full queue blocks the
 	// source until the Publisher drops the oldest segment.
-	queueCapacity = 16
+	queueCapacity = 61
 	// clockToleranceDivisor lets a live source whose clock is up to 0.1% fast pass without delay.
 	clockToleranceDivisor = 1000
 )

@@ -3,15 +3,12 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/replica"
 )
 
-const (
-	// maxRatePercent is the sustained share of its declared bitrate that ingest accepts.
-	maxRatePercent = 125
-	// toleratedRatePercent keeps rounding and jitter from changing reservations.
-	toleratedRatePercent = 102
-)
+// toleratedRatePercent keeps rounding and jitter from changing reservations.
+const toleratedRatePercent = 102
 
 // computeReservedBitrate returns what one viewer of snapshot's stream needs: the declared bitrate,
 // or the rate of the recent segments if the broadcaster exceeds it.
@@ -27,5 +24,5 @@ func computeReservedBitrate(snapshot *replica.Snapshot) int64 {
 	if measuredBps <= declaredBps*toleratedRatePercent/100 {
 		return declaredBps
 	}
-	return min(measuredBps, declaredBps*maxRatePercent/100)
+	return min(measuredBps, declaredBps*api.MaxRatePercent/100)
 }

@@ -60,6 +60,8 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 			Problem:    ingestpb.EncodeProblem(outcome.Problem),
 			Number:     outcome.Number,
 			Created:    outcome.Created,
+
+			PacedNanoseconds: int64(outcome.PacedTime),
 		}, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

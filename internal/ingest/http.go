@@ -48,7 +48,7 @@ func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request,
 		upload.Body = body
 		result, err := s.UploadSegment(request.Context(), upload)
 		if err == nil {
-			api.WriteUploadResult(writer, api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs}, result.Created)
+			result.WriteAcknowledgement(writer)
 		}
 		return err
 	})

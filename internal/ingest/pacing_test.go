@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 	"strconv"
 	"testing"
@@ -28,12 +29,18 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 				server := startCluster(t, 1, 2).servers[0]
 				server.origin.confirmationTime.Store(int64(testCase.confirmationTime))
 				startedAt := time.Now()
+				var pacedTime time.Duration
 				for index := range segmentCount {
 					request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, testCase.size))
 					request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
-					if response := server.serveRequest(request); response.Code != http.StatusCreated {
+					var result api.UploadResult
+					if response := server.serveRequest(request); response.Code != http.StatusCreated || json.Unmarshal(response.Body.Bytes(), &result) != nil {
 						t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
 					}
+					pacedTime += time.Duration(result.PacedMilliseconds) * time.Millisecond
+				}
+				if (pacedTime - testCase.expected).Abs() > 200*time.Millisecond {
+					t.Errorf("sum of paced_ms = %v, expected %v", pacedTime, testCase.expected)
 				}
 				if actual := time.Since(startedAt); actual < testCase.expected || actual > testCase.expected+200*time.Millisecond {
 					t.Errorf("%d uploads took %v, expected %v", segmentCount, actual, testCase.expected)

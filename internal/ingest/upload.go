@@ -1,7 +1,12 @@
 // Package ingest saves uploaded segments on two servers, numbers them, and serves the window.
 package ingest
 
-import "time"
+import (
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
 
 // Upload is one segment of a broadcast.
 type Upload struct {
@@ -29,4 +34,11 @@ type Result struct {
 	Created bool
 	// UploadURLs are base URLs: the owner first, then fallbacks.
 	UploadURLs []string
+	// PacedTime is how long the save waited for the stream's viewers.
+	PacedTime time.Duration
+}
+
+// WriteAcknowledgement sends r as the response to its upload.
+func (r Result) WriteAcknowledgement(writer http.ResponseWriter) {
+	api.WriteUploadResult(writer, api.UploadResult{Number: r.Number, UploadURLs: r.UploadURLs, PacedMilliseconds: r.PacedTime.Milliseconds()}, r.Created)
 }

@@ -239,7 +239,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return err
 	}
-	api.WriteUploadResult(writer, api.UploadResult{Number: result.Number, UploadURLs: result.UploadURLs}, result.Created)
+	result.WriteAcknowledgement(writer)
 	return nil
 }
 

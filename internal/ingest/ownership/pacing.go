@@ -19,6 +19,18 @@ type savePacing struct {
 	deliveredAt time.Time
 	// queriedNumber is the newest segment for which ConfirmDelivery has been called.
 	queriedNumber uint64
+	// queriedAt is the time of that call, at which the following save began to wait.
+	queriedAt time.Time
+	// pacedTime is how long the save of pacedNumber waited.
+	pacedNumber uint64
+	pacedTime   time.Duration
+}
+
+func (p *savePacing) getPacedTime(number uint64) time.Duration {
+	if number != p.pacedNumber {
+		return 0
+	}
+	return p.pacedTime
 }
 
 // reserveDelivery reports whether the save of request may start. If it may not, it asks for a
@@ -26,11 +38,14 @@ type savePacing struct {
 func (s *stream) reserveDelivery(request *Request) bool {
 	now, pacing := s.node.now, &s.pacing
 	if pacing.deliveredAt.Sub(now) <= maxSaveLead {
+		if pacing.queriedNumber == s.tail.Number && !pacing.queriedAt.IsZero() {
+			pacing.pacedNumber, pacing.pacedTime = s.getNextNumber(), timing.GetEarlier(now, pacing.deliveredAt).Sub(pacing.queriedAt)
+		}
 		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(s.computeDeliveryTime(request))
 		return true
 	}
 	if pacing.queriedNumber != s.tail.Number {
-		pacing.queriedNumber = s.tail.Number
+		pacing.queriedNumber, pacing.queriedAt = s.tail.Number, now
 		s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number)
 	}
 	return false
@@ -60,7 +75,7 @@ func (n *Node) HandleDelivery(now time.Time, stream string, number uint64) {
 	n.beginEvent(now)
 	s := n.streamsByName[stream]
 	if s != nil && s.pending == nil && s.tail.Number == number {
-		s.pacing.deliveredAt = now
+		s.pacing.deliveredAt = timing.GetEarlier(s.pacing.deliveredAt, now)
 	}
 	n.endEvent(s)
 }

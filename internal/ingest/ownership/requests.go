@@ -16,7 +16,7 @@ const (
 	// maxWindowEntries bounds the index of one stream. It allows about 100 segments a second.
 	maxWindowEntries = 32_000
 	// A broadcast may exceed its declared bitrate by rateTolerance, and send maxBacklog at once.
-	rateTolerance = 1.25
+	rateTolerance = api.MaxRatePercent / 100.0
 	maxBacklog    = 15 * time.Second
 )
 
@@ -52,6 +52,8 @@ type Outcome struct {
 	Number     uint64
 	// Created is true if a request with the same ID saved the segment.
 	Created bool
+	// PacedTime is how long the save waited for viewers. It is 0 once a later save has started.
+	PacedTime time.Duration
 }
 
 type queuedRequest struct {
@@ -160,7 +162,10 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
 		s.retainSegment(saved.Number)
 	}
-	return &Outcome{Number: saved.Number, Created: isAssigned || (request.ID != 0 && request.ID == saved.RequestID)}
+	return &Outcome{
+		Number: saved.Number, Created: isAssigned || (request.ID != 0 && request.ID == saved.RequestID),
+		PacedTime: s.pacing.getPacedTime(saved.Number),
+	}
 }
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
