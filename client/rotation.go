@@ -18,8 +18,8 @@ func (r *directoryRotation) advanceIndex(directoryCount int) {
 }
 
 // skipAhead follows a failure that cost time, or one in a resume that has none to lose.
-// It advances by 1, 2, 4 and so on to leave a failed
-// region early. After the end of the list, the rotation visits every directory in order.
+// It advances by 1, 2, 4 and so on to leave a failed region early. After the end of the list,
+// the rotation visits every directory in order.
 func (r *directoryRotation) skipAhead(directoryCount int) {
 	if r.hasWrapped || r.index == directoryCount-1 {
 		r.advanceIndex(directoryCount)

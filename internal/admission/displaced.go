@@ -1,10 +1,10 @@
 package admission
 
 import (
-	"math"
 	"time"
 
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // journal/displaced-priority.md explains the rules in this file.
@@ -14,9 +14,9 @@ const (
 	surgeFactor    = 3
 	surgeDecayTime = 1500 * time.Millisecond
 	// Above exhaustedPercent, displaced viewers have taken most of their reserve, so others may be
-	// waiting at a directory node. That is assumed for displacedMemory after the last one asked.
-	exhaustedPercent = 95
-	displacedMemory  = time.Minute
+	// waiting at a directory node. That is assumed for displacedRetention after the last one asked.
+	exhaustedPercent   = 95
+	displacedRetention = time.Minute
 )
 
 // displacedDemand keeps new viewers out of the capacity that displaced viewers are about to ask for.
@@ -55,10 +55,10 @@ func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	if d.hasAsked {
 		d.askedAt = now
 	}
-	if d.wasRefused || (now.Sub(d.askedAt) < displacedMemory && 100*b.GetReservedShare() > exhaustedPercent) {
+	if d.wasRefused || (now.Sub(d.askedAt) < displacedRetention && 100*b.GetReservedShare() > exhaustedPercent) {
 		d.exclusiveUntil = now.Add(placement.DisplacedPriorityDuration)
 	}
-	decay := math.Exp(-now.Sub(d.updatedAt).Seconds() / surgeDecayTime.Seconds())
+	decay := timing.ComputeDecay(now.Sub(d.updatedAt), surgeDecayTime)
 	if d.updatedAt.IsZero() {
 		decay = 1
 	}

@@ -21,7 +21,7 @@ const (
 // viewerPace compares the deliveries of one slot with its reserved bitrate.
 type viewerPace struct {
 	claimedAt time.Time
-	// withinRateAt is when the reserved bitrate has paid for the last transfer.
+	// withinRateAt is when the reserved bitrate has carried the last transfer.
 	withinRateAt time.Time
 	// behindSince is the first of the consecutive claims of a segment other than the newest, or zero.
 	behindSince time.Time
@@ -36,11 +36,11 @@ func (p *viewerPace) recordClaim(now time.Time, isBehind bool) {
 	}
 }
 
-// chargeReservation pays for the claimed segment with reservedTime of the reserved bitrate. It counts
+// chargeReservation charges reservedTime of the reserved bitrate for the claimed segment. It counts
 // from the claim, so the viewer may make up for the time that it waited for this server's link.
 func (p *viewerPace) chargeReservation(reservedTime time.Duration) {
-	paidFrom := timing.GetLater(p.withinRateAt, p.claimedAt.Add(-catchUpCredit))
-	p.withinRateAt = timing.GetEarlier(paidFrom, p.claimedAt).Add(reservedTime)
+	chargedFrom := timing.GetLater(p.withinRateAt, p.claimedAt.Add(-catchUpCredit))
+	p.withinRateAt = timing.GetEarlier(chargedFrom, p.claimedAt).Add(reservedTime)
 }
 
 // maySkipEarly reports whether a viewer that finds no spare link time for next skips before its

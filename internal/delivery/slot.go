@@ -8,7 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/replica"
 )
 
-// A slot pays for deliveries beyond one of each segment from a credit that grows by one second
+// Deliveries beyond one of each segment are charged to a slot's credit that grows by one second
 // each second. A replayed token thus gains at most one segment in repeatCost.
 const (
 	maxExtraCredit = 20 * time.Second
@@ -65,7 +65,7 @@ type slot struct {
 	moveTarget cluster.NodeID
 }
 
-// spendExtraCredit reports whether the slot could pay cost.
+// spendExtraCredit reports whether the credit covered cost.
 func (s *slot) spendExtraCredit(now time.Time, cost time.Duration) bool {
 	credit := min(now.Sub(s.extraCreditAt), maxExtraCredit)
 	if credit < cost {

@@ -43,8 +43,8 @@ func computeChunkSize(capacityBps int64) int {
 }
 
 // WriteBody sets Content-Length and sends body, which must never change, as a 200 response.
-// After ErrLinkBusy nothing has
-// been sent, and the caller may send an error response. After any other error it must not write.
+// After ErrLinkBusy nothing has been sent, and the caller may send an error response. After any
+// other error it must not write.
 func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, class Class, body []byte, deadline time.Time) error {
 	_, err := s.WriteTransfer(ctx, writer, Transfer{Class: class, Deadline: deadline}, body)
 	return err

@@ -1,8 +1,9 @@
 package egress
 
 import (
-	"math"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -20,7 +21,7 @@ type decayingRate struct {
 }
 
 func (d *decayingRate) getBps(now time.Duration) float64 {
-	return d.rateBps * math.Exp(-(now-d.updatedAt).Seconds()/windowRateDecayTime.Seconds())
+	return d.rateBps * timing.ComputeDecay(now-d.updatedAt, windowRateDecayTime)
 }
 
 func (d *decayingRate) addBytes(now time.Duration, bytes int) {

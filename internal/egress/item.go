@@ -25,7 +25,7 @@ func (c Class) String() string {
 }
 
 // Item is a batch of Count equal transfers. The Queue owns it from Push until Count reaches 0
-// or Remove returns. It may then be reused.
+// or RemoveItem returns. It may then be reused.
 type Item[T any] struct {
 	Class Class
 	// Bytes is the payload size of one transfer.
@@ -44,15 +44,12 @@ type Item[T any] struct {
 	heapIndex int
 }
 
-// itemHeap implements heap.Interface, ordered by IsContinuation, Deadline and arrival.
+// itemHeap implements heap.Interface, ordered by Deadline and arrival.
 type itemHeap[T any] []*Item[T]
 
 func (h itemHeap[T]) Len() int { return len(h) }
 
 func (h itemHeap[T]) Less(i, j int) bool {
-	if h[i].IsContinuation != h[j].IsContinuation {
-		return h[i].IsContinuation
-	}
 	if h[i].Deadline != h[j].Deadline {
 		return h[i].Deadline < h[j].Deadline
 	}

@@ -53,10 +53,11 @@ type Queue[T any] struct {
 	capacityBps        int64
 	backgroundShare    float64
 	nanosecondsPerByte float64
-	heaps              [classCount]itemHeap[T]
-	itemCount          int
-	waitingBytes       [classCount]int
-	nextSequence       uint64
+	// heaps has the bodies of each class that have not begun, and then the continuations of each class.
+	heaps        [2 * classCount]itemHeap[T]
+	itemCount    int
+	waitingBytes [classCount]int
+	nextSequence uint64
 	// Three token buckets, each stored as the time at which it is empty.
 	linkReadyAt       time.Duration
 	firstReadyAt      time.Duration
@@ -92,12 +93,27 @@ func (q *Queue[T]) Push(now time.Duration, item *Item[T]) {
 	q.nextSequence++
 	q.itemCount++
 	q.waitingBytes[item.Class] += item.Bytes * item.Count
-	heap.Push(&q.heaps[item.Class], item)
+	heap.Push(q.getHeap(item), item)
+}
+
+func (q *Queue[T]) getHeap(item *Item[T]) *itemHeap[T] {
+	if item.IsContinuation {
+		return &q.heaps[classCount+item.Class]
+	}
+	return &q.heaps[item.Class]
+}
+
+// getNextItem returns the item of class, which must have one, that starts first.
+func (q *Queue[T]) getNextItem(class Class) *Item[T] {
+	if continuations := q.heaps[classCount+class]; len(continuations) > 0 {
+		return continuations[0]
+	}
+	return q.heaps[class][0]
 }
 
 // RemoveItem withdraws a waiting item and sets its Count to 0.
 func (q *Queue[T]) RemoveItem(item *Item[T]) {
-	heap.Remove(&q.heaps[item.Class], item.heapIndex)
+	heap.Remove(q.getHeap(item), item.heapIndex)
 	q.itemCount--
 	q.waitingBytes[item.Class] -= item.Bytes * item.Count
 	item.Count = 0
@@ -110,7 +126,9 @@ func (q *Queue[T]) ChargeBytes(now time.Duration, bytes int) {
 }
 
 // CountItems returns the number of waiting items of class.
-func (q *Queue[T]) CountItems(class Class) int { return len(q.heaps[class]) }
+func (q *Queue[T]) CountItems(class Class) int {
+	return len(q.heaps[class]) + len(q.heaps[classCount+class])
+}
 
 // GetBacklog returns how long the link needs for the first and live transfers that wait or have started.
 func (q *Queue[T]) GetBacklog(now time.Duration) time.Duration {
@@ -145,7 +163,7 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 		return q.grantItem(now, item, count), true
 	}
 	if q.hasBackground() && q.backgroundReadyAt <= now {
-		item := q.heaps[q.chooseBackgroundClass()][0]
+		item := q.getNextItem(q.chooseBackgroundClass())
 		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / q.backgroundShare)
 		q.backgroundReadyAt = max(q.backgroundReadyAt, now-backgroundBurst) + cost
 		return q.grantItem(now, item, 1), true
@@ -153,7 +171,7 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 	if q.linkReadyAt > now {
 		return Grant[T]{}, false
 	}
-	item := q.heaps[q.choosePacedClass()][0]
+	item := q.getNextItem(q.choosePacedClass())
 	return q.grantItem(now, item, countAffordable(now-q.linkReadyAt, q.computeLinkTime(item.Bytes), item.Count)), true
 }
 
@@ -181,7 +199,7 @@ func (q *Queue[T]) hasPriorityFirst(now time.Duration) bool {
 }
 
 func (q *Queue[T]) hasBackground() bool {
-	return len(q.heaps[ClassWindow])+len(q.heaps[ClassRepair]) > 0
+	return q.CountItems(ClassWindow)+q.CountItems(ClassRepair) > 0
 }
 
 // choosePacedClass returns the class that gets the next link time. The Queue must not be empty.
@@ -196,7 +214,7 @@ func (q *Queue[T]) choosePacedClass() Class {
 
 // chooseBackgroundClass returns ClassWindow or ClassRepair, one of which must have an item.
 func (q *Queue[T]) chooseBackgroundClass() Class {
-	if len(q.heaps[ClassWindow]) > 0 && (len(q.heaps[ClassRepair]) == 0 || q.windowGrantCount < windowGrantsPerRepair) {
+	if q.CountItems(ClassWindow) > 0 && (q.CountItems(ClassRepair) == 0 || q.windowGrantCount < windowGrantsPerRepair) {
 		q.windowGrantCount++
 		return ClassWindow
 	}

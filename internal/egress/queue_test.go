@@ -162,3 +162,17 @@ func TestBackgroundGetsTheUnreservedShareDuringLiveBursts(t *testing.T) {
 		t.Errorf("grants by class = %v, expected 7%% and 2%% of %d for fetches and repair", counts, linkCount)
 	}
 }
+
+func TestWaitingFetchExpiresBehindContinuations(t *testing.T) {
+	const fetchDeadline = 100 * time.Millisecond
+	queue := NewQueue[string](segmentBytes)
+	queue.Push(0, &Item[string]{Class: ClassWindow, Bytes: segmentBytes, Count: 3, Deadline: farDeadline, IsContinuation: true})
+	fetch := pushBatch(queue, 0, ClassWindow, 1, fetchDeadline)
+	popAll(queue, 0)
+	if actual, _ := queue.GetNextPopTime(0); actual != fetchDeadline {
+		t.Errorf("GetNextPopTime() = %v, expected the fetch's deadline %v", actual, fetchDeadline)
+	}
+	if grants := popAll(queue, fetchDeadline); len(grants) != 1 || grants[0].Item != fetch || !grants[0].IsExpired() {
+		t.Errorf("grants at the fetch's deadline = %+v, expected only its expiry", grants)
+	}
+}

@@ -3,7 +3,6 @@ package egress
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -31,7 +30,6 @@ type Options struct {
 	// do. It saves one goroutine wake-up per delivery. It is off because a joiner then competes
 	// with the live burst. Turn it on only to measure a baseline (journal/egress-scheduler.md).
 	FairShare bool
-	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
 }
 

@@ -223,7 +223,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
 	server.Service, err = New(Options{
 		Self: self, Network: network, Metadata: c.metadata, Locator: c.metadata, Log: log, Origin: server.origin,
-		Egress:          egress.New(egress.Options{CapacityBps: testCapacityBps, Logger: logger, Metrics: prometheus.NewRegistry()}),
+		Egress:          egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()}),
 		MaxSegmentBytes: testMaxSegmentBytes, MaxBitrateBps: testBitrateBps, Logger: logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

@@ -5,10 +5,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"sync/atomic"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // A probe is a byte that a timer writes to a pipe, so it waits in the same queues as a request. The share
@@ -64,7 +65,7 @@ func (m *Monitor) recordProbe(delay time.Duration) {
 		// The queue existed for about as long before the probe woke as after.
 		share = min(2*delay.Seconds()/duration.Seconds(), 1)
 	}
-	weight := 1 - math.Exp(-min(duration, maxProbeWeight).Seconds()/averagingTime.Seconds())
+	weight := 1 - timing.ComputeDecay(min(duration, maxProbeWeight), averagingTime)
 	m.delayedShare += weight * (share - m.delayedShare)
 	if m.delayedShare >= enterShare && !m.isSaturated.Swap(true) {
 		m.logger.Warn("process lacks CPU time", "delayed_share", m.delayedShare)
