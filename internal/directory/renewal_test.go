@@ -2,7 +2,9 @@ package directory_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +45,23 @@ func TestRepeatedTokenKeepsItsRankOnlyWhileItsViewerRetries(t *testing.T) {
 		time.Sleep(token.Lifetime + time.Second)
 		if err := verifyRedirect(); !errors.Is(err, token.ErrExpired) {
 			t.Errorf("token after a break in the retries: error = %v, expected ErrExpired", err)
+		}
+	})
+}
+
+func BenchmarkLookupHandlerWithTokens(b *testing.B) {
+	f := startFixture(b)
+	f.lookUp(chessURL, http.StatusTemporaryRedirect)
+	mux := f.directories["east-directory-0"].mux
+	b.ReportAllocs()
+	b.RunParallel(func(iterations *testing.PB) {
+		requests := make([]*http.Request, 1000)
+		for index := range requests {
+			claims := token.Claims{ViewerID: rand.Uint64(), Stream: "chess", Server: "lost", ExpiresAt: time.Now().Add(token.Lifetime)}
+			requests[index] = httptest.NewRequest(http.MethodGet, chessURL+"?region=east&token="+f.signer.SignToken(claims), nil)
+		}
+		for index := 0; iterations.Next(); index++ {
+			mux.ServeHTTP(httptest.NewRecorder(), requests[index%len(requests)])
 		}
 	})
 }

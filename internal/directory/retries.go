@@ -11,10 +11,15 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
+// retryShardCount spreads the lookups that have a token over that many locks.
+const retryShardCount = 64
+
 // retryLog keeps the rank of a displaced viewer that repeats one token instead of following the
 // Link of its refusals. It remembers who has asked with a valid token, for token.Lifetime after
 // each request.
-type retryLog struct {
+type retryLog [retryShardCount]retryShard
+
+type retryShard struct {
 	mu sync.Mutex // Guards the fields below.
 	// current and previous hold the time of each viewer's last lookup. They rotate at rotatesAt.
 	current, previous map[uint64]time.Time
@@ -23,6 +28,10 @@ type retryLog struct {
 
 // recordLookup reports whether the viewer has the displaced rank, and if so extends it.
 func (l *retryLog) recordLookup(now time.Time, viewerID uint64, isTokenValid bool) bool {
+	return l[viewerID>>1%retryShardCount].recordLookup(now, viewerID, isTokenValid) // Every ID is odd.
+}
+
+func (l *retryShard) recordLookup(now time.Time, viewerID uint64, isTokenValid bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !now.Before(l.rotatesAt) {
