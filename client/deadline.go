@@ -8,16 +8,15 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// While a viewer is urgent, one invariant keeps the freshness promise: it waits for no server beyond
-// the cutoff, which is one exchange before its deadline. It then sends an overdue lookup, which any
-// directory node refuses at once. The invariant assumes nothing about servers, replicas or the
-// link's rate. Every other time in this file only makes a segment or a marker more likely than that
-// refusal. See journal/viewer-deadlines.md.
+// While a viewer is urgent, one invariant keeps the freshness promise: every wait ends by the cutoff,
+// which leaves time for one more resume, or it is that last resume. Its hold ends before the deadline,
+// in a marker, a 204, a body that fits the reported link, or a refusal. Only its server must be
+// running. The earlier times in this file leave a new server time to start a replica, which makes
+// a refusal rare. See journal/viewer-deadlines.md.
 const (
-	// An exchange on a new connection gets exchangeMargin more than the last lookup needed, within these limits.
-	minExchangeTime = 200 * time.Millisecond
-	maxExchangeTime = api.ResumeReserve / 2
-	// exchangeMargin is also the shortest time before the cutoff for which a server is still asked.
+	// minResumeTime is a lookup and a response from the viewer's own region, on new connections.
+	minResumeTime = 200 * time.Millisecond
+	// exchangeMargin is added to times that are derived from the duration of a lookup.
 	exchangeMargin = 100 * time.Millisecond
 	// minWait is the time that a server gets to start a replica, if the deadline leaves that much.
 	minWait = 500 * time.Millisecond
@@ -37,39 +36,35 @@ func (p *timeoutPolicy) isUrgent(now time.Time) bool {
 	return now.Before(p.dueAt) && p.countOverloadStalls(now) == 0
 }
 
-// isOverdue reports whether only the refusal of a directory node can still meet the deadline.
-func (p *timeoutPolicy) isOverdue(now time.Time) bool {
-	return p.isUrgent(now) && p.getCutoff().Sub(now) < exchangeMargin
-}
-
-// getCutoff returns when an urgent viewer stops waiting for any server.
-func (p *timeoutPolicy) getCutoff() time.Time { return p.dueAt.Add(-p.getExchangeTime()) }
-
-func (p *timeoutPolicy) getExchangeTime() time.Duration {
-	return min(max(p.lookupTime+exchangeMargin, minExchangeTime), maxExchangeTime)
+// getCutoff returns the latest start of a resume that meets the deadline.
+func (p *timeoutPolicy) getCutoff() time.Time {
+	return p.dueAt.Add(-min(max(2*p.lookupTime+exchangeMargin, minResumeTime), api.ResumeReserve))
 }
 
 // planPoll returns the longest hold to allow a server, and the timeout for its response headers.
 func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, timeout time.Duration) {
-	var handshakeTime time.Duration
+	roundTripTime := max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
+	// A response may take pathTime beyond the hold, or only minPathTime near the cutoff.
+	pathTime, minPathTime := roundTripTime, roundTripTime/2
 	if isNewConnection {
-		handshakeTime = handshakeAllowance
+		pathTime += handshakeAllowance
+		minPathTime = min(max(p.lookupTime+exchangeMargin, handshakeAllowance), pathTime)
 	}
-	timeout = p.getSilenceTimeout(now, handshakeTime)
+	timeout = p.getSilenceTimeout(now, pathTime-roundTripTime)
 	if !p.isUrgent(now) {
 		return api.MaxHoldTime, timeout
 	}
-	timeToCutoff, roundTripTime := p.getCutoff().Sub(now), max(p.stallTimeout-api.MaxHoldTime, roundTripAllowance)
-	longestWait := timeToCutoff - max(p.getExchangeTime(), roundTripTime/2)
-	wait = max(p.dueAt.Sub(now)-api.ResumeReserve-roundTripTime, min(minWait, longestWait), 0)
-	switch shortTimeout := min(timeout, wait+roundTripTime+handshakeTime); {
-	case !p.isOverdue(now):
-		return wait, min(shortTimeout, timeToCutoff)
-	case isNewConnection:
-		return wait, timeout // The directory node has redirected an overdue lookup, so nothing faster is left.
-	default:
-		return wait, shortTimeout // The open connection answers no later than a directory node would.
+	remainingTime, timeToCutoff := p.dueAt.Sub(now), p.getCutoff().Sub(now)
+	wait = max(remainingTime-api.ResumeReserve-roundTripTime, minWait)
+	if timeToCutoff >= minPathTime {
+		wait = min(wait, timeToCutoff-minPathTime)
+		return wait, min(timeout, wait+pathTime, timeToCutoff)
 	}
+	wait = max(min(wait, remainingTime-minPathTime), 0)
+	if isNewConnection {
+		return wait, timeout // The last resume: no other server could answer sooner than the one just chosen.
+	}
+	return wait, min(timeout, wait+pathTime)
 }
 
 // beginBody applies the headers of a 200, and returns when to give the body up. isLinkSlow is true
@@ -78,7 +73,7 @@ func (p *timeoutPolicy) beginBody(now time.Time, deadline api.Deadline, isLinkSl
 	if p.dueAt.IsZero() || deadline.Body.IsZero() {
 		return bodyLimit{abortAt: deadline.FirstAbort, exemptsSlowBody: !isLinkSlow}
 	}
-	if p.dueAt = deadline.Body; !p.isUrgent(now) {
+	if p.dueAt = deadline.Body; !p.isUrgent(now) || !now.Before(p.getCutoff()) {
 		return bodyLimit{}
 	}
 	return bodyLimit{abortAt: timing.GetEarlier(cmp.Or(deadline.Abort, p.dueAt), p.getCutoff()), reloadAt: deadline.Reload}

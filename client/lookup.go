@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"bitlark.example/bitlark/internal/api"
 )
 
 const (
@@ -23,11 +21,10 @@ const (
 
 // lookupAttempt is the request to one directory node.
 type lookupAttempt struct {
-	index     int
-	target    *url.URL
-	cancel    context.CancelFunc
-	sentAt    time.Time
-	isOverdue bool
+	index  int
+	target *url.URL
+	cancel context.CancelFunc
+	sentAt time.Time
 	// The attempt's goroutine owns these until it sends the attempt on hedgedLookup.finished.
 	response *http.Response
 	err      error
@@ -59,7 +56,7 @@ func (v *Viewer) sendLookup(ctx context.Context) (*url.URL, *http.Response, erro
 	}
 	if result.err == nil {
 		v.rotation.recordResponse(result.index)
-		v.timeouts.lookupTime, v.wasOverdue = time.Since(result.sentAt), result.isOverdue
+		v.timeouts.lookupTime = time.Since(result.sentAt)
 	}
 	return result.target, result.response, result.err
 }
@@ -106,7 +103,7 @@ func (l *hedgedLookup) startAttempt(ctx context.Context, index int) {
 	scheme, host, _ := strings.Cut(joinURL(v.options.DirectoryURLs[index], ""), "://")
 	ctx, cancel := context.WithCancel(ctx)
 	now := time.Now()
-	attempt := &lookupAttempt{index: index, target: v.buildLiveURL(scheme, host), cancel: cancel, sentAt: now, isOverdue: v.timeouts.isOverdue(now)}
+	attempt := &lookupAttempt{index: index, target: v.buildLiveURL(scheme, host), cancel: cancel, sentAt: now}
 	l.attempts = append(l.attempts, attempt)
 	l.pendingCount++
 	wait, _ := v.timeouts.planPoll(now, true) // The URL may be a server's.
@@ -114,9 +111,6 @@ func (l *hedgedLookup) startAttempt(ctx context.Context, index int) {
 		attempt.target = forbidRedirects(attempt.target) // Excludes nodes that may be down.
 	}
 	request := v.newPollRequest(ctx, attempt.target, wait)
-	if attempt.isOverdue {
-		request.Header[api.HeaderOverdue] = []string{"1"}
-	}
 	go func() {
 		attempt.response, attempt.err = v.options.Transport.RoundTrip(request) //nolint:bodyclose // The receiver closes it.
 		l.finished <- attempt

@@ -35,9 +35,6 @@ func (v *Viewer) runStep(ctx context.Context, cancel context.CancelCauseFunc) (D
 	if delay := time.Until(v.retryAt); delay > 0 && !timing.SleepFor(ctx, delay) {
 		return Delivery{}, false, nil // ReceiveSegment examines the cause of the interruption.
 	}
-	if v.isRedirected && !v.wasOverdue && v.timeouts.isOverdue(time.Now()) {
-		v.target, v.isRedirected = nil, false
-	}
 	isLookup := v.target == nil
 	target, delivery, isDelivered, err := v.exchangeRequest(ctx, cancel)
 	defer v.watchdog.stopTimer()
@@ -213,7 +210,7 @@ func (v *Viewer) handleFailure(err error, host string, isLookup bool) error {
 	delay := computeBackoff(v.failureCount)
 	if v.rotation.hasResponder && v.timeouts.isUrgent(time.Now()) {
 		// The directory will soon notice the node that has failed.
-		delay = max(min(delay, maxUrgentBackoff, time.Until(v.timeouts.getCutoff())), 0)
+		delay = min(delay, maxUrgentBackoff, max(time.Until(v.timeouts.getCutoff()), minHedgeDelay))
 	} else if isLookup && !isProblem && !errors.Is(err, ErrStalled) && v.failureCount > maxLookupAttempts {
 		delay *= outageBackoffFactor
 	}

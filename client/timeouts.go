@@ -15,6 +15,9 @@ const (
 	// handshakeAllowance extends the timeout of a request that probably opens a connection.
 	handshakeAllowance = 300 * time.Millisecond
 
+	// maxPromptLookupTime is two round trips to a distant region, and less than one lost handshake packet costs.
+	maxPromptLookupTime = 450 * time.Millisecond
+
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
 	urgentStallCount    = 2
 	maxTimeoutDoublings = 2
@@ -91,7 +94,7 @@ func (p *timeoutPolicy) recordResponse(now time.Time, responseTime time.Duration
 // stalled and the resume was prompt, that server had failed, so its stall is forgotten. In a
 // congested cluster few resumes are prompt.
 func (p *timeoutPolicy) recordServerResponse(now time.Time, host string) {
-	if p.resumeStallCount == 1 && p.stalledHost != host && p.lookupTime < maxExchangeTime && p.countOverloadStalls(now) == 0 {
+	if p.resumeStallCount == 1 && p.stalledHost != host && p.lookupTime < maxPromptLookupTime && p.countOverloadStalls(now) == 0 {
 		p.stallCount--
 	}
 	p.resumeStallCount = 0

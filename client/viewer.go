@@ -84,7 +84,6 @@ type retryState struct {
 	redirectCount   int  // Restarts at each directory request.
 	failedJoinCount int  // Attempts that a directory answered and no server served.
 	hasLostTarget   bool // The target of a redirect has not responded.
-	wasOverdue      bool // The last lookup that was answered was overdue.
 	stayCount       int  // See stayAtServer.
 }
 

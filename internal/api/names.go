@@ -30,7 +30,6 @@ const (
 	HeaderServer        = "Bitlark-Server"
 	HeaderDeadline      = "Bitlark-Deadline"
 	HeaderWait          = "Bitlark-Wait"
-	HeaderOverdue       = "Bitlark-Overdue"
 	HeaderTransfer      = "Bitlark-Transfer"
 	HeaderDigest        = "Repr-Digest"
 )

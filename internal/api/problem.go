@@ -29,7 +29,6 @@ const (
 	ProblemNoCapacity      ProblemType = "urn:bitlark:no-capacity"
 	ProblemStaleReplica    ProblemType = "urn:bitlark:stale-replica"
 	ProblemSlowLink        ProblemType = "urn:bitlark:slow-link"
-	ProblemResumeTimeout   ProblemType = "urn:bitlark:resume-timeout"
 	ProblemUnavailable     ProblemType = "urn:bitlark:unavailable"
 	// ProblemBroadcastInterrupted is the 503 of an upload that may be saved in a broadcast that has ended.
 	ProblemBroadcastInterrupted ProblemType = "urn:bitlark:broadcast-interrupted"

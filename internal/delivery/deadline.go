@@ -94,9 +94,9 @@ func (s *Session) boundNextSave(after uint64) time.Time {
 		switch {
 		case retained.Number <= after:
 			previousSavedAt = retained.SavedAt
-		case retained.PreviousNumber <= after:
+		case retained.Number == after+1:
 			return retained.SavedAt
-		default: // The replica lacks that segment.
+		default: // The replica lacks that segment, or cannot tell across a number jump.
 			return timing.GetLater(previousSavedAt, retained.SavedAt.Add(-api.FreshnessBound))
 		}
 	}

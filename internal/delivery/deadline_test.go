@@ -60,9 +60,7 @@ func (p *testPath) settleUpTo(number uint64) {
 
 func (p *testPath) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
-	if request.Header.Get(api.HeaderOverdue) != "" {
-		api.WriteError(recorder, api.NewProblem(http.StatusServiceUnavailable, api.ProblemResumeTimeout, "refused by the test"))
-	} else if request.URL.Host == "d" {
+	if request.URL.Host == "d" {
 		server := map[bool]string{false: "a", true: "b"}[request.URL.Query().Has(api.QueryToken)]
 		http.Redirect(recorder, request, "http://"+server+request.URL.RequestURI(), http.StatusTemporaryRedirect)
 	} else if p.waitOnLink(request, testRoundTrip/2) == nil {

@@ -82,7 +82,8 @@ func (s *selector) selectSegment() selection {
 	if s.isLinkAssumed {
 		waitUntil = timing.GetEarlier(waitUntil, s.holdUntil) // After a 204 it would get an even older segment.
 	}
-	if !s.link.isSlow {
+	mustFit := s.link.isSlow || s.missesReportedDeadline(newest)
+	if !mustFit {
 		waitUntil = timing.GetEarlier(waitUntil, nextSavedAt.Add(uploadJitter))
 	}
 	// A client that resumes needs some time for that even after a body that misses its budget.
@@ -91,10 +92,17 @@ func (s *selector) selectSegment() selection {
 	switch {
 	case s.now.Before(waitUntil) && (expectsFresher || (!isInTime && !s.isLinkAssumed)):
 		return selection{waitUntil: waitUntil}
-	case !isInTime && s.link.isSlow && s.now.Sub(newest.SavedAt) <= api.FreshnessBound+savedAtError:
+	case !isInTime && mustFit && s.now.Sub(newest.SavedAt) <= api.FreshnessBound+savedAtError:
 		return selection{isRefused: true}
 	}
 	return selection{segment: newest, latestStart: s.now}
+}
+
+// missesReportedDeadline reports whether a client that is near its deadline cannot receive sent in
+// time, by its own measurement and without any margin.
+func (s *selector) missesReportedDeadline(sent *segment.Segment) bool {
+	transferTime := api.ExtrapolateTransferTime(s.hints.Transfer.Time, s.hints.Transfer.Size, len(sent.Body))
+	return s.hints.HasWait && !s.hints.IsReturning() && s.now.Add(transferTime).Sub(sent.SavedAt) > api.FreshnessBound
 }
 
 // getBudget returns the age by which the last byte of sent should arrive. A link that must skip

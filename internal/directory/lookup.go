@@ -66,9 +66,6 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := refuseOverdueLookup(request); err != nil {
-		return "", err
-	}
 	if err := waitForClose(request.Context(), s.warm); err != nil {
 		return "", err
 	}
