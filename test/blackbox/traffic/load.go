@@ -109,7 +109,7 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 	l.clients.Wait()
 	l.requests.Wait()
 	l.fetchWindows(ctx)
-	return &history.History{StartTime: l.startTime, MaxTimerDelay: maxTimerDelay, Exchanges: l.exchanges}
+	return &history.History{StartTime: l.startTime, MaxTimerDelay: maxTimerDelay, Exchanges: l.listExchanges()}
 }
 
 // runViewerSessions runs one background viewer after another. One in three has a limited link.

@@ -9,9 +9,10 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/deployment"
@@ -25,8 +26,14 @@ type recorder struct {
 	cluster   *deployment.Cluster
 	startTime time.Time
 
-	mu        sync.Mutex // Guards exchanges.
-	exchanges []*history.Exchange
+	// latest is the head of a lock-free list. A goroutine that waited for the garbage collector
+	// while it held a mutex would delay the next request of every client.
+	latest atomic.Pointer[recordedExchange]
+}
+
+type recordedExchange struct {
+	history.Exchange
+	previous *recordedExchange
 }
 
 type request struct {
@@ -56,9 +63,20 @@ type response struct {
 func (r *recorder) getOffset() time.Duration { return time.Since(r.startTime) }
 
 func (r *recorder) addExchange(exchange history.Exchange) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.exchanges = append(r.exchanges, &exchange)
+	recorded := &recordedExchange{exchange, r.latest.Load()}
+	for !r.latest.CompareAndSwap(recorded.previous, recorded) {
+		recorded.previous = r.latest.Load()
+	}
+}
+
+// listExchanges returns the exchanges in the order in which they were added.
+func (r *recorder) listExchanges() []*history.Exchange {
+	var exchanges []*history.Exchange
+	for recorded := r.latest.Load(); recorded != nil; recorded = recorded.previous {
+		exchanges = append(exchanges, &recorded.Exchange)
+	}
+	slices.Reverse(exchanges)
+	return exchanges
 }
 
 // sendRequest performs and records one exchange of a stock client.

@@ -38,7 +38,7 @@ func recordResponse(t *testing.T, status int, overrides map[string]string) *hist
 	r.sendRequest(t.Context(), server.Client().Transport, request{
 		exchange: history.Exchange{Kind: history.KindLive}, method: http.MethodGet, url: server.URL + "/live", stallTimeout: time.Minute,
 	})
-	return r.exchanges[0]
+	return r.listExchanges()[0]
 }
 
 func TestCorrectDeliveryIsRecordedWithoutDefects(t *testing.T) {
