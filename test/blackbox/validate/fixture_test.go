@@ -129,17 +129,16 @@ func (f *fixture) addLateResume(scope history.Scope, usesGoClient bool) {
 }
 
 // addRefusedResume adds a viewer of the client package that is refused after its server fails, and receives
-// number 2 at the given second. The cluster serves ten more viewers at 38 s. It returns the refusal.
-func (f *fixture) addRefusedResume(deliveredAt float64) *history.Exchange {
+// number 2 at the given second. The cluster serves ten more viewers at 38 s.
+func (f *fixture) addRefusedResume(deliveredAt float64) {
 	f.addGoExchange(history.KindLive, 200, 1, 2.1)
 	f.addGoExchange(history.KindReceiveCall, 0, 1, 2.2)
 	failure := f.addGoExchange(history.KindLive, 0, 0, 5)
 	failure.Error, failure.AtServer = "silence", true
-	refusal := f.addGoExchange(history.KindLive, 503, 0, 5.1)
+	f.addGoExchange(history.KindLive, 503, 0, 5.1)
 	f.addGoExchange(history.KindLive, 200, 2, deliveredAt)
 	f.addFault(history.ScopeServer, "server-1", 4, 20)
 	f.addAudience(19)
-	return refusal
 }
 
 // addAudience adds ten viewers that receive only the number.

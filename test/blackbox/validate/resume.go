@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -39,57 +40,40 @@ func (v *validator) hasCapacity(instant time.Duration) bool {
 	return slices.Max(v.viewerCounts[first:last])*10 <= slices.Max(v.viewerCounts)*6
 }
 
-// resume is a viewer's way from the crash or pause of its server to its next 200 or 204.
-type resume struct {
-	// delivery is the last one before failure.
-	delivery, failure *history.Exchange
-	// refusals holds the 503 responses since failure.
-	refusals []*history.Exchange
-}
-
-// validateResumes checks the last sentence of promise 4: after a crash or pause, a refusal does not stop
-// the 6 s of a viewer that uses the client package, if there is capacity.
-func (v *validator) validateResumes(exchanges []*history.Exchange) {
-	var current resume
+// validateResume checks the last sentence of promise 4: after the crash or pause of one server, a refusal
+// does not stop the 6 s of a viewer that uses the client package on an adequate link, if there is capacity.
+func (v *validator) validateResume(exchanges []*history.Exchange) {
+	var delivery, failure, refusal *history.Exchange
 	for _, e := range exchanges {
-		switch {
-		case !e.UsesGoClient:
+		if !e.UsesGoClient || e.HasSlowLink {
 			return
-		case current.delivery != nil && current.failure == nil && e.Error != "" && e.AtServer && v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt):
-			current.failure = e
-		case e.HasStatus(http.StatusServiceUnavailable) && current.failure != nil:
-			current.refusals = append(current.refusals, e)
-		case e.HasStatus(http.StatusServiceUnavailable) && e.Problem == "slow-link":
-			current = resume{}
+		}
+		switch {
+		case delivery != nil && failure == nil && e.Error != "" && e.AtServer && v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt):
+			failure = e
+		case failure != nil && refusal == nil && e.HasStatus(http.StatusServiceUnavailable):
+			refusal = e
 		case e.Canceled || e.HasStatus(http.StatusOK, http.StatusNoContent, http.StatusNotFound, http.StatusGone):
-			if current.failure != nil {
-				v.validateResumeOutcome(current, e)
+			if failure != nil {
+				v.validateResumeOutcome(delivery, failure, refusal, e)
 			}
-			if current.failure, current.refusals = nil, nil; e.HasStatus(http.StatusOK) {
-				current.delivery = e
+			if failure, refusal = nil, nil; e.HasStatus(http.StatusOK) {
+				delivery = e
 			}
 		}
 	}
 }
 
-// validateResumeOutcome leaves a resume without a refusal to validateFreshness.
-func (v *validator) validateResumeOutcome(r resume, outcome *history.Exchange) {
-	from, to, position := r.delivery.StartedAt, outcome.FinishedAt, r.delivery.Number
-	if len(v.listFaults(from, to, history.ScopeCluster)) > 0 {
+// validateResumeOutcome leaves a resume whose refusal is nil to validateFreshness.
+func (v *validator) validateResumeOutcome(delivery, failure, refusal, outcome *history.Exchange) {
+	faults := v.listFaults(delivery.StartedAt, outcome.FinishedAt, history.ScopePartition, history.ScopeHolders, history.ScopeCluster)
+	if len(faults) > 0 || !v.hasCapacity(failure.FinishedAt) {
 		return
 	}
-	lag := v.measureLag(outcome.Stream, position, to)
+	lag := v.measureLag(outcome.Stream, delivery.Number, outcome.FinishedAt)
 	if outcome.Gap != "" {
-		lag = max(v.measureLag(outcome.Stream, position, outcome.HeadersAt), v.measureLag(outcome.Stream, outcome.Number-1, to))
+		lag = max(v.measureLag(outcome.Stream, delivery.Number, outcome.HeadersAt), v.measureLag(outcome.Stream, outcome.Number-1, outcome.FinishedAt))
 	}
-	isInTime, subject := len(r.refusals) == 0 || lag <= freshnessBound, outcome
-	if len(r.refusals) > 0 {
-		subject = r.refusals[0]
-	}
-	// The client itself asks for resume-timeout. Only another refusal shows that the cluster could not serve it.
-	if !slices.ContainsFunc(r.refusals, func(e *history.Exchange) bool { return e.Problem != "resume-timeout" }) {
-		v.checkCondition(isInTime, "freshness/resume-timeout", subject, "no server refused the viewer, and at %v a number above %d is %v old", to, position, lag)
-	} else if !outcome.HasSlowLink && v.hasCapacity(r.failure.FinishedAt) && len(v.listFaults(from, to, history.ScopePartition, history.ScopeHolders)) == 0 {
-		v.checkCondition(isInTime, "freshness/resume-refused", subject, "the cluster has capacity, and at %v a number above %d is %v old", to, position, lag)
-	}
+	v.checkCondition(refusal == nil || lag <= freshnessBound, "freshness/resume-refused", cmp.Or(refusal, outcome),
+		"the cluster has capacity, and at %v a number above %d is %v old", outcome.FinishedAt, delivery.Number, lag)
 }

@@ -60,7 +60,7 @@ func ValidateHistory(record *history.History) *Report {
 		exchanges = removeLostHedges(exchanges)
 		v.validateOrder(exchanges)
 		v.validateFreshness(exchanges)
-		v.validateResumes(exchanges)
+		v.validateResume(exchanges)
 		v.validateSelfRedirects(exchanges)
 		v.validateAdmission(exchanges)
 		v.validateSwitch(exchanges)

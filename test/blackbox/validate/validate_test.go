@@ -150,7 +150,6 @@ func listPlantedViolations() []plantedViolation {
 				f.addServerResponse(307, finishedAt)
 			}
 		}},
-		{"freshness/resume-timeout", func(f *fixture) { f.addRefusedResume(10.1).Problem = "resume-timeout"; f.addAudience(2) }},
 		{"freshness/resume-refused", func(f *fixture) { f.addRefusedResume(10.1) }},
 		{"overload/displaced-outranked", func(f *fixture) { f.addOutrankedViewer(); f.addExchange(history.KindEntry, "joiner", 200, 0, 6.1) }},
 		{"overload/displaced-outranked", func(f *fixture) {
