@@ -56,3 +56,7 @@ The new owner cannot tell a retry from a new upload, because indexes may skip an
 
 A publisher that ignores the type and repeats one upload for ever leaves only two answers, silence or a 409 that may be wrong. It is
 wrong only if both holders failed between that upload's save and its acknowledgement.
+
+The 15 s were later cut to 10 s. The independent check found a stream offline for 30.1 s: 1.9 s until its next upload, 1.5 s to suspect both
+holders, 10 s for the jump, 15 s, and 1.3 s to the next retry. With 6 s segments the worst phase gave 34 s, and now 29 s. A 409 at once for an
+index that first appears after the jump was rejected, because a publisher with concurrent uploads can have two that are saved and unacknowledged.

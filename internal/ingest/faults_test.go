@@ -252,8 +252,8 @@ func TestPublisherThatRepeatsEvery503IsLiveAgainWithin30Seconds(t *testing.T) {
 		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
 		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
-		if elapsed := time.Since(lostAt); elapsed > 30*time.Second {
-			t.Fatalf("the new broadcast began %v after the loss of both holders, expected at most 30 s", elapsed)
+		if elapsed := time.Since(lostAt); elapsed > 24*time.Second {
+			t.Fatalf("the new broadcast began %v after the first failed upload, expected at most 30 s less one segment of 6 s", elapsed)
 		}
 		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 	})

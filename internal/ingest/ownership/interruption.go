@@ -23,8 +23,8 @@ func (s *stream) isInterrupted(request *Request) bool {
 }
 
 // refuseInterrupted returns 503, except to a publisher that keeps the stream offline because it
-// repeats every 503. After maxBacklog its highest index gets 409, which makes it start a new
-// broadcast. A publisher with that backlog limit has dropped the upload of the outage by then.
+// repeats every 503. After interruptionGrace its highest index gets 409, which makes it start a new
+// broadcast.
 func (s *stream) refuseInterrupted(request *Request) *api.Problem {
 	now, stalled := s.node.now, &s.stalledUploads
 	if stalled.broadcastID != request.BroadcastID {
@@ -35,9 +35,9 @@ func (s *stream) refuseInterrupted(request *Request) *api.Problem {
 			stalled.firstAt = now
 		}
 		stalled.highestIndex, stalled.lastAt = request.Index, now
-		if now.Sub(stalled.firstAt) >= maxBacklog {
+		if now.Sub(stalled.firstAt) >= interruptionGrace {
 			return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded,
-				"broadcast %q has ended, and it is still unknown after %v whether index %d was saved", request.BroadcastID, maxBacklog, request.Index)
+				"broadcast %q has ended, and it is still unknown after %v whether index %d was saved", request.BroadcastID, interruptionGrace, request.Index)
 		}
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted,

@@ -97,10 +97,10 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
 
 // isDocumentedRejection reports whether outcome is the one 409 that an upload may get although it
-// is saved: broadcast-ended, after 15 s of 503, while no other broadcast has started.
+// is saved: broadcast-ended, after 10 s of 503, while no other broadcast has started.
 func (b *broadcaster) isDocumentedRejection(broadcastID string, outcome ownership.Outcome) bool {
 	interruptedAt, found := b.interruptedAt[broadcastID]
-	return found && b.sim.now.Sub(interruptedAt) >= 15*time.Second &&
+	return found && b.sim.now.Sub(interruptedAt) >= 10*time.Second &&
 		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == ""
 }
 

@@ -77,6 +77,9 @@ const (
 	broadcastTimeout = 90 * time.Second
 	// maxRetryGap is the longest time between two uploads of a publisher that is still retrying.
 	maxRetryGap = 10 * time.Second
+	// interruptionGrace follows jumpDelay. Together they outlast a publisher's backlog limit, and
+	// still let a stream of 6 s segments return within 30 s.
+	interruptionGrace = 10 * time.Second
 	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders.
 	resumeGrace = 30 * time.Second
 	// retention exceeds the window by the time that an acknowledgement may take to reach a client.
