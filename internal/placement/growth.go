@@ -111,15 +111,20 @@ func (p *regionPolicy) addPrefetchCredits(count int) {
 	}
 }
 
-// startReplica records a replica on server and returns the command that starts it. It does neither
-// while redirects are not followed, for this stream or across streams: a viewer that does arrive
-// starts the replica itself.
+// startReplica is holdReplica, except while redirects are not followed, for this stream or across
+// streams: a viewer that does arrive starts the replica itself.
 func (l *lookup) startReplica(server *serverState) []Command {
 	stream := l.stream
 	if stream.demand.weight.Load() < minFollowedWeight && stream.demand.replicaTarget.Load() == 0 ||
 		l.policy.prefetchCredits.Load() <= 0 && stream.demand.replicaTarget.Load() <= 1 {
 		return nil
 	}
+	return l.holdReplica(server)
+}
+
+// holdReplica records a replica on server and returns the command that starts it.
+func (l *lookup) holdReplica(server *serverState) []Command {
+	stream := l.stream
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	replica := stream.findReplica(server)

@@ -24,8 +24,8 @@ const (
 	degradedShare     = 0.75
 	degradedTickLimit = 3
 	// For restartGrace, a new node that hears other regions blames stale replicas on a restart of the
-	// whole cluster, unless it has seen all of them current.
-	// No region is better then, and an evacuation would only unbalance them.
+	// whole cluster, unless it has seen all of them current. No region is better then, and an
+	// evacuation would only unbalance them.
 	restartGrace = 10 * time.Second
 	// minDegradedReplicas keeps a few starting replicas from marking their server as degraded.
 	minDegradedReplicas = 8
@@ -51,6 +51,7 @@ type planningRound struct {
 func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round := planningRound{policy: p, now: p.convertTime(now), topology: p.topology.Load()}
 	round.measureRegion()
+	round.replaceSilentServers()
 	p.activeMutex.Lock()
 	streams := p.activeStreams
 	p.activeStreams = make([]*streamState, 0, len(streams))

@@ -148,6 +148,28 @@ func TestSilentServerGetsNoViewers(t *testing.T) {
 	}
 }
 
+func TestSilentServerIsReplacedBeforeItsViewersArrive(t *testing.T) {
+	f := newFixture(t, 5, DefaultSettings())
+	f.joinViewers(1, 1)
+	silent := f.findServer(f.commands[0].Server)
+	silent.silent, f.commands = true, nil
+	f.advanceTime(ReportTimeout + 2*PlanInterval)
+	if len(f.commands) != 1 || f.commands[0].Kind != CommandHold || f.commands[0].Sources[0] != "near-server" {
+		t.Fatalf("commands = %+v, expected one hold with the nearer origin as its source", f.commands)
+	}
+	for viewerID := range uint64(20) {
+		f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: viewerID + 1, ExcludedServer: silent.id}, f.commands[0].Server)
+	}
+
+	// Intermittent reports cause no further copies, even after the replacement has ended.
+	silent.silent = false
+	f.advanceTime(holdDuration + time.Second)
+	silent.silent, f.commands = true, nil
+	if f.advanceTime(3 * time.Second); len(f.commands) > 0 {
+		t.Errorf("commands after a second silence = %+v, expected none within %v", f.commands, replacementInterval)
+	}
+}
+
 func TestServerWithLateReportsGetsLongerTimeoutForAWhile(t *testing.T) {
 	f := newFixture(t, 1, DefaultSettings())
 	expectTargetAfterSilence := func(expected cluster.NodeID) {

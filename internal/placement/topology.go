@@ -67,6 +67,8 @@ type serverState struct {
 	load               ServerLoad    // As reported at reportedAt.
 	displacedOnlyUntil instant
 	draining           bool // According to the roster.
+	wasAvailable       bool // In the last planning round.
+	nextReplacementAt  instant
 }
 
 // NewPolicy returns the Policy of the directory node self.

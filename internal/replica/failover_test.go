@@ -288,3 +288,20 @@ func TestRandomCommandsAndFaultsConverge(t *testing.T) {
 		})
 	}
 }
+
+func TestNewSourceWarmsItsConnectionWithOneSegment(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.startTree()
+		c.updateState(func() { c.silent = true })
+		segmentSize := int64(c.listSaved()[0].Size)
+		for _, step := range []struct {
+			source        cluster.NodeID
+			expectedBytes int64
+		}{{"d", segmentSize}, {"a", 0}} {
+			c.chargedBytes.Store(0)
+			c.hubs["b"].SetSources(testStream, []cluster.NodeID{step.source})
+			time.Sleep(3 * roundTrip)
+			assertEqual(t, "bytes sent by "+string(step.source), c.chargedBytes.Load(), step.expectedBytes)
+		}
+	})
+}

@@ -24,6 +24,8 @@ type link struct {
 	peer cluster.NodeID
 	// usesSegments is true if this link has sent or requested segments.
 	usesSegments atomic.Bool
+	// isWarm is true once a segment has opened the congestion window towards the peer.
+	isWarm atomic.Bool
 
 	mu         sync.Mutex // Guards the fields below, and orders the batches.
 	anchor     clockAnchor
@@ -111,6 +113,7 @@ func (l *link) openSegmentConnection() {
 
 func (l *link) sendSegment(stream string, sent *segment.Segment) {
 	l.usesSegments.Store(true)
+	l.isWarm.Store(true)
 	if !l.hub.segmentMessenger.SendMessage(l.peer, encodeSegment(stream, sent, l.getAnchor()), sent.Body) {
 		l.handleOverflow()
 		return

@@ -49,6 +49,10 @@ func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, now t
 	for _, retained := range missing {
 		r.sendNewSegment(added, retained.Segment)
 	}
+	// A duplicate passes slow start while the subscriber waits for the next segment.
+	if len(r.segments) > 0 && !added.link.isWarm.Load() {
+		added.link.sendSegment(r.stream, r.segments[len(r.segments)-1].Segment)
+	}
 }
 
 func (r *Replica) removeSubscriber(id cluster.NodeID) {
