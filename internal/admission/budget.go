@@ -57,9 +57,9 @@ func (b *Budget) GetExcessBps() int64 {
 	return max(b.load.ViewerBps+b.load.CopyBps-b.capacityBps*displacedTotalPercent/100, 0)
 }
 
-// GetReservedShare returns the share of the capacity that viewers and copying have reserved.
-func (b *Budget) GetReservedShare() float64 {
-	return float64(b.load.ViewerBps+b.load.CopyBps) / float64(b.capacityBps)
+// GetUnreservedBps returns the capacity that neither viewers nor copying have reserved.
+func (b *Budget) GetUnreservedBps() int64 {
+	return max(b.capacityBps-b.load.ViewerBps-b.load.CopyBps, 0)
 }
 
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.

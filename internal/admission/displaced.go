@@ -55,7 +55,7 @@ func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	if d.hasAsked {
 		d.askedAt = now
 	}
-	if d.wasRefused || (now.Sub(d.askedAt) < displacedRetention && 100*b.GetReservedShare() > exhaustedPercent) {
+	if d.wasRefused || (now.Sub(d.askedAt) < displacedRetention && 100*(b.load.ViewerBps+b.load.CopyBps) > exhaustedPercent*b.capacityBps) {
 		d.exclusiveUntil = now.Add(placement.DisplacedPriorityDuration)
 	}
 	decay := timing.ComputeDecay(now.Sub(d.updatedAt), surgeDecayTime)

@@ -105,3 +105,61 @@ func TestServerWithoutSpareCPUTimeConfirmsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestFullServerConfirmsBeforeItsQueueIsEmpty(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		var viewers sync.WaitGroup
+		defer viewers.Wait()
+		for _, link := range f.joinViewers("a", 88) {
+			viewers.Go(func() {
+				for range 4 {
+					link = f.sendRequest(http.MethodGet, link).next
+				}
+			})
+		}
+		for range 3 {
+			time.Sleep(segmentDuration)
+			f.saveSegment(testStream, testBitrateBps)
+		}
+		f.measureWait(4)
+		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < maxOverlappedBacklog-2*pollInterval || actual > maxOverlappedBacklog {
+			t.Errorf("egress backlog at the confirmation = %v, expected %v", actual, maxOverlappedBacklog)
+		}
+	})
+}
+
+func TestHLSPlayersDelayConfirmationByTheirOwnShareOfTheLink(t *testing.T) {
+	for playerCount, expected := range map[int]time.Duration{1: segmentDuration / 13, 88: segmentDuration * 88 / 100} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			server := f.servers["a"]
+			f.joinViewers("a", playerCount)
+			server.slots.mu.Lock()
+			for _, player := range server.slots.slots {
+				player.namesSegments = true
+			}
+			server.slots.mu.Unlock()
+			server.copyBps.Store(int64(88-playerCount) * testBitrateBps)
+			time.Sleep(segmentDuration)
+			f.saveSegment(testStream, testBitrateBps)
+			if actual := f.measureWait(2); actual < expected || actual > expected+pollInterval {
+				t.Errorf("confirmation with %d players on a full server took %v, expected %v", playerCount, actual, expected)
+			}
+		})
+	}
+}
+
+func TestLinkBelowTheRealRateOfAStreamAboveItsBitrateDelaysNoConfirmation(t *testing.T) {
+	const transferTime = segmentDuration + 100*time.Millisecond
+	for declaredBps, expected := range map[int64]bool{testBitrateBps: true, testBitrateBps * 100 / 120: false} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			f.saveSegment(testStream, declaredBps)
+			link := f.joinViewers("a", 1)[0]
+			time.Sleep(transferTime)
+			f.saveSegment(testStream, declaredBps)
+			f.expectSegment(link, 3, "")
+			if actual := f.measureWait(3) > 0; actual != expected {
+				t.Errorf("declared %d bit/s: confirmation waited = %v, expected %v", declaredBps, actual, expected)
+			}
+		})
+	}
+}
