@@ -79,3 +79,36 @@ A spilled viewer that meets a full server now continues with the next farther re
 
 New viewers wait up to 3 s after the last displaced viewer was refused. Simulated at scale 0.05, seed 1, the share of
 refused joins is unchanged: 0.034% in `faults`, 0.37% in `faults/partition-region` and 61.5% in `overload`.
+
+## Marks on every node
+
+All rules above are local: a node acts on the displaced viewers that it has seen itself. A run on nine hosts lost two regions for 10 s.
+The third region refused their viewers for all that time. When the others restarted, their directory nodes had refused nobody, and sent
+the first new viewers to servers that had seen no displaced one. Six displaced viewers were still without a slot 2 to 5 s later.
+
+The promise is about the cluster: after a displaced viewer's first refusal, no node may admit a new viewer of its region. A viewer of one region can be
+refused and admitted anywhere, so no local rule implies it.
+
+| Option | Verdict |
+|---|---|
+| A starting server admits no new viewer for 3 s | Covers this trace only. Capacity also appears when a pause ends or directory nodes return, and every start would delay joins |
+| New viewers get only capacity that has been on offer for 3 s | Covers viewers that have waited for 2 s. It misses the start of a flood, in which one node refuses while another still admits |
+| A flag in the summaries | Up to 0.5 s late, sent by one node of each region only, and not at all by a node without servers |
+| One flag for the cluster | A node that hears nobody, or one viewer of a very large stream, would stop all joins |
+| **A mark for each region, pushed to every node, and a refusal that waits for it** | Chosen |
+
+[docs/capacity.md](../docs/capacity.md#rank-of-displaced-viewers) has the rules. The argument:
+
+1. A node refuses a displaced viewer for capacity only when the mark of its region is 250 ms old, so every connected node has it.
+2. The viewer retries each second, and each refusal extends the mark to at least 3 s. So the mark lasts as long as the streak.
+3. A directory node that starts meanwhile reads the marks before its first lookup, and a server before its first report.
+4. No node admits a new viewer of a marked region.
+
+It assumes that a mark arrives within 250 ms, which fails across a partition, and that the viewer can wait that long. A server's refusal at
+the hop limit sets no mark while most of its region has room; the viewer's next lookup then finds that room. Without that condition, one token and one
+full server would stop the joins of any region.
+
+A healthy cluster has no mark, so a lookup costs one more atomic load and the subscriptions are silent. The local rules stay: they
+give displaced viewers the capacity before any is refused, and also against new viewers of other regions.
+
+A first version marked the region by which the viewer was routed. On a viewer's last attempt that is the directory node's region, not its own.

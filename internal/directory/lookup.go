@@ -144,9 +144,7 @@ func (s *Service) parseLookup(request *http.Request) (route placement.RouteReque
 		route.Region = s.options.ResolveRegion(request)
 	}
 	route.Region = s.normalizeRegion(route.Region)
-	if route.IsLastAttempt = query.Get(api.QueryHops) == strconv.Itoa(api.MaxHops); route.IsLastAttempt {
-		route.Region = s.options.Self.Region // A summary may not show yet that the viewer's region has failed.
-	}
+	route.IsLastAttempt = query.Get(api.QueryHops) == strconv.Itoa(api.MaxHops)
 	return route, query, nil
 }
 

@@ -17,7 +17,11 @@ func (s *Service) routeViewer(now time.Time, request placement.RouteRequest) (de
 	if request.Kind == placement.ViewerNew && s.knownMarks.IsMarked(now, request.Region) {
 		return placement.Decision{RetryAfter: placement.DrawRetryAfter(s.random, request.Kind)}, 0
 	}
-	decision = s.options.Policy.RouteViewer(now, s.random, request)
+	routed := request
+	if request.IsLastAttempt {
+		routed.Region = s.options.Self.Region // A summary may not show yet that the viewer's region has failed.
+	}
+	decision = s.options.Policy.RouteViewer(now, s.random, routed)
 	s.sendCommands(decision.Commands)
 	if decision.LacksCapacity {
 		s.knownMarks.MarkRegion(now, request.Region, placement.DisplacedPriorityDuration)

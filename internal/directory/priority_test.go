@@ -53,6 +53,10 @@ func TestRefusalOfDisplacedViewerStopsNewViewersOfItsRegionOnEveryNode(t *testin
 		time.Sleep(placement.DisplacedPriorityDuration)
 		f.checkWaitingViewers("east", false)
 		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+
+		f.setFreeRate(0)
+		f.lookUp(displacedURL+"&region=west&hops=3", http.StatusServiceUnavailable) // It is routed as a viewer of east.
+		f.checkWaitingViewers("west", true)
 	})
 }
 
