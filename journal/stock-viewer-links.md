@@ -50,6 +50,14 @@ rejected such a redirect for slow viewers in general, and that stands: it happen
 **Found by a real run.** The bound refused a fast viewer of an idle stream, 33 s after a restart. Its sample was under a millisecond, which the token
 truncated to "unmeasured". The token now rounds up.
 
+## Found by the next real runs
+
+| Finding | Cause | Change |
+|---|---|---|
+| A link of 0.5 was 4 ms late, and one of 0.8 was 18 ms late, without a fault | The body was planned to end at age 5.7 s, and left a full server's queue 0.25 s overdue | A link that must skip anyway plans for 5.4 s |
+| A link of 0.3 got a second body after a first one of 5.5 s | Its request waited 2.8 s in a paused server, and 8.3 s implied under a fifth of the bitrate | Such a sample is ambiguous, and gets the redirect |
+| A link of 0.7 was 0.2 s late when its broadcast stalled (seeded test) | Only a sample of 2.5 s or more could lead to a refusal | Any measured link that is not adequate can |
+
 ## Limits
 
 A link that turns slow behind a buffer that hides it from the kernel looks like a pause for one body. So does one below a fifth of the declared bitrate.

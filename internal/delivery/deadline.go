@@ -80,9 +80,9 @@ func (s *Session) watchBody(ctx context.Context, size int, deadline api.Deadline
 	}
 }
 
-// setDeadlineHeader completes deadline for a 204 to a viewer whose number is after.
-func (s *Session) setDeadlineHeader(header http.Header, after uint64, deadline api.Deadline) {
-	deadline.Next = s.boundNextSave(after).Add(api.FreshnessBound)
+// setDeadlineHeader completes a 204 to a viewer whose number is after.
+func (s *Session) setDeadlineHeader(header http.Header, after uint64) {
+	deadline := api.Deadline{Next: s.boundNextSave(after).Add(api.FreshnessBound)}
 	header[api.HeaderDeadline] = []string{api.FormatDeadline(deadline, s.receivedAt)}
 }
 

@@ -53,6 +53,8 @@ func TestViewersWaitForTakeoverUnlessRegionIsIsolated(t *testing.T) {
 func TestSaturatedServerAdmitsOnlyDisplacedViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		admitted, displaced := f.joinViewers("a", 1)[0], f.joinViewers("b", 1)[0]
+		time.Sleep(100 * time.Millisecond)
+		admitted = f.expectStatus(admitted, http.StatusNoContent).next // Its link is now known to be fast.
 		f.servers["a"].isSaturated.Store(true)
 		time.Sleep(maintenanceInterval + time.Millisecond)
 		f.saveSegment("audio", 1)

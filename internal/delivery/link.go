@@ -15,6 +15,10 @@ const (
 	fastTransferTime = api.SlowTransferTime / 2
 	// maxPauseTransferTime caps a slow sample that is probably a pause of the client.
 	maxPauseTransferTime = 4500 * time.Millisecond
+	// maxSafeTransferTime leaves a fresh segment in time even if it is a quarter larger than the last.
+	maxSafeTransferTime = 4500 * time.Millisecond
+	// maxServerPause is the longest silence of this server that a sample includes: clients then resume.
+	maxServerPause = 2900 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
 	minLinkShare = 0.2
 	// maxAdequateTransferTime and adequateTolerance define an adequate link, with room for the
@@ -37,9 +41,9 @@ type linkEstimate struct {
 	sampledAt    time.Time
 	// isSlow is true if the sample is slow and is not taken for a pause of the client.
 	isSlow bool
-	// isDoubtful is true, until a refusal, if a first sample that is taken for a pause could as well
-	// be a link that meets no deadline.
-	isDoubtful bool
+	// isAmbiguous is true, until checkUnmeasuredLink, if a first sample that is taken for a pause, or a
+	// bound, could as well be a link that meets no deadline.
+	isAmbiguous bool
 	// isUninformative is true if the only sample is taken for a pause.
 	isUninformative bool
 
@@ -57,8 +61,8 @@ func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEs
 
 // boundLinkEstimate returns the estimate for a link that has carried size bytes in at most limit.
 func boundLinkEstimate(limit time.Duration, size int, bitrateBps int64) linkEstimate {
-	isDoubtful := limit > maxPauseTransferTime && isPlausibleLink(size, maxPauseTransferTime, bitrateBps)
-	return linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxPauseTransferTime), sampleSize: size, isDoubtful: isDoubtful}
+	isAmbiguous := limit > maxSafeTransferTime && isPlausibleLink(size, maxSafeTransferTime, bitrateBps)
+	return linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxSafeTransferTime), sampleSize: size, isAmbiguous: isAmbiguous}
 }
 
 // isPlausibleLink reports whether size bytes in transferTime are at least minLinkShare of bitrateBps.
@@ -71,10 +75,14 @@ func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
 	return linkEstimate{transferTime: min(2*sample.Duration+defaultTransferTime, maxPauseTransferTime), sampleSize: len(sample.Body)}
 }
 
+func (e *linkEstimate) includesPause() bool {
+	return !e.isSlow && e.transferTime >= api.SlowTransferTime
+}
+
 // getTrustedSample returns what another server should know, which excludes a pause that it would
 // take for a slow link.
 func (e *linkEstimate) getTrustedSample() (transferTime time.Duration, size int) {
-	if e.transferTime == 0 || (!e.isSlow && e.transferTime >= api.SlowTransferTime) {
+	if e.transferTime == 0 || e.includesPause() {
 		return 0, 0
 	}
 	return e.transferTime, e.sampleSize
@@ -94,9 +102,11 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
 	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)
 	isUninformative := e.transferTime == 0 && !isSlow && transferTime >= api.SlowTransferTime && !e.isVisible
+	mayIncludeServerPause := transferTime > deliveryBudget && transferTime < slotIdleTimeout &&
+		isPlausibleLink(e.pending.Size, max(transferTime-maxServerPause, maxSafeTransferTime), bitrateBps)
 	*e = linkEstimate{
 		transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow,
-		isUninformative: isUninformative, isDoubtful: isUninformative && isPlausible,
+		isUninformative: isUninformative, isAmbiguous: isUninformative && (isPlausible || mayIncludeServerPause),
 	}
 }
 

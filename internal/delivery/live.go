@@ -135,7 +135,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
 	if next == nil {
 		header[api.HeaderServer] = []string{string(s.options.Self.ID)}
-		session.setDeadlineHeader(header, query.after, api.Deadline{})
+		session.setDeadlineHeader(header, query.after)
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}

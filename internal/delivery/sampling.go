@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -79,26 +78,28 @@ func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) 
 	if !followsMove && s.viewer.kind == placement.ViewerDisplaced && s.link.transferTime == 0 && s.lacksSample() {
 		bound := s.boundLink(snapshot, after)
 		// This server may have restarted during the transfer, in which case the bound is a sample.
-		bound.isSlow = !bound.isDoubtful && isOwnToken &&
-			bound.transferTime >= api.SlowTransferTime && bound.transferTime < maxPauseTransferTime
-		if bound.isDoubtful || bound.isSlow {
+		bound.isSlow = !bound.isAmbiguous && isOwnToken &&
+			bound.transferTime >= api.SlowTransferTime && bound.transferTime < maxSafeTransferTime
+		if bound.isAmbiguous || bound.isSlow {
 			s.link = bound
 		}
 	}
-	if !s.link.isDoubtful {
+	if !s.link.isAmbiguous {
 		return nil
 	}
-	// After a 204 a bound is no evidence of lag, and an admitted viewer must not be refused for it.
-	wasIdle := isOwnToken && s.hasSlot && !s.link.isUninformative
+	// Without a plausible sample, this server's own viewer must not be refused: it may be admitted,
+	// on an adequate link, and long past any fault.
+	isRedirected := isOwnToken && s.hasSlot &&
+		(!s.link.isUninformative || !isPlausibleLink(s.link.sampleSize, s.link.transferTime, s.audience.getDeclaredBitrate()))
 	s.link = linkEstimate{}
 	s.storeEstimate()
-	if wasIdle {
+	if isRedirected {
 		return s.newSlotRedirect(s.service.options.Self, "measure")
 	}
-	if !s.service.slots.recordDoubt(s.viewer.claims.ViewerID, doubtRefusal{after, s.receivedAt}) {
+	if !s.service.slots.recordAmbiguousRefusal(s.viewer.claims.ViewerID, ambiguousRefusal{after, s.receivedAt}) {
 		return nil
 	}
-	return s.refuseSlowLink("segment %d may have needed more than %v on this link", after, maxPauseTransferTime)
+	return s.refuseSlowLink("segment %d may have needed more than %v on this link", after, maxSafeTransferTime)
 }
 
 func (s *Session) refuseSlowLink(format string, arguments ...any) error {
@@ -108,31 +109,4 @@ func (s *Session) refuseSlowLink(format string, arguments ...any) error {
 
 func (s *Session) storeEstimate() {
 	s.service.slots.updateLink(s.slot, func(link *linkEstimate) { *link = s.link })
-}
-
-func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	update(&updated.link)
-}
-
-// doubtRefusal is a refusal of a viewer whose last segment was after.
-type doubtRefusal struct {
-	after     uint64
-	refusedAt time.Time
-}
-
-// recordDoubt reports whether refusal is the first since the viewer's last segment.
-func (t *slotTable) recordDoubt(viewerID uint64, refusal doubtRefusal) (isFirst bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	previous, found := t.doubtRefusals[viewerID]
-	t.doubtRefusals[viewerID] = refusal
-	return !found || previous.after != refusal.after
-}
-
-// expireLinkRecords is called with t.mu held.
-func (t *slotTable) expireLinkRecords(now time.Time) {
-	maps.DeleteFunc(t.expiredLinks, func(_ uint64, link linkEstimate) bool { return now.Sub(link.pending.StartedAt) > token.Lifetime })
-	maps.DeleteFunc(t.doubtRefusals, func(_ uint64, refusal doubtRefusal) bool { return now.Sub(refusal.refusedAt) > token.Lifetime })
 }

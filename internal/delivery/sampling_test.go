@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -68,7 +69,7 @@ func TestLinkThatIsTooSlowStaysKnownOnAnotherServer(t *testing.T) {
 	})
 }
 
-func TestDoubtAboutALinkOutlastsAnIdleBroadcast(t *testing.T) {
+func TestAmbiguousLinkOutlastsAnIdleBroadcast(t *testing.T) {
 	for _, testCase := range []struct {
 		nextServer     string
 		transferTime   time.Duration
@@ -119,4 +120,23 @@ func TestSampleUnderAMillisecondTravelsInTheToken(t *testing.T) {
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSegment(link, 2, "")
 	})
+}
+
+func TestFirstSampleMayIncludeAPauseOfTheServer(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegmentOfSize(testStream, testBitrateBps, segmentDuration, 1230)
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(5500*time.Millisecond + 2800*time.Millisecond) // The sum implies under a fifth of the bitrate.
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(f.expectStatus(link, http.StatusTemporaryRedirect).next, 3, "")
+	})
+}
+
+func TestSlowStockViewerHasTimeForAnOverdueTransfer(t *testing.T) {
+	now := time.Now()
+	newest := &segment.Segment{SavedAt: now.Add(-1900 * time.Millisecond), Body: make([]byte, segmentSize), Info: segment.Info{Number: 2, Duration: segmentDuration}}
+	choice := selector{now: now, after: 1, candidates: []*segment.Segment{newest}, link: newLinkEstimate(now, 3800*time.Millisecond, segmentSize)}
+	if actual := choice.selectSegment(); actual.waitUntil.IsZero() {
+		t.Errorf("selection of a body that would end at age 5.7 s = %+v, expected a wait for a fresher one", actual)
+	}
 }

@@ -15,6 +15,9 @@ const (
 	deliveryBudget = api.FreshnessBound - jitterMargin
 	// resumableBudget is the latest age at a last byte that leaves time to resume after a failure.
 	resumableBudget = deliveryBudget - api.ResumeReserve
+	// skippingBudget replaces deliveryBudget on a link that must skip anyway. Its transfers are planned
+	// close to the limit, and on a full server they leave the queue up to 0.3 s overdue.
+	skippingBudget = api.FreshnessBound - 600*time.Millisecond
 	// savedAtError is how long after its computed deadline a segment's true one may still be open: a
 	// takeover can lie between SavedAt and the acknowledgement.
 	savedAtError = 4 * time.Second
@@ -82,12 +85,16 @@ func (s *selector) selectSegment() selection {
 	if s.isLinkAssumed {
 		waitUntil = timing.GetEarlier(waitUntil, s.holdUntil) // After a 204 it would get an even older segment.
 	}
-	mustFit := s.link.isSlow || s.missesReportedDeadline(newest)
+	mustFit := s.link.isSlow || s.mustSkip(newest) || s.missesReportedDeadline(newest)
 	if !mustFit {
 		waitUntil = timing.GetEarlier(waitUntil, nextSavedAt.Add(uploadJitter))
 	}
 	// A client that resumes needs some time for that even after a body that misses its budget.
-	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= min(s.getBudget(newest)+api.ResumeReserve-jitterMargin, deliveryBudget)
+	latestAge := s.getBudget(newest)
+	if latestAge == resumableBudget {
+		latestAge += api.ResumeReserve - jitterMargin
+	}
+	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= latestAge
 	expectsFresher := !s.isFreshest && nextSavedAt.Add(usualArrivalAge).Before(waitUntil)
 	switch {
 	case s.now.Before(waitUntil) && (expectsFresher || (!isInTime && !s.isLinkAssumed)):
@@ -106,12 +113,22 @@ func (s *selector) missesReportedDeadline(sent *segment.Segment) bool {
 }
 
 // getBudget returns the age by which the last byte of sent should arrive. A link that must skip
-// anyway skips early enough to survive a failure of its server.
+// anyway skips earlier: if its client can, early enough to survive a failure of its server.
 func (s *selector) getBudget(sent *segment.Segment) time.Duration {
-	if s.hints.FollowsDeadlines() && !s.link.isAdequate(sent) {
+	switch {
+	case s.link.isAdequate(sent):
+		return deliveryBudget
+	case s.hints.FollowsDeadlines():
 		return resumableBudget
+	case s.mustSkip(sent):
+		return skippingBudget
 	}
 	return deliveryBudget
+}
+
+// mustSkip reports whether the link is measured to be too slow for every segment like sent.
+func (s *selector) mustSkip(sent *segment.Segment) bool {
+	return !s.isLinkAssumed && !s.link.includesPause() && !s.link.isAdequate(sent)
 }
 
 // computeWaitLimit returns until when the viewer can do without a marker. At holdUntil that
@@ -122,8 +139,8 @@ func (s *selector) computeWaitLimit() time.Time {
 		markerBudget = api.FreshnessBound - api.ResumeReserve
 	}
 	limit := oldest.SavedAt.Add(markerBudget)
-	if oldest.PreviousNumber > s.after {
-		limit = s.now // An older segment could not be fetched, so its deadline is unknown.
+	if oldest.Number > s.after+1 {
+		limit = s.now // An older segment could not be fetched, or precedes a number jump: its deadline is unknown.
 	}
 	if s.hints.HasWait { // Only the client knows of a marker whose body it did not get, or a refusal.
 		return timing.GetLater(limit, s.holdUntil)

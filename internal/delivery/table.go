@@ -33,8 +33,8 @@ type slotTable struct {
 	addressCounts map[netip.Addr]int
 	forwards      map[uint64]forward
 	// expiredLinks holds the links of slots that have expired during a transfer, by viewer ID.
-	expiredLinks  map[uint64]linkEstimate
-	doubtRefusals map[uint64]doubtRefusal
+	expiredLinks      map[uint64]linkEstimate
+	ambiguousRefusals map[uint64]ambiguousRefusal
 }
 
 // forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
@@ -67,7 +67,7 @@ func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
 		addressCounts:      make(map[netip.Addr]int),
 		forwards:           make(map[uint64]forward),
 		expiredLinks:       make(map[uint64]linkEstimate),
-		doubtRefusals:      make(map[uint64]doubtRefusal),
+		ambiguousRefusals:  make(map[uint64]ambiguousRefusal),
 	}
 }
 
