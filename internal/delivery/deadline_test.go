@@ -174,6 +174,20 @@ func TestViewerSurvivesPauseOfItsServerWithoutANewerSegment(t *testing.T) {
 	}
 }
 
+func TestResumeIsRefusedOnlyIfItsDeadlineEndsDuringTheTransfer(t *testing.T) {
+	now, report := time.Now(), api.TransferReport{Time: 1650 * time.Millisecond, Size: segmentSize}
+	for age, expected := range map[time.Duration]bool{4300 * time.Millisecond: false, 5100 * time.Millisecond: true, 6100 * time.Millisecond: false} {
+		sent := &segment.Segment{SavedAt: now.Add(-age), Body: make([]byte, segmentSize), Info: segment.Info{Number: 2, PreviousNumber: 1, Duration: segmentDuration}}
+		choice := selector{
+			now: now, after: 1, candidates: []*segment.Segment{sent}, holdUntil: now,
+			link: newLinkEstimate(now, report.Time+defaultTransferTime, segmentSize), hints: api.ViewerHints{HasWait: true, Transfer: report},
+		}
+		if chosen := choice.selectSegment(); chosen.isRefused != expected || (chosen.segment == nil) != expected {
+			t.Errorf("selection at age %v = %+v, expected isRefused = %v", age, chosen, expected)
+		}
+	}
+}
+
 func TestLinkThatTurnsSlowMeetsEveryDeadline(t *testing.T) {
 	for _, slowTime := range []time.Duration{4 * time.Second, 5500 * time.Millisecond, 7 * time.Second, 20 * time.Second} {
 		runOnPath(t, slowTime, time.Second, func(t *testing.T, path *testPath) {

@@ -106,10 +106,12 @@ func (s *selector) selectSegment() selection {
 }
 
 // missesReportedDeadline reports whether a client that is near its deadline cannot receive sent in
-// time, by its own measurement and without any margin.
+// time, by its own measurement and without any margin. Once the computed deadline has passed, either
+// SavedAt is too early or a refusal is late too, so the body is the better response.
 func (s *selector) missesReportedDeadline(sent *segment.Segment) bool {
 	transferTime := api.ExtrapolateTransferTime(s.hints.Transfer.Time, s.hints.Transfer.Size, len(sent.Body))
-	return s.hints.HasWait && !s.hints.IsReturning() && s.now.Add(transferTime).Sub(sent.SavedAt) > api.FreshnessBound
+	remainingTime := sent.SavedAt.Add(api.FreshnessBound).Sub(s.now)
+	return s.hints.HasWait && !s.hints.IsReturning() && remainingTime > 0 && remainingTime < transferTime
 }
 
 // getBudget returns the age by which the last byte of sent should arrive. A link that must skip
