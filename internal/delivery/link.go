@@ -99,6 +99,11 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 		return
 	}
 	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
+	if transferTime >= fastTransferTime && !e.includesPause() {
+		// A rate limiter may have saved up its tokens since the headers, so the previous estimate
+		// stands as far as that explains the difference.
+		transferTime = min(max(transferTime, e.predictTransferTime(e.pending.Size)), transferTime+e.pending.HeaderLead)
+	}
 	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
 	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)
 	isUninformative := e.transferTime == 0 && !isSlow && transferTime >= api.SlowTransferTime && !e.isVisible

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -132,11 +133,24 @@ func TestFirstSampleMayIncludeAPauseOfTheServer(t *testing.T) {
 	})
 }
 
-func TestSlowStockViewerHasTimeForAnOverdueTransfer(t *testing.T) {
+func TestSlowStockViewerHasAWiderMargin(t *testing.T) {
 	now := time.Now()
 	newest := &segment.Segment{SavedAt: now.Add(-1900 * time.Millisecond), Body: make([]byte, segmentSize), Info: segment.Info{Number: 2, Duration: segmentDuration}}
 	choice := selector{now: now, after: 1, candidates: []*segment.Segment{newest}, link: newLinkEstimate(now, 3800*time.Millisecond, segmentSize)}
 	if actual := choice.selectSegment(); actual.waitUntil.IsZero() {
 		t.Errorf("selection of a body that would end at age 5.7 s = %+v, expected a wait for a fresher one", actual)
+	}
+}
+
+func TestEarlyHeadersDoNotShortenASlowEstimate(t *testing.T) {
+	for headerLead, expected := range map[time.Duration]time.Duration{
+		0: 3300 * time.Millisecond, 200 * time.Millisecond: 3500 * time.Millisecond, 2 * time.Second: 4 * time.Second,
+	} {
+		startedAt := time.Now()
+		link := newLinkEstimate(startedAt, 4*time.Second, segmentSize)
+		link.pending = egress.Timeline{StartedAt: startedAt, Size: segmentSize, HeaderLead: headerLead}
+		if link.observeRequest(startedAt.Add(3300*time.Millisecond), testBitrateBps); link.transferTime != expected {
+			t.Errorf("estimate after a body of 3.3 s that followed its headers by %v = %v, expected %v", headerLead, link.transferTime, expected)
+		}
 	}
 }

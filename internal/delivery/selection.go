@@ -15,8 +15,8 @@ const (
 	deliveryBudget = api.FreshnessBound - jitterMargin
 	// resumableBudget is the latest age at a last byte that leaves time to resume after a failure.
 	resumableBudget = deliveryBudget - api.ResumeReserve
-	// skippingBudget replaces deliveryBudget on a link that must skip anyway. Its transfers are planned
-	// close to the limit, and on a full server they leave the queue up to 0.3 s overdue.
+	// skippingBudget replaces deliveryBudget on a link that must skip anyway. On a full server its
+	// transfers start at their deadline, and an error of a tenth in their long estimate must not matter.
 	skippingBudget = api.FreshnessBound - 600*time.Millisecond
 	// savedAtError is how long after its computed deadline a segment's true one may still be open: a
 	// takeover can lie between SavedAt and the acknowledgement.

@@ -61,9 +61,11 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		}
 	}
 	var flush func()
+	var flushedAt time.Time
 	if !transfer.FlushAt.IsZero() {
 		flush = func() {
-			prepareHeaders(timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence)))
+			flushedAt = time.Now()
+			prepareHeaders(timing.GetEarlier(transfer.Deadline, flushedAt.Add(maxSilence)))
 			_ = controller.Flush() // The write of the body reports a failure.
 		}
 	}
@@ -76,6 +78,9 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 	}
 	startedAt := time.Now()
 	timeline := Timeline{StartedAt: startedAt, Size: len(body)}
+	if !flushedAt.IsZero() {
+		timeline.HeaderLead = startedAt.Sub(flushedAt)
+	}
 	prepareHeaders(startedAt)
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {

@@ -7,6 +7,8 @@ type Timeline struct {
 	// StartedAt is the grant of the first chunk.
 	StartedAt time.Time
 	Size      int
+	// HeaderLead is how long before StartedAt the headers were sent.
+	HeaderLead time.Duration
 
 	laterGrants []chunkGrant
 	// waitTime is the sum of the waits for laterGrants.
