@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"time"
 
@@ -36,12 +37,12 @@ func readPosition(path string) (position metadata.Position, err error) {
 }
 
 // savePositions writes the position whenever it has changed, and a last time when ctx ends.
-func (s *server) savePositions(ctx context.Context, path string) {
+func savePositions(ctx context.Context, path string, getPosition func() metadata.Position, logger *slog.Logger) {
 	var saved metadata.Position
 	saveChange := func() {
-		if current := s.metadata.GetPosition(); current != saved {
+		if current := getPosition(); current != saved {
 			if err := writePosition(path, current); err != nil {
-				s.Logger.Warn("etcd position not saved", "error", err)
+				logger.Warn("etcd position not saved", "error", err)
 				return
 			}
 			saved = current

@@ -60,7 +60,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 		return err
 	}
 	s.addServices(func(ctx context.Context) error {
-		s.savePositions(ctx, positionPath)
+		savePositions(ctx, positionPath, s.metadata.GetPosition, s.Logger)
 		return nil
 	})
 	return s.runServices(ctx, mux, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
