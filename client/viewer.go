@@ -13,7 +13,7 @@ import (
 )
 
 // DefaultStallTimeout is the longest hold of a live request, 2.5 s, plus one round trip.
-const DefaultStallTimeout = 2900 * time.Millisecond
+const DefaultStallTimeout = api.StallTimeout
 
 // Errors of Viewer.ReceiveSegment. After either one, a further call joins again, at most once a second.
 var (

@@ -18,6 +18,8 @@ const (
 	MaxHoldTime = 2500 * time.Millisecond
 	// MaxReadInterval is the longest time between two reads of a body that nothing holds back.
 	MaxReadInterval = 750 * time.Millisecond
+	// StallTimeout is the silence of a server after which a viewer resumes.
+	StallTimeout = 2900 * time.Millisecond
 	// SlowTransferTime is the shortest transfer that counts as evidence of a slow link.
 	SlowTransferTime = 2500 * time.Millisecond
 )

@@ -17,8 +17,6 @@ const (
 	maxPauseTransferTime = 4500 * time.Millisecond
 	// maxSafeTransferTime leaves a fresh segment in time even if it is a quarter larger than the last.
 	maxSafeTransferTime = 4500 * time.Millisecond
-	// maxServerPause is the longest silence of this server that a sample includes: clients then resume.
-	maxServerPause = 2900 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
 	minLinkShare = 0.2
 	// maxAdequateTransferTime and adequateTolerance define an adequate link, with room for the
@@ -108,7 +106,7 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)
 	isUninformative := e.transferTime == 0 && !isSlow && transferTime >= api.SlowTransferTime && !e.isVisible
 	mayIncludeServerPause := transferTime > deliveryBudget && transferTime < slotIdleTimeout &&
-		isPlausibleLink(e.pending.Size, max(transferTime-maxServerPause, maxSafeTransferTime), bitrateBps)
+		isPlausibleLink(e.pending.Size, max(transferTime-api.StallTimeout, maxSafeTransferTime), bitrateBps)
 	*e = linkEstimate{
 		transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow,
 		isUninformative: isUninformative, isAmbiguous: isUninformative && (isPlausible || mayIncludeServerPause),

@@ -70,9 +70,10 @@ func (s *slot) isMoving(now time.Time) bool {
 }
 
 // isActive reports whether the viewer is likely to send another request. A reservation for a
-// viewer that has gone silent would only waste the target's capacity.
+// viewer that has gone silent would only waste the target's capacity, and one that has not arrived
+// could be sent back to the slot that it is about to give up.
 func (s *slot) isActive(now time.Time) bool {
-	return s.isAnnounced && (s.sessionCount > 0 || now.Sub(s.idleSince) < moveRetryInterval)
+	return s.isAnnounced && !s.awaitsViewer && (s.sessionCount > 0 || now.Sub(s.idleSince) < moveRetryInterval)
 }
 
 // setMoveTarget records a reservation on target, if the viewer still waits for one for stream.

@@ -91,8 +91,8 @@ func (s *selector) selectSegment() selection {
 	}
 	// A client that resumes needs some time for that even after a body that misses its budget.
 	latestAge := s.getBudget(newest)
-	if latestAge == resumableBudget {
-		latestAge += api.ResumeReserve - jitterMargin
+	if s.hints.FollowsDeadlines() {
+		latestAge = min(latestAge+api.ResumeReserve-jitterMargin, deliveryBudget)
 	}
 	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= latestAge
 	expectsFresher := !s.isFreshest && nextSavedAt.Add(usualArrivalAge).Before(waitUntil)

@@ -60,6 +60,8 @@ type slot struct {
 	pace          viewerPace
 	link          linkEstimate
 
+	// awaitsViewer is true from a reservation to the viewer's next request here.
+	awaitsViewer    bool
 	moveRequestedAt time.Time
 	// moveTarget has reserved a slot in reply to the request at moveRequestedAt.
 	moveTarget cluster.NodeID

@@ -211,3 +211,21 @@ func TestStreamAboveItsDeclaredBitrateReservesItsMeasuredRate(t *testing.T) {
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
 	})
 }
+
+func TestMoveTargetThatStartsDrainingDoesNotBounceTheViewer(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.setRouteTarget("b")
+		f.servers["a"].options.Hub.SetDraining(testStream, true)
+		time.Sleep(maintenanceInterval + time.Millisecond)
+		f.expectViewerCounts(1, 1, 0)
+		f.servers["a"].options.Hub.SetDraining(testStream, false)
+		f.setRouteTarget("a")
+		f.servers["b"].slots.startDraining()
+		time.Sleep(2 * maintenanceInterval)
+		link = f.expectStatus(f.expectStatus(link, http.StatusTemporaryRedirect).next, http.StatusNoContent).next
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(f.expectStatus(link, http.StatusTemporaryRedirect).next, 2, "")
+		f.expectViewerCounts(1, 0, 0)
+	})
+}
