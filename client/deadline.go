@@ -18,6 +18,8 @@ const (
 	minResumeTime = 200 * time.Millisecond
 	// exchangeMargin is added to times that are derived from the duration of a lookup.
 	exchangeMargin = 100 * time.Millisecond
+	// distantPathTime is a handshake and a request to a distant region. Any redirect may lead there.
+	distantPathTime = 450 * time.Millisecond
 	// minWait is the time that a server gets to start a replica, if the deadline leaves that much.
 	minWait = 500 * time.Millisecond
 
@@ -48,7 +50,7 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 	pathTime, minPathTime := roundTripTime, roundTripTime/2
 	if isNewConnection {
 		pathTime += handshakeAllowance
-		minPathTime = min(max(p.lookupTime+exchangeMargin, handshakeAllowance), pathTime)
+		minPathTime = min(max(p.lookupTime+exchangeMargin, distantPathTime), pathTime)
 	}
 	timeout = p.getSilenceTimeout(now, pathTime-roundTripTime)
 	if !p.isUrgent(now) {

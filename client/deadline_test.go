@@ -59,7 +59,7 @@ func newUnreliableNode(random *rand.Rand, dueAt time.Time) fakeNode {
 	drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 	return func(request *http.Request) (*http.Response, error) {
 		remainingTime := time.Until(dueAt)
-		if remainingTime < minResumeTime+handshakeAllowance {
+		if remainingTime < minResumeTime+distantPathTime {
 			refuse := newRejectingNode(http.StatusServiceUnavailable, api.ProblemSlowLink, time.Second)
 			return addDelay(refuse, api.ParseViewerHints(request.Header).Wait+nearbyExchangeTime)(request)
 		}
@@ -104,6 +104,36 @@ func TestViewerHasASegmentOrARefusalByItsDeadlineAfterAnyFailures(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestResumeLeavesADistantServerTimeToAnswer(t *testing.T) {
+	for remainingTime := 500 * time.Millisecond; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			viewer, transport := startViewer(t, map[string]fakeNode{
+				"d": newSequenceNode(newRedirectingNode("a"), addDelay(newRedirectingNode("far"), nearbyExchangeTime)),
+				"a": addDeadline(serveNextSegment, remainingTime),
+				"far": func(request *http.Request) (*http.Response, error) {
+					return addDelay(serveNextSegment, api.ParseViewerHints(request.Header).Wait+400*time.Millisecond)(request)
+				},
+			}, "d")
+			expectDelivery(t, viewer, "a", 10)
+			transport.setNode("a", nil)
+			if _, elapsed := expectDelivery(t, viewer, "far", 11); elapsed > remainingTime || len(transport.requests) != 5 {
+				t.Errorf("resume took %v of %v with the requests %q, expected one attempt in time", elapsed, remainingTime, transport.listURLs())
+			}
+		})
+	}
+}
+
+func TestViewerAllowsNoHoldAfterADeadlineThatHasPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{"a": addDeadline(serveNextSegment, -time.Millisecond)}, "a")
+		expectDelivery(t, viewer, "a", 10)
+		expectDelivery(t, viewer, "a", 11)
+		if actual := transport.requests[1].Header.Get(api.HeaderWait); actual != "0" {
+			t.Errorf("%s = %q, expected 0", api.HeaderWait, actual)
+		}
+	})
 }
 
 func TestPromptResumesDoNotCountAsCongestion(t *testing.T) {

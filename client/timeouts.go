@@ -15,8 +15,8 @@ const (
 	// handshakeAllowance extends the timeout of a request that probably opens a connection.
 	handshakeAllowance = 300 * time.Millisecond
 
-	// maxPromptLookupTime is two round trips to a distant region, and less than one lost handshake packet costs.
-	maxPromptLookupTime = 450 * time.Millisecond
+	// coldResumeTime is a resume at a server that must first copy the stream from a distant region.
+	coldResumeTime = 2 * api.ResumeReserve
 
 	// urgentStallCount is how many stalls in a row an admitted viewer takes for failures of nodes.
 	urgentStallCount    = 2
@@ -94,7 +94,7 @@ func (p *timeoutPolicy) recordResponse(now time.Time, responseTime time.Duration
 // stalled and the resume was prompt, that server had failed, so its stall is forgotten. In a
 // congested cluster few resumes are prompt.
 func (p *timeoutPolicy) recordServerResponse(now time.Time, host string) {
-	if p.resumeStallCount == 1 && p.stalledHost != host && p.lookupTime < maxPromptLookupTime && p.countOverloadStalls(now) == 0 {
+	if p.resumeStallCount == 1 && p.stalledHost != host && p.lookupTime < distantPathTime && p.countOverloadStalls(now) == 0 {
 		p.stallCount--
 	}
 	p.resumeStallCount = 0
@@ -102,6 +102,9 @@ func (p *timeoutPolicy) recordServerResponse(now time.Time, host string) {
 
 // recordService notes a 200 or 204, after which the next segment is owed at dueAt.
 func (p *timeoutPolicy) recordService(now, dueAt time.Time) {
+	if !dueAt.IsZero() { // It is a lower bound, so after it the true deadline may end at any instant.
+		dueAt = timing.GetLater(dueAt, now.Add(minResumeTime))
+	}
 	p.isAdmitted, p.dueAt, p.lookupTime, p.congestedSince = true, dueAt, 0, time.Time{}
 	if p.stallCount <= urgentStallCount+1 {
 		p.stallsExpireAt = timing.GetEarlier(p.stallsExpireAt, now.Add(recoveryTime))
@@ -136,7 +139,7 @@ func (p *timeoutPolicy) getSilenceTimeout(now time.Time, allowance time.Duration
 	}
 	timeout := (p.stallTimeout + allowance) << min(p.countOverloadStalls(now), doublingLimit)
 	if p.countStalls(now) > 0 { // A further resume is only worth its cost if the deadline requires it.
-		return max(timeout, p.dueAt.Add(-api.ResumeReserve).Sub(now))
+		return max(timeout, p.dueAt.Add(-coldResumeTime).Sub(now))
 	}
 	return timeout
 }
