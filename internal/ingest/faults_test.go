@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/segmentlog/memfs"
@@ -257,6 +258,66 @@ func TestPublisherThatRepeatsEvery503IsLiveAgainWithin30Seconds(t *testing.T) {
 		}
 		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 	})
+}
+
+func TestStallOfAPublisherDoesNotRestartItsGrace(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		_, _, server := c.stopHoldersUntilJump()
+		for _, gap := range []time.Duration{8 * time.Second, 12 * time.Second, 2 * time.Second} {
+			server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+			time.Sleep(gap)
+		}
+		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
+	})
+}
+
+func TestEndAfterAJumpIsProvedOnlyOnceTheLastNumberIsKnown(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		formerOwner, formerBackup, _ := c.stopHoldersUntilJump()
+		time.Sleep(2 * time.Minute)
+		owner, _ := c.getHolders()
+		if _, proof := owner.origin.getState(); proof.Ended || c.metadata.getRecord(testStream).Live {
+			t.Fatalf("proof = %+v, expected none for an ended broadcast with an unresolved range", proof)
+		}
+		c.startServer(formerOwner.index, formerOwner.disk.SimulateRestart())
+		c.startServer(formerBackup.index, formerBackup.disk.SimulateRestart())
+		time.Sleep(10 * time.Second)
+		if _, proof := owner.origin.getState(); !proof.Ended || proof.NewestNumber != 5 {
+			t.Fatalf("proof = %+v, expected the end at number 5", proof)
+		}
+	})
+}
+
+func TestRetriedUploadIsRepairedFirst(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 140)
+		_, backup, server := c.stopHoldersUntilJump()
+		c.wrapEgress = func(inner Egress) Egress { return slowEgress{inner, make(chan struct{}, 1)} }
+		c.startServer(backup.index, backup.disk.SimulateRestart())
+		for startedAt := time.Now(); server.serveRequest(newUpload("a", 20, makeBody("a", 20))).Code != http.StatusOK; time.Sleep(time.Second) {
+			if time.Since(startedAt) > 12*time.Second {
+				t.Fatal("the retry of index 20 is unanswered after 12 s, expected its repair to precede that of 120 newer segments")
+			}
+		}
+	})
+}
+
+// slowEgress grants ten transfers a second.
+type slowEgress struct {
+	Egress
+	link chan struct{}
+}
+
+func (e slowEgress) AcquireGrant(ctx context.Context, _ egress.Class, _ int, _ time.Time) error {
+	e.link <- struct{}{}
+	defer func() { <-e.link }()
+	timing.SleepFor(ctx, 100*time.Millisecond)
+	return ctx.Err()
 }
 
 func TestRetryIsUnknownUntilExpiryAfterTheLossOfBothDisks(t *testing.T) {

@@ -193,6 +193,8 @@ type testCluster struct {
 	metadata *fakeMetadata
 	fabric   *peertest.Fabric
 	servers  []*testServer
+	// wrapEgress applies to the servers that start after it is set.
+	wrapEgress func(Egress) Egress
 }
 
 func startCluster(t *testing.T, regionCount, serversPerRegion int) *testCluster {
@@ -205,6 +207,7 @@ func startCluster(t *testing.T, regionCount, serversPerRegion int) *testCluster 
 		})
 	}
 	c := &testCluster{t: t, fabric: peertest.NewFabric(members...), servers: make([]*testServer, len(members))}
+	c.wrapEgress = func(inner Egress) Egress { return inner }
 	c.metadata = &fakeMetadata{members: members, records: make(map[string]metadata.StreamRecord)}
 	for index := range members {
 		c.startServer(index, memfs.New())
@@ -223,7 +226,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
 	server.Service, err = New(Options{
 		Self: self, Network: network, Metadata: c.metadata, Locator: c.metadata, Log: log, Origin: server.origin,
-		Egress:          egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()}),
+		Egress:          c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
 		MaxSegmentBytes: testMaxSegmentBytes, MaxBitrateBps: testBitrateBps, Logger: logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

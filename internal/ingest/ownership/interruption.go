@@ -10,9 +10,11 @@ import (
 
 // stalledUploads is the latest series of refused uploads of one interrupted broadcast.
 type stalledUploads struct {
-	broadcastID     string
-	highestIndex    uint64
-	firstAt, lastAt time.Time
+	broadcastID  string
+	highestIndex uint64
+	lastAt       time.Time
+	// retryTime is the duration of the series, without the gaps above maxRetryGap.
+	retryTime time.Duration
 }
 
 // isInterrupted reports whether the broadcast of request has ended, and its index may be saved on
@@ -31,11 +33,11 @@ func (s *stream) refuseInterrupted(request *Request) *api.Problem {
 		*stalled = stalledUploads{broadcastID: request.BroadcastID}
 	}
 	if request.Index >= stalled.highestIndex && s.record.BroadcastID == "" {
-		if now.Sub(stalled.lastAt) > maxRetryGap {
-			stalled.firstAt = now
+		if gap := now.Sub(stalled.lastAt); gap <= maxRetryGap {
+			stalled.retryTime += gap
 		}
 		stalled.highestIndex, stalled.lastAt = request.Index, now
-		if now.Sub(stalled.firstAt) >= interruptionGrace {
+		if stalled.retryTime >= interruptionGrace {
 			return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded,
 				"broadcast %q has ended, and it is still unknown after %v whether index %d was saved", request.BroadcastID, interruptionGrace, request.Index)
 		}

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -73,16 +72,8 @@ func (n *Node) listVotersToPoll() [][]cluster.NodeID {
 // too few regions for a majority to survive the loss of one.
 func listVoters(roster *cluster.Roster, self cluster.NodeID) [][]cluster.NodeID {
 	selectServers := func(region string, count int) []cluster.NodeID {
-		members := slices.Clone(roster.ListMembers(cluster.RoleServer, region))
+		members := cluster.RankMembers(string(self), roster.ListMembers(cluster.RoleServer, region))
 		members = slices.DeleteFunc(members, func(member cluster.Member) bool { return member.Draining && !member.Live })
-		getRank := func(member cluster.Member) uint64 {
-			rank := cluster.ComputeRendezvousScore(string(self), member.ID) >> 1
-			if !member.Live {
-				rank |= 1 << 63
-			}
-			return rank
-		}
-		slices.SortFunc(members, func(a, b cluster.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
 		var ids []cluster.NodeID
 		for _, member := range members[:min(count, len(members))] {
 			ids = append(ids, member.ID)

@@ -84,6 +84,32 @@ func (s *stream) advanceRepair() {
 	}
 }
 
+// prioritizeRepair makes the entry that probably is the upload of request the next fetch. It counts
+// back from the nearest higher index. If indexes were skipped, later calls approach from below.
+func (s *stream) prioritizeRepair(request *Request) {
+	var above *entry
+	var belowNumber uint64
+	for _, e := range s.window.byNumber {
+		switch {
+		case e.BroadcastID != request.BroadcastID:
+		case e.Index < request.Index:
+			belowNumber = max(belowNumber, e.Number)
+		case above == nil || e.Index < above.Index:
+			above = e
+		}
+	}
+	if above == nil {
+		return
+	}
+	between := slices.DeleteFunc(s.listMissing(), func(key entryKey) bool { return key.number < belowNumber || key.number > above.Number })
+	if count := min(above.Index-request.Index, uint64(len(between))); count > 0 {
+		key := between[len(between)-int(count)]
+		if index := slices.Index(s.repair.queue, key); index > 0 {
+			s.repair.queue = slices.Insert(slices.Delete(s.repair.queue, index, index+1), 0, key)
+		}
+	}
+}
+
 // isFetchOverdue allows a fetch more time while its source keeps delivering others. Asking again
 // would only lengthen the queue on a slow link.
 func (n *Node) isFetchOverdue(f fetch) bool {

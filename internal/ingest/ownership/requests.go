@@ -132,6 +132,9 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return nil
 	}
 	if problem := s.checkUpload(&request.Request); problem != nil {
+		if problem.Status == http.StatusServiceUnavailable {
+			s.prioritizeRepair(&request.Request)
+		}
 		return &Outcome{Problem: problem}
 	}
 	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() {

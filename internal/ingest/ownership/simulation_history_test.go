@@ -105,19 +105,18 @@ func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 		return
 	}
 	for _, exposed := range sim.exposures {
-		if exposed.number > proof.NewestNumber && exposed.at.Before(proof.ValidAt) && !sim.mayBeLost(exposed.number, proof) {
+		if exposed.number > proof.NewestNumber && exposed.at.Before(proof.ValidAt) && !sim.mayBeLost(exposed.number) {
 			sim.reportViolation("false proof: %s states that %d was the newest number %v after the exposure of %d",
 				s.member.ID, proof.NewestNumber, proof.ValidAt.Sub(exposed.at), exposed.number)
 		}
 	}
 }
 
-// mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know. The end
-// of a broadcast after a jump cannot name the last number.
-func (sim *simulation) mayBeLost(number uint64, proof segment.Proof) bool {
+// mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know.
+func (sim *simulation) mayBeLost(number uint64) bool {
 	_, found := sim.record.FindRange(number)
 	_, isUnresolved := metadata.StreamRecord{Ranges: sim.unresolvedRanges}.FindRange(number)
-	return (isUnresolved && (proof.Ended || !found)) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
+	return (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
 }
 
 func (sim *simulation) checkExpiry(witness string, number uint64) {
