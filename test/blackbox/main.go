@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,6 +28,9 @@ import (
 
 const defaultExampleCount = 4
 
+// gcPercent makes collections rare. Each one marks the whole history on all cores, which a local cluster shares.
+const gcPercent = 500
+
 func main() {
 	commands := map[string]func(context.Context, *flag.FlagSet) error{
 		"local": runLocal, "record": recordHistory, "validate": validateHistory, "contract": checkContract,
@@ -34,6 +38,7 @@ func main() {
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		log.Fatal("usage: blackbox local|record|validate|contract [flags]")
 	}
+	debug.SetGCPercent(gcPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := commands[os.Args[1]](ctx, flag.NewFlagSet(os.Args[1], flag.ExitOnError))
 	stop()
