@@ -45,7 +45,9 @@ type fixture struct {
 	routeTarget cluster.NodeID
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
-	isIsolated      atomic.Bool
+	// isWindowSilent makes ReadSegment block.
+	isWindowSilent atomic.Bool
+	isIsolated     atomic.Bool
 	// hasWaitingViewers is set by a refusal at the hop limit.
 	hasWaitingViewers atomic.Bool
 }
@@ -111,7 +113,11 @@ func (f *fixture) LocateStream(context.Context, string) (cluster.StreamLocation,
 	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 }
 
-func (f *fixture) ReadSegment(_ context.Context, stream string, number uint64) (*segment.Segment, error) {
+func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
+	if f.isWindowSilent.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.streams[stream].segments[number-1], nil

@@ -26,6 +26,8 @@ const (
 	// maxBlindResumeAge is the oldest segment that is sent to a viewer that lost its server before
 	// its link was measured. A 2 s segment of this age is in time even at half the bitrate.
 	maxBlindResumeAge = 1500 * time.Millisecond
+	// slowLinkBackfillTimeout bounds the fetches for a viewer that is seconds behind, and skips anyway.
+	slowLinkBackfillTimeout = 400 * time.Millisecond
 	// maxBackfillCount bounds the fetches for one request.
 	maxBackfillCount = 16
 )
@@ -132,6 +134,11 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 // listCandidates returns the segments above after, which snapshot must have at least one of. It
 // fetches those that the replica lacks, newest first, until one is too old to be sent.
 func (s *Session) listCandidates(ctx context.Context, snapshot *replica.Snapshot, after uint64) []*segment.Segment {
+	if s.link.isSlow {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, slowLinkBackfillTimeout)
+		defer cancel()
+	}
 	retained := snapshot.Segments
 	candidates := retained[sort.Search(len(retained), func(i int) bool { return retained[i].Number > after }):]
 	for fetchCount, index := 0, len(candidates)-1; index >= 0 && fetchCount < maxBackfillCount; {

@@ -2,18 +2,20 @@ package delivery
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // restartServer makes server lose its slots, as a new process would.
 func restartServer(server *testServer) {
-	for viewerID := range server.slots.slots {
-		server.slots.dropSlot(viewerID)
+	server.slots.mu.Lock()
+	defer server.slots.mu.Unlock()
+	for _, lost := range server.slots.slots {
+		server.slots.removeSlot(lost)
 	}
 }
 
@@ -42,13 +44,14 @@ func TestRestartedServerMeasuresALongTransfer(t *testing.T) {
 func TestExpiredSlotIsMeasuredWithoutTheWallClock(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.saveSegment(testStream, testBitrateBps/2)
-		f.joinViewers("a", 1)
-		server := f.servers["a"]
-		var link string
-		for viewerID := range server.slots.slots { // The clock has been stepped back since this token was issued.
-			claims := token.Claims{ViewerID: viewerID, Stream: testStream, Server: "a", ExpiresAt: time.Now().Add(7 * time.Minute)}
-			link = formatJoinURL("a") + "?after=2&token=" + server.options.Signer.SignToken(claims)
+		_, signed, _ := strings.Cut(f.joinViewers("a", 1)[0], "token=")
+		signer := f.servers["a"].options.Signer
+		claims, err := signer.VerifyToken(signed, time.Now())
+		if err != nil {
+			t.Fatal(err)
 		}
+		claims.ExpiresAt = claims.ExpiresAt.Add(7 * time.Minute) // The clock has been stepped back since.
+		link := formatJoinURL("a") + "?after=2&token=" + signer.SignToken(claims)
 		time.Sleep(13 * time.Second)
 		f.expectViewerCounts(0, 0, 0)
 		f.saveSegment(testStream, testBitrateBps/2)
@@ -153,4 +156,20 @@ func TestEarlyHeadersDoNotShortenASlowEstimate(t *testing.T) {
 			t.Errorf("estimate after a body of 3.3 s that followed its headers by %v = %v, expected %v", headerLead, link.transferTime, expected)
 		}
 	}
+}
+
+func TestSlowViewerDoesNotWaitForASilentHolder(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(4 * time.Second)
+		link = f.expectStatus(link, http.StatusNoContent).next
+		f.servers["b"].isCutOff.Store(true)
+		f.saveSegment(testStream, testBitrateBps)
+		f.servers["b"].isCutOff.Store(false)
+		f.saveSegment(testStream, testBitrateBps)
+		f.isWindowSilent.Store(true)
+		if elapsed := f.expectSegment(replaceServer(link, "b"), 3, "2-2").elapsed; elapsed != slowLinkBackfillTimeout {
+			t.Errorf("marker after %v, expected %v", elapsed, slowLinkBackfillTimeout)
+		}
+	})
 }
