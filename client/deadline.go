@@ -57,6 +57,9 @@ func (p *timeoutPolicy) planPoll(now time.Time, isNewConnection bool) (wait, tim
 		return api.MaxHoldTime, timeout
 	}
 	remainingTime, timeToCutoff := p.dueAt.Sub(now), p.getCutoff().Sub(now)
+	if timeToSpill := remainingTime - api.SpilledResumeTime; !isNewConnection && timeToSpill >= minPathTime {
+		timeToCutoff = timeToSpill // The viewer's region may be full without this server.
+	}
 	wait = max(remainingTime-api.ResumeReserve-roundTripTime, minWait)
 	if timeToCutoff >= minPathTime {
 		wait = min(wait, timeToCutoff-minPathTime)

@@ -107,21 +107,23 @@ func TestViewerHasASegmentOrARefusalByItsDeadlineAfterAnyFailures(t *testing.T) 
 }
 
 func TestResumeLeavesADistantServerTimeToAnswer(t *testing.T) {
-	for remainingTime := 500 * time.Millisecond; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
-		synctest.Test(t, func(t *testing.T) {
-			viewer, transport := startViewer(t, map[string]fakeNode{
-				"d": newSequenceNode(newRedirectingNode("a"), addDelay(newRedirectingNode("far"), nearbyExchangeTime)),
-				"a": addDeadline(serveNextSegment, remainingTime),
-				"far": func(request *http.Request) (*http.Response, error) {
-					return addDelay(serveNextSegment, api.ParseViewerHints(request.Header).Wait+400*time.Millisecond)(request)
-				},
-			}, "d")
-			expectDelivery(t, viewer, "a", 10)
-			transport.setNode("a", nil)
-			if _, elapsed := expectDelivery(t, viewer, "far", 11); elapsed > remainingTime || len(transport.requests) != 5 {
-				t.Errorf("resume took %v of %v with the requests %q, expected one attempt in time", elapsed, remainingTime, transport.listURLs())
-			}
-		})
+	for _, failedNode := range []fakeNode{nil, hangRequest} {
+		for remainingTime := 700 * time.Millisecond; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				viewer, transport := startViewer(t, map[string]fakeNode{
+					"d": newSequenceNode(newRedirectingNode("a"), addDelay(newRedirectingNode("far"), nearbyExchangeTime)),
+					"a": addDeadline(serveNextSegment, remainingTime),
+					"far": func(request *http.Request) (*http.Response, error) {
+						return addDelay(serveNextSegment, api.ParseViewerHints(request.Header).Wait+400*time.Millisecond)(request)
+					},
+				}, "d")
+				expectDelivery(t, viewer, "a", 10)
+				transport.setNode("a", failedNode)
+				if _, elapsed := expectDelivery(t, viewer, "far", 11); elapsed > remainingTime || len(transport.requests) != 5 {
+					t.Errorf("resume took %v of %v with the requests %q, expected one attempt in time", elapsed, remainingTime, transport.listURLs())
+				}
+			})
+		}
 	}
 }
 

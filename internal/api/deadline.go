@@ -14,6 +14,8 @@ const (
 	// ResumeReserve is how long before a deadline a viewer gives up its server. It covers a
 	// lookup, a handshake and the start of a replica.
 	ResumeReserve = 900 * time.Millisecond
+	// SpilledResumeTime is a lookup in the viewer's region, and a response from a warm replica in a distant one.
+	SpilledResumeTime = 500 * time.Millisecond
 	// MaxHoldTime is the longest that a running server takes to send response headers.
 	MaxHoldTime = 2500 * time.Millisecond
 	// MaxReadInterval is the longest time between two reads of a body that nothing holds back.

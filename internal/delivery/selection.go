@@ -18,8 +18,6 @@ const (
 	// skippingBudget replaces deliveryBudget on a link that must skip anyway. On a full server its
 	// transfers start at their deadline, and an error of a tenth in their long estimate must not matter.
 	skippingBudget = api.FreshnessBound - 600*time.Millisecond
-	// spilledResumeTime is a lookup in the viewer's region, and a response from a distant one.
-	spilledResumeTime = 500 * time.Millisecond
 	// savedAtError is how long after its computed deadline a segment's true one may still be open: a
 	// takeover can lie between SavedAt and the acknowledgement.
 	savedAtError = 4 * time.Second
@@ -94,7 +92,7 @@ func (s *selector) selectSegment() selection {
 	// Even after a body that misses its budget, a client that resumes must still reach a distant region.
 	latestAge := s.getBudget(newest)
 	if s.hints.FollowsDeadlines() {
-		latestAge = min(latestAge+api.ResumeReserve-spilledResumeTime, deliveryBudget)
+		latestAge = min(latestAge+api.ResumeReserve-api.SpilledResumeTime, deliveryBudget)
 	}
 	isInTime := s.now.Add(newestTime).Sub(newest.SavedAt) <= latestAge
 	expectsFresher := !s.isFreshest && nextSavedAt.Add(usualArrivalAge).Before(waitUntil)
