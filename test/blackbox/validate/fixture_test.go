@@ -128,6 +128,14 @@ func (f *fixture) addLateResume(scope history.Scope, usesGoClient bool) {
 	f.addFault(scope, "server-1", 4, 20)
 }
 
+// addPausedResponse adds a response at 10.1 s, which is too late, of a server that was paused until the given second.
+func (f *fixture) addPausedResponse(status int, pauseEnd float64) *history.Exchange {
+	f.addFault(history.ScopeServer, "server-1", 7, pauseEnd)
+	e := f.addResponse(status, "", 10.1)
+	e.StartedAt = convertSeconds(7.5)
+	return e
+}
+
 // addRefusedResume adds a viewer of the client package that is refused after its server fails, and receives
 // number 2 at the given second. The cluster serves ten more viewers at 38 s.
 func (f *fixture) addRefusedResume(deliveredAt float64) {

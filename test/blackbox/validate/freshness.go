@@ -25,7 +25,7 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 		}
 		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
 		check := "freshness/late"
-		if isResuming && !e.UsesGoClient {
+		if (isResuming || e.Node == server && v.isHeldByPause(e, instant)) && !e.UsesGoClient {
 			check = "target/stock-resume-late" // Promise 4 covers this resume only for the client package.
 		} else if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
 			check = "freshness/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
@@ -75,6 +75,14 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 			isResuming = false
 		}
 	}
+}
+
+// isHeldByPause reports whether the instant is that of a redirect, refusal or marker that a server sent
+// as soon as its pause ended. A 204 and the body of a 200 are that running server's own choice.
+func (v *validator) isHeldByPause(e *history.Exchange, instant time.Duration) bool {
+	isOutcome := e.HasStatus(http.StatusTemporaryRedirect, http.StatusServiceUnavailable) || e.Gap != "" && instant == e.HeadersAt
+	return isOutcome && v.isNodeDown(e.Node, max(e.StartedAt, instant-roundTripAllowance), instant) &&
+		!v.isNodeDown(e.Node, instant+roundTripAllowance, instant+roundTripAllowance)
 }
 
 // validateSelfRedirects checks that a server redirects a viewer to itself at most once after each lookup.

@@ -150,6 +150,11 @@ func listPlantedViolations() []plantedViolation {
 				f.addServerResponse(307, finishedAt)
 			}
 		}},
+		{"target/stock-resume-late", func(f *fixture) { f.addPausedResponse(307, 10.05) }},
+		{"freshness/late", func(f *fixture) { f.addPausedResponse(307, 10.05).UsesGoClient = true }},
+		{"freshness/late", func(f *fixture) { f.addPausedResponse(307, 9.95) }},
+		{"freshness/late", func(f *fixture) { f.addPausedResponse(204, 10.05) }},
+		{"freshness/late", func(f *fixture) { f.addPausedResponse(200, 10.05).Number = 2 }},
 		{"freshness/resume-refused", func(f *fixture) { f.addRefusedResume(10.1) }},
 		{"overload/displaced-outranked", func(f *fixture) { f.addOutrankedViewer(); f.addExchange(history.KindEntry, "joiner", 200, 0, 6.1) }},
 		{"overload/displaced-outranked", func(f *fixture) {
