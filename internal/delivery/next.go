@@ -85,7 +85,7 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 		if !chosen.waitUntil.IsZero() {
 			wakeAt = timing.GetEarlier(wakeAt, chosen.waitUntil)
 		}
-		if err := timing.WaitForChange(ctx, snapshot.Changed, time.Until(wakeAt)); err != nil {
+		if err := s.waitForChange(ctx, snapshot.Changed, time.Until(wakeAt)); err != nil {
 			return nil, egress.Transfer{}, err
 		}
 	}

@@ -12,25 +12,28 @@ const (
 	// adequateLinkLifetime is how long a link counts as adequate despite slow transfers, which this
 	// server's own load may have caused.
 	adequateLinkLifetime = 10 * time.Second
+	// maxLinkUtilization is the share of real time that the transfers of a stream above its declared
+	// bitrate may take on an adequate link. Each counts utilizationDecay times as much as the next.
+	maxLinkUtilization = 0.98
+	utilizationDecay   = 0.95
 	// maxBusyTime is how long a queue may stay non-empty on a link that carries its load: one burst
 	// of a full server, and one of first segments.
 	maxBusyTime = 3 * time.Second
-	// maxOverlappedTransferTime is the longest transfer during which the next segment may be saved.
-	// That keeps a slow link busy, and its viewer under 4 s behind.
-	maxOverlappedTransferTime = 1800 * time.Millisecond
-	// maxOverlappedBacklog is the longest egress queue during which the next segment may be saved. That
-	// keeps the link of a full server busy, and its viewers about 3 s behind at most.
-	maxOverlappedBacklog = time.Second
+	// maxOverlapTime is how long before a viewer has a segment the next may be saved. That keeps a slow
+	// link, and that of a full server, busy, and the viewer under 4 s behind.
+	maxOverlapTime = 1800 * time.Millisecond
 )
 
-// isLinkAdequate reports whether the link estimate carries the reserved bitrate. Above the declared
-// bitrate that is the stream's real rate, so a slower link falls behind however the saves are paced.
+// linkUtilization is a decaying sum of transfer times, and one of the media time that they carried.
+type linkUtilization struct{ transferSeconds, mediaSeconds float64 }
+
+// isLinkAdequate reports whether the link estimate carries the reserved bitrate. A stream above its
+// declared bitrate has no slack, so a link that it fills would keep its broadcaster behind for good.
 func (s *slot) isLinkAdequate(newest *segment.Segment) bool {
-	limit := s.computeReservedTime(newest)
-	if s.bitrateBps <= s.audience.getDeclaredBitrate() {
-		limit += adequateTolerance
+	if s.bitrateBps > s.audience.getDeclaredBitrate() {
+		return s.utilization.transferSeconds <= maxLinkUtilization*s.utilization.mediaSeconds
 	}
-	return s.link.predictTransferTime(len(newest.Body)) <= limit
+	return s.link.predictTransferTime(len(newest.Body)) <= s.computeReservedTime(newest)+adequateTolerance
 }
 
 func (s *slot) computeReservedTime(sent *segment.Segment) time.Duration {
@@ -39,8 +42,17 @@ func (s *slot) computeReservedTime(sent *segment.Segment) time.Duration {
 
 // recordProgress notes that a request has arrived, so the viewer has what it was sent.
 func (s *slot) recordProgress(now time.Time) {
+	hasReceived := s.receivedNumber != s.highestNumber
 	s.receivedNumber = s.highestNumber
-	if newest := getNewest(s.audience.replica.GetSnapshot()); newest != nil && s.receivedNumber != 0 && s.isLinkAdequate(newest) {
+	newest := getNewest(s.audience.replica.GetSnapshot())
+	if newest == nil || s.receivedNumber == 0 {
+		return
+	}
+	if hasReceived {
+		s.utilization.transferSeconds = utilizationDecay*s.utilization.transferSeconds + s.link.predictTransferTime(len(newest.Body)).Seconds()
+		s.utilization.mediaSeconds = utilizationDecay*s.utilization.mediaSeconds + newest.Duration.Seconds()
+	}
+	if s.isLinkAdequate(newest) {
 		s.adequateAt = now
 	}
 }
@@ -55,11 +67,14 @@ func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Seg
 	switch {
 	case s.highestNumber == 0 || s.receivedNumber >= number:
 		return false
-	case s.highestNumber >= number && isMeasuredAdequate && backlog <= maxOverlappedBacklog &&
-		backlog+s.link.predictTransferTime(len(newest.Body)) <= maxOverlappedTransferTime:
+	case s.highestNumber >= number && isMeasuredAdequate && backlog+s.link.predictTransferTime(len(newest.Body)) <= maxOverlapTime:
 		return false
 	}
-	isActive := s.sessionCount > 0 || now.Sub(s.idleSince) < s.computeReservedTime(newest)+adequateTolerance
+	idleLimit := adequateTolerance // A viewer that is receiving nothing asks again at once, or has left.
+	if s.sentNumber > s.receivedNumber {
+		idleLimit += s.computeReservedTime(newest)
+	}
+	isActive := s.sessionCount > 0 || now.Sub(s.idleSince) < idleLimit
 	return isActive && (isMeasuredAdequate || s.isLinkAdequate(newest))
 }
 

@@ -122,8 +122,8 @@ func TestFullServerConfirmsBeforeItsQueueIsEmpty(t *testing.T) {
 			f.saveSegment(testStream, testBitrateBps)
 		}
 		f.measureWait(4)
-		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < maxOverlappedBacklog-2*pollInterval || actual > maxOverlappedBacklog {
-			t.Errorf("egress backlog at the confirmation = %v, expected %v", actual, maxOverlappedBacklog)
+		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < time.Second || actual > maxOverlapTime {
+			t.Errorf("egress backlog at the confirmation = %v, expected 1s to %v", actual, maxOverlapTime)
 		}
 	})
 }
@@ -162,4 +162,14 @@ func TestLinkBelowTheRealRateOfAStreamAboveItsBitrateDelaysNoConfirmation(t *tes
 			}
 		})
 	}
+}
+
+func TestViewerThatDoesNotAskAgainAfterAnEmptyResponseDelaysNoConfirmation(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.expectStatus(f.joinViewers("a", 1)[0], http.StatusNoContent)
+		f.saveSegment(testStream, testBitrateBps)
+		if actual := f.measureWait(2); actual > adequateTolerance+pollInterval {
+			t.Errorf("confirmation took %v, expected at most %v", actual, adequateTolerance)
+		}
+	})
 }

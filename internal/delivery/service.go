@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,6 +75,8 @@ type Service struct {
 	messenger    *peer.Messenger
 	reservations chan reservation
 	metrics      *metrics
+	// runnableCount is the number of requests that a wakeupQueue has resumed and that have yet to run.
+	runnableCount atomic.Int32
 }
 
 // New returns a Service. It expires and moves slots while Run is active.

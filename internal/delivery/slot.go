@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -20,6 +21,7 @@ const (
 type audience struct {
 	stream  string
 	replica *replica.Replica
+	wakeups atomic.Pointer[wakeupQueue]
 
 	// Guarded by slotTable.mu.
 	admittedCount  uint64
@@ -52,7 +54,8 @@ type slot struct {
 	// receivedNumber is the value of highestNumber at the viewer's latest request.
 	receivedNumber uint64
 	// adequateAt is the latest request before which the link carried the reserved bitrate.
-	adequateAt time.Time
+	adequateAt  time.Time
+	utilization linkUtilization
 	// namesSegments is true for an HLS player.
 	namesSegments bool
 	// extraCreditAt is the time at which the credit for extra deliveries was 0.

@@ -3,6 +3,7 @@ package egress
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// maxBackgroundItems bounds the ClassWindow queue and the ClassRepair queue. Admission
 	// bounds the others.
 	maxBackgroundItems = 4096
+	// maxRunnableCount bounds the transfers that have a grant and wait for a processor. The others stay in
+	// the Queue, where they keep their priority and send their headers in time.
+	maxRunnableCount = 16
 	// maxSilence is how long a response that has begun waits for a grant. Clients give up after 2.9 s.
 	maxSilence = 2300 * time.Millisecond
 )
@@ -43,14 +47,22 @@ type Scheduler struct {
 	waiters   sync.Pool
 
 	mu         sync.Mutex // Guards the fields below.
-	queue      *Queue[chan error]
+	queue      *Queue[wakeup]
 	windowRate decayingRate
 	timer      *time.Timer
 	timerDue   time.Duration // 0 while the timer is not armed.
+	// runnableCount is the number of waiters that have an outcome and are only waiting to run.
+	runnableCount int
 }
 
-// waiter is one blocked transfer. Its Value has capacity 1 and receives the outcome.
-type waiter = Item[chan error]
+// waiter is one blocked transfer.
+type waiter = Item[wakeup]
+
+type wakeup struct {
+	outcome chan error // Has capacity 1.
+	// isParked is true while the waiter does nothing but wait. Scheduler.mu guards it.
+	isParked bool
+}
 
 // New returns a Scheduler with an idle link.
 func New(options Options) *Scheduler {
@@ -58,9 +70,9 @@ func New(options Options) *Scheduler {
 		fairShare:  options.FairShare,
 		chunkSize:  computeChunkSize(options.CapacityBps),
 		origin:     time.Now(),
-		queue:      NewQueue[chan error](options.CapacityBps),
+		queue:      NewQueue[wakeup](options.CapacityBps),
 		windowRate: decayingRate{maxBps: maxWindowShare * float64(options.CapacityBps)},
-		waiters:    sync.Pool{New: func() any { return &waiter{Value: make(chan error, 1)} }},
+		waiters:    sync.Pool{New: func() any { return &waiter{Value: wakeup{outcome: make(chan error, 1)}} }},
 	}
 	scheduler.metrics = newMetrics(options.Metrics, scheduler.countWaiters)
 	return scheduler
@@ -96,6 +108,13 @@ func (s *Scheduler) GetBusyTime() time.Duration {
 	return s.queue.GetBusyTime(time.Since(s.origin))
 }
 
+// HasCPUQueue reports whether transfers wait for a processor rather than for the link.
+func (s *Scheduler) HasCPUQueue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.runnableCount >= maxRunnableCount
+}
+
 // AcquireGrant blocks until a transfer of bytes may start. At deadline a ClassFirst or ClassLive
 // transfer starts whatever the load, and another fails with ErrLinkBusy.
 func (s *Scheduler) AcquireGrant(ctx context.Context, class Class, bytes int, deadline time.Time) error {
@@ -127,7 +146,11 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	}
 	for {
 		select {
-		case err := <-item.Value:
+		case err := <-item.Value.outcome:
+			if isWaiting {
+				runtime.Gosched() // A chain of wakeups would otherwise keep the processor until it ends.
+				s.setParked(item, false)
+			}
 			if err == nil {
 				classMetrics.bytes.Add(float64(bytes))
 				classMetrics.waitSeconds.Observe((time.Since(s.origin) - enqueuedAt).Seconds())
@@ -138,17 +161,20 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 				s.expediteWaiter(item)
 				continue
 			}
+			s.setParked(item, false) // A write can block.
 			flush()
+			s.setParked(item, true)
 			flush = nil
 			flushTimer.Reset(maxSilence)
 		case <-ctx.Done():
+			s.setParked(item, false)
 			s.cancelWaiter(item)
 			return ctx.Err()
 		}
 	}
 }
 
-// enqueueWaiter returns the current queue time, and false if item.Value already has the outcome.
+// enqueueWaiter returns the current queue time, and false if item already has the outcome.
 func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -159,14 +185,27 @@ func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bo
 	if item.Class >= ClassWindow && s.queue.CountItems(item.Class) >= maxBackgroundItems {
 		s.metrics.classes[item.Class].overdueCount.Inc()
 		item.Count = 0
-		item.Value <- ErrLinkBusy
+		item.Value.outcome <- ErrLinkBusy
 		return now, false
 	}
 	// A deadline in the past still gets one attempt, so an idle link never refuses a transfer.
 	item.Deadline = max(item.Deadline, now+1)
 	s.queue.Push(now, item)
 	s.dispatchGrants(now)
-	return now, item.Count > 0
+	item.Value.isParked = item.Count > 0
+	return now, item.Value.isParked
+}
+
+// setParked records whether the goroutine of item is waiting, and passes a freed processor on.
+func (s *Scheduler) setParked(item *waiter, isParked bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if item.Value.isParked && item.Count == 0 {
+		if s.runnableCount--; s.runnableCount == maxRunnableCount-1 {
+			s.dispatchGrants(time.Since(s.origin))
+		}
+	}
+	item.Value.isParked = isParked && item.Count > 0
 }
 
 // expediteWaiter moves the deadline of item to the present.
@@ -188,13 +227,23 @@ func (s *Scheduler) cancelWaiter(item *waiter) {
 	if item.Count > 0 {
 		s.queue.RemoveItem(item)
 	} else {
-		_ = <-item.Value //nolint:staticcheck // The outcome is discarded so that item can be reused.
+		_ = <-item.Value.outcome //nolint:staticcheck // The outcome is discarded so that item can be reused.
 	}
 }
 
 // dispatchGrants wakes the transfers that start at now and arms the timer. The caller holds s.mu.
 func (s *Scheduler) dispatchGrants(now time.Duration) {
-	for grant, found := s.queue.Pop(now); found; grant, found = s.queue.Pop(now) {
+	for {
+		if s.runnableCount >= maxRunnableCount {
+			return // setParked continues.
+		}
+		grant, found := s.queue.Pop(now)
+		if !found {
+			break
+		}
+		if grant.Item.Value.isParked {
+			s.runnableCount++
+		}
 		if grant.Overdue {
 			s.metrics.classes[grant.Item.Class].overdueCount.Inc()
 		}
@@ -202,7 +251,7 @@ func (s *Scheduler) dispatchGrants(now time.Duration) {
 		if grant.IsExpired() {
 			outcome = ErrLinkBusy
 		}
-		grant.Item.Value <- outcome
+		grant.Item.Value.outcome <- outcome
 	}
 	next, isPending := s.queue.GetNextPopTime(now)
 	next = max(next, now+minDispatchInterval)

@@ -103,3 +103,26 @@ func TestWindowBodyIsCompletedBeforeLaterOnesBegin(t *testing.T) {
 		}
 	})
 }
+
+func TestGrantsWaitForTheirGoroutinesToRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(Options{CapacityBps: slowLinkBps})
+		scheduler.ChargeBytes(100_000)
+		var waiters []*waiter // They have no goroutine, like those of a process without CPU time.
+		for range 2 * maxRunnableCount {
+			item := &waiter{Class: ClassLive, Bytes: 1, Count: 1, Deadline: time.Hour, Value: wakeup{outcome: make(chan error, 1)}}
+			scheduler.enqueueWaiter(item)
+			waiters = append(waiters, item)
+		}
+		time.Sleep(time.Second)
+		for index, item := range waiters[:maxRunnableCount+1] {
+			if actual, expected := scheduler.countWaiters(ClassLive), maxRunnableCount-index; actual != expected || !scheduler.HasCPUQueue() {
+				t.Fatalf("after %d transfers ran, %d wait for a grant, expected %d and a CPU queue", index, actual, expected)
+			}
+			scheduler.setParked(item, false)
+		}
+		if scheduler.HasCPUQueue() {
+			t.Error("HasCPUQueue() = true after every transfer has a grant, expected false")
+		}
+	})
+}

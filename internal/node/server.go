@@ -89,7 +89,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err != nil {
 		return nil, err
 	}
-	cpuMonitor := saturation.NewMonitor(s.Logger)
+	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },

@@ -23,19 +23,25 @@ const (
 	maxProbeWeight = 300 * time.Millisecond
 	// averagingTime is the time constant of the moving average, and the usual period of segments.
 	averagingTime = 2 * time.Second
-	enterShare    = 0.25
-	exitShare     = 0.12
+	// queuedShare is what a probe counts while work waits in an ordered queue, which tolerates longer bursts.
+	queuedShare = 0.5
+	enterShare  = 0.25
+	exitShare   = 0.12
 )
 
 // Monitor probes the scheduler while Run is active.
 type Monitor struct {
 	logger       *slog.Logger
+	hasQueue     func() bool
 	delayedShare float64 // Owned by Run.
 	isSaturated  atomic.Bool
 }
 
-// NewMonitor returns a Monitor that logs each change of its state.
-func NewMonitor(logger *slog.Logger) *Monitor { return &Monitor{logger: logger} }
+// NewMonitor returns a Monitor that logs each change of its state. hasQueue reports whether work is
+// waiting for a processor in a queue of the program's own.
+func NewMonitor(logger *slog.Logger, hasQueue func() bool) *Monitor {
+	return &Monitor{logger: logger, hasQueue: hasQueue}
+}
 
 // IsSaturated reports whether goroutines have had to wait for a core for a quarter of the last seconds.
 func (m *Monitor) IsSaturated() bool { return m.isSaturated.Load() }
@@ -64,6 +70,9 @@ func (m *Monitor) recordProbe(delay time.Duration) {
 	if delay >= minCountedDelay {
 		// The queue existed for about as long before the probe woke as after.
 		share = min(2*delay.Seconds()/duration.Seconds(), 1)
+	}
+	if m.hasQueue() {
+		share = max(share, queuedShare)
 	}
 	weight := 1 - timing.ComputeDecay(min(duration, maxProbeWeight), averagingTime)
 	m.delayedShare += weight * (share - m.delayedShare)

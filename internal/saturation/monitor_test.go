@@ -13,7 +13,7 @@ import (
 )
 
 func TestOnlySustainedDelayIsSaturation(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler))
+	monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return false })
 	// runPeriods records periods of 2 s that start with one burst each.
 	runPeriods := func(periodCount int, burst time.Duration) {
 		for range periodCount {
@@ -44,7 +44,7 @@ func TestOnlySustainedDelayIsSaturation(t *testing.T) {
 }
 
 func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler))
+	monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return false })
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -62,4 +62,17 @@ func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLongBurstsInAnOrderedQueueAreSaturation(t *testing.T) {
+	for burst, expected := range map[time.Duration]bool{600 * time.Millisecond: false, time.Second: true} {
+		var elapsed time.Duration
+		monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return elapsed%(2*time.Second) < burst })
+		for ; elapsed < 21*time.Second; elapsed += probeInterval {
+			monitor.recordProbe(0)
+		}
+		if actual := monitor.IsSaturated(); actual != expected {
+			t.Errorf("IsSaturated with a burst of %v every 2s = %t, expected %t", burst, actual, expected)
+		}
+	}
 }
