@@ -59,3 +59,31 @@ Delivery first accepted the end of a broadcast at any proof age, on the guess th
 check cut off a region 1.4 s after an end and started a new broadcast elsewhere: for the whole partition the region's
 servers sent outdated playlists, then `EXT-X-ENDLIST` and 404. The origins already prove an ended stream while its window
 lasts, so the exception is gone. For a retired stream the directory's answer, which etcd confirms, takes their place.
+
+A recent proof was still not enough: a viewer got 410 up to 40 ms after the next broadcast's first acknowledgement in another region. The proof of an end
+must now be younger than the request. It then shows that no later segment was saved at some instant of the request, whatever the delays.
+That costs up to one proof interval, and nothing for a viewer that was already waiting. A check against etcd was rejected, because ends must
+also work while etcd is down. For the same reason a request that joins a running directory lookup repeats it before it answers 404.
+
+## Replicas for the viewers of a silent server
+
+After a pause, the slowest viewers reached a server whose copy from another region had not begun, and waited 1 to 2 s for slow start. The
+directory knows of the silence at 0.7 s and the viewers at up to 2.9 s, so the planner now starts those replicas in between. A source also
+repeats one segment on a connection that has carried none. The two were measured together.
+
+`pause-10s.yaml` at scale 0.0075 with a tenth of the capacity and viewers and two thirds of the streams, seed 2, one run each:
+
+| Paused | Resumes over 4 s, before | After | p99 before | After |
+|---|---|---|---|---|
+| Owner, one of a region's two servers | 38 of 237 | 35 of 231 | 4.7 s | 5.1 s |
+| Backup | 0 of 271 | 0 of 285 | 3.5 s | 3.6 s |
+| Replica source | 3 of 279 | 4 of 280 | 4.1 s | 4.3 s |
+| Fullest server, one of two | 36 of 372 | 9 of 370 | 5.0 s | 5.2 s |
+
+**Wrong guess:** that this would lower the p99 there. With the segment at hand, the slowest viewers waited for something else:
+
+- A viewer that its region has no room for needs 2.9 s to time out and 1.3 s of slow start to a region 140 ms away.
+- A server that has just taken a neighbor's viewers is full, and needs 2 s to send each of them one segment.
+
+The unchanged `pause-10s.yaml` at scale 0.0075 then had a p99 of 3.3, 4.1, 3.3 and 4.3 s for its four servers, and no refusal (one run, longest 4.5 s). The viewers
+over 4 s waited for the first save of a new owner, whose publisher had to open a connection to another region.

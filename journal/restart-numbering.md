@@ -60,3 +60,7 @@ wrong only if both holders failed between that upload's save and its acknowledge
 The 15 s were later cut to 10 s. The independent check found a stream offline for 30.1 s: 1.9 s until its next upload, 1.5 s to suspect both
 holders, 10 s for the jump, 15 s, and 1.3 s to the next retry. With 6 s segments the worst phase gave 34 s, and now 29 s. A 409 at once for an
 index that first appears after the jump was rejected, because a publisher with concurrent uploads can have two that are saved and unacknowledged.
+
+The same check found three more faults after a jump. A stall of the publisher restarted its retries' clock, and now only stops it. The retry of an
+old upload got 503 until repair, newest first, had reached it; it now moves its segment to the front. And a broadcast that timed out with an unresolved
+range was proved to have ended at its last known number, so a viewer could get 410 without the saved segments above it. It now gets no proof.
