@@ -350,6 +350,21 @@ func TestRetryOfAnEndedBroadcastWaitsForRepair(t *testing.T) {
 	})
 }
 
+func TestIsolatedRegionRefusesFetchQuickly(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 1)
+		c.servers[0].publishSegments(t, 0, 1)
+		_, _, server := c.stopHoldersAtOnce()
+		c.metadata.setDownSince(time.Now())
+		c.metadata.isIsolated.Store(true)
+		startedAt := time.Now()
+		expectProblem(t, server.fetchSegment(1), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		if elapsed := time.Since(startedAt); elapsed > 600*time.Millisecond {
+			t.Errorf("the refusal took %v, expected at most 0.6 s", elapsed)
+		}
+	})
+}
+
 func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)

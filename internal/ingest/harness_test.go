@@ -52,6 +52,8 @@ func runInBubble(t *testing.T, test func(*testing.T)) {
 
 // fakeMetadata is the metadata store and the directory of all servers of a test.
 type fakeMetadata struct {
+	isIsolated atomic.Bool
+
 	mu        sync.Mutex
 	members   []cluster.Member
 	roster    *cluster.Roster
@@ -131,6 +133,8 @@ func (m *fakeMetadata) getRecord(stream string) metadata.StreamRecord {
 	defer m.mu.Unlock()
 	return m.records[stream]
 }
+
+func (m *fakeMetadata) IsIsolated() bool { return m.isIsolated.Load() }
 
 func (m *fakeMetadata) LocateStream(_ context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
 	record := m.getRecord(stream)

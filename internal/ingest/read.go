@@ -48,12 +48,16 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 
-	answers := make(chan readAnswer)
+	answers, startedAt := make(chan readAnswer), time.Now()
 	inFlight, asked := make(map[string]bool), make(map[string]bool)
 	aboveTailEpochs := make(map[string]uint64)
 	route, round := s.findRoute(ctx, request.Stream), 0
 	for {
 		servers := append(s.listReadSources(route), "")
+		mayAnswer := func(id string) bool { return (inFlight[id] || !asked[id]) && s.isInOwnRegion(id) }
+		if time.Since(startedAt) >= readHedgeDelay && s.options.Locator.IsIsolated() && !slices.ContainsFunc(servers, mayAnswer) {
+			return nil, fmt.Errorf("region %q is cut off, and none of its servers has segment %d of stream %q", s.options.Self.Region, request.Number, request.Stream)
+		}
 		if index := slices.IndexFunc(servers, func(id string) bool { return !asked[id] && !inFlight[id] }); index >= 0 {
 			server, isRetry := servers[index], round > 0
 			asked[server], inFlight[server] = true, true
@@ -97,6 +101,11 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 			}
 		}
 	}
+}
+
+func (s *Service) isInOwnRegion(id string) bool {
+	member, found := s.options.Metadata.GetRoster().GetMember(cluster.NodeID(id))
+	return found && member.Region == s.options.Self.Region
 }
 
 func (s *Service) askForSegment(ctx context.Context, server string, request *ingestpb.ReadRequest, isRetry bool) readAnswer {

@@ -37,6 +37,8 @@ type Metadata interface {
 // Locator finds the holders of a stream without the metadata store.
 type Locator interface {
 	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
+	// IsIsolated reports whether the server's region is cut off from all others.
+	IsIsolated() bool
 }
 
 // Origin is the root of each stream's tree of replicas.
