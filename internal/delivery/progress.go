@@ -19,6 +19,9 @@ const (
 	// maxBusyTime is how long a queue may stay non-empty on a link that carries its load: one burst
 	// of a full server, and one of first segments.
 	maxBusyTime = 3 * time.Second
+	// maxCatchUpBusyTime is how long backlogs may keep the queue non-empty. At the full rate of the link,
+	// whatever queues in the network accumulates on the few connections that carry copies.
+	maxCatchUpBusyTime = time.Second
 	// maxOverlapTime is how long before a viewer has a segment the next may be saved. That keeps a slow
 	// link, and that of a full server, busy, and the viewer under 4 s behind.
 	maxOverlapTime = 1800 * time.Millisecond
@@ -82,7 +85,8 @@ func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Seg
 // number, or when ctx ends. The owner may then save the next segment ahead of the bitrate. That needs
 // spare CPU time too: after an outage all streams have a backlog, and all viewers are reconnecting.
 func (s *Service) WaitForViewers(ctx context.Context, stream string, number uint64) {
-	for (s.options.IsSaturated() || s.slots.hasWaitingViewer(time.Now(), stream, number, s.options.Scheduler.GetBacklog())) && timing.SleepFor(ctx, pollInterval) {
+	lacksSpareTime := func() bool { return s.options.IsSaturated() || s.options.Scheduler.GetBusyTime() > maxCatchUpBusyTime }
+	for (lacksSpareTime() || s.slots.hasWaitingViewer(time.Now(), stream, number, s.options.Scheduler.GetBacklog())) && timing.SleepFor(ctx, pollInterval) {
 	}
 }
 

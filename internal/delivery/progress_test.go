@@ -173,3 +173,20 @@ func TestViewerThatDoesNotAskAgainAfterAnEmptyResponseDelaysNoConfirmation(t *te
 		}
 	})
 }
+
+func TestBusyLinkConfirmsNoOtherStream(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		var viewers sync.WaitGroup
+		defer viewers.Wait()
+		for _, link := range f.joinViewers("a", 88) {
+			viewers.Go(func() { f.sendRequest(http.MethodGet, link) })
+		}
+		time.Sleep(segmentDuration)
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(maxCatchUpBusyTime + pollInterval)
+		f.servers["a"].WaitForViewers(t.Context(), "other", 1)
+		if actual := f.servers["a"].options.Scheduler.GetBusyTime(); actual != 0 {
+			t.Errorf("live deliveries had waited for %v at the confirmation, expected an empty queue", actual)
+		}
+	})
+}
