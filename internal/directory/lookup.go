@@ -66,7 +66,11 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := waitForClose(request.Context(), s.warm); err != nil {
+	ready := s.warm
+	if route.Region != s.options.Self.Region {
+		ready = s.informed
+	}
+	if err := waitForClose(request.Context(), ready); err != nil {
 		return "", err
 	}
 	acceptsEnded := route.Kind == placement.ViewerDisplaced || query.Has(api.QueryAfter) ||

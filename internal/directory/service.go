@@ -34,6 +34,9 @@ const (
 	// warmUpTimeout bounds how long a new node delays requests for lack of reports and summaries.
 	warmUpTimeout      = time.Second
 	warmUpPollInterval = 10 * time.Millisecond
+	// summaryWaitTimeout extends that for viewers of other regions. After a restart of the whole
+	// cluster, a region far from etcd's leader is up to 2 s behind, and they would all spill.
+	summaryWaitTimeout = 1200 * time.Millisecond
 )
 
 // Metadata is the part of metadata.Client that a Service uses.
@@ -72,6 +75,7 @@ type Service struct {
 	random    *rand.Rand    // Safe for concurrent use.
 	reported  chan struct{} // Closed when the node knows its own region.
 	warm      chan struct{} // Closed when it knows the other regions too.
+	informed  chan struct{} // Closed when it no longer waits for a first summary.
 	locations sync.Map      // Stream name to *cluster.StreamLocation.
 	retries   retryLog
 	// ownMarks were set by this node. knownMarks also has those of other nodes.
@@ -99,6 +103,7 @@ func New(options Options) *Service {
 		random:       rand.New(runtimeSource{}),
 		reported:     make(chan struct{}),
 		warm:         make(chan struct{}),
+		informed:     make(chan struct{}),
 		sessions:     make(map[cluster.NodeID]*session),
 		summaryTimes: make(map[string]time.Time),
 
@@ -149,6 +154,11 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	s.warmUp(groupContext)
+	group.Go(func() error {
+		defer close(s.informed)
+		s.waitUntil(groupContext, time.Now().Add(summaryWaitTimeout), s.hasAllSummaries)
+		return nil
+	})
 	for timing.SleepFor(groupContext, placement.PlanInterval) {
 		s.planReplicas()
 	}
@@ -159,28 +169,34 @@ func (s *Service) Run(ctx context.Context) error {
 // warmUp waits for every live server of the region, and then for a summary of every other region
 // and the marks of every other directory node.
 func (s *Service) warmUp(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, warmUpTimeout)
-	defer cancel()
-	waitUntil := func(checkCondition func(*cluster.Roster) bool) {
-		for ok := true; ok; ok = timing.SleepFor(ctx, warmUpPollInterval) {
-			s.mutex.Lock()
-			satisfied := checkCondition(s.options.Metadata.GetRoster())
-			s.mutex.Unlock()
-			if satisfied {
-				return
-			}
-		}
-	}
-	waitUntil(func(roster *cluster.Roster) bool {
+	deadline := time.Now().Add(warmUpTimeout)
+	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool {
 		isMissing := func(member cluster.Member) bool { return member.Live && s.sessions[member.ID] == nil }
 		return len(s.sessions) > 0 && !slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, s.options.Self.Region), isMissing)
 	})
 	s.planReplicas()
 	close(s.reported)
-	waitUntil(func(roster *cluster.Roster) bool {
-		return len(s.summaryTimes) >= len(s.listSummaryRegions(roster)) && s.hasAllMarks(roster)
-	})
+	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool { return s.hasAllSummaries(roster) && s.hasAllMarks(roster) })
 	close(s.warm)
+}
+
+// hasAllSummaries requires s.mutex.
+func (s *Service) hasAllSummaries(roster *cluster.Roster) bool {
+	return len(s.summaryTimes) >= len(s.listSummaryRegions(roster))
+}
+
+// waitUntil polls checkCondition with s.mutex held, until it is true, deadline passes or ctx ends.
+func (s *Service) waitUntil(ctx context.Context, deadline time.Time, checkCondition func(*cluster.Roster) bool) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for ok := true; ok; ok = timing.SleepFor(ctx, warmUpPollInterval) {
+		s.mutex.Lock()
+		satisfied := checkCondition(s.options.Metadata.GetRoster())
+		s.mutex.Unlock()
+		if satisfied {
+			return
+		}
+	}
 }
 
 // waitForClose returns nil once channel is closed.

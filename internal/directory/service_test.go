@@ -109,6 +109,15 @@ func TestViewerReachesItsOwnRegion(t *testing.T) {
 	})
 }
 
+func TestViewerWaitsForItsRegionToStart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, id := range []cluster.NodeID{"west-server-0", "west-server-1"} {
+			time.AfterFunc(1600*time.Millisecond, f.servers[id].pauseServer(t))
+		}
+		checkMatch(t, f.lookUp(chessURL+"?region=west", http.StatusTemporaryRedirect), `http://west-directory-\d/.*`)
+	})
+}
+
 func TestFullRegionSpillsAndFullClusterRefuses(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		setFreeBps := func(region string, freeBps int64) {

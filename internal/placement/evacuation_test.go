@@ -86,6 +86,9 @@ func TestRegionWithCurrentReplicasIsNotIsolated(t *testing.T) {
 func TestRestartedRegionKeepsItsViewersWhileStreamsRecover(t *testing.T) {
 	f := newFixture(t, 2, DefaultSettings())
 	f.addSummary("near", 3000)
+	// An origin is current before the first viewers arrive.
+	f.servers[0].replica, f.servers[0].heldUntil = &ReplicaReport{Stream: testStream}, f.now.Add(PlanInterval)
+	f.advanceTime(2 * PlanInterval)
 	f.servers[0].stale, f.servers[1].stale = true, true
 	f.joinViewers(1, 10)
 	f.advanceTime(3 * time.Second)

@@ -24,8 +24,8 @@ const (
 	degradedShare     = 0.75
 	degradedTickLimit = 3
 	// For restartGrace, a new node that hears other regions blames stale replicas on a restart of the
-	// whole cluster, unless it has seen all of them current. No region is better then, and an
-	// evacuation would only unbalance them.
+	// whole cluster, unless it has seen all of them current with viewers. No region is better then, and
+	// an evacuation would only unbalance them.
 	restartGrace = 10 * time.Second
 	// minDegradedReplicas keeps a few starting replicas from marking their server as degraded.
 	minDegradedReplicas = 8
@@ -71,7 +71,7 @@ func isMostlyStale(staleCount, replicaCount int) bool {
 
 func (r *planningRound) measureRegion() {
 	var serverCount, capacityBps, freeBps int64
-	var replicaCount, staleCount int
+	var replicaCount, staleCount, viewerCount int
 	for _, server := range r.topology.servers {
 		if server.isAvailable(r.now) {
 			serverCount++
@@ -79,6 +79,7 @@ func (r *planningRound) measureRegion() {
 			freeBps += max(server.newViewerFreeBps.Load(), 0)
 			replicaCount += len(server.replicas)
 			staleCount += server.staleCount
+			viewerCount += server.load.ViewerCount
 			server.degraded.Store(server.staleCount >= minDegradedReplicas && isMostlyStale(server.staleCount, len(server.replicas)))
 		}
 	}
@@ -87,7 +88,7 @@ func (r *planningRound) measureRegion() {
 	p.addPrefetchCredits(1)
 	r.meanCapacityBps = capacityBps / max(serverCount, 1)
 	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
-	p.hasRecovered = p.hasRecovered || (replicaCount > 0 && staleCount == 0)
+	p.hasRecovered = p.hasRecovered || (viewerCount > 0 && staleCount == 0)
 	isRestarting := !p.hasRecovered && r.now < restartGrace && r.now < instant(p.offersExpireAt.Load())
 	if p.degradedTickCount++; isRestarting || !isMostlyStale(staleCount, replicaCount) {
 		p.degradedTickCount = 0

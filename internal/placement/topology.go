@@ -36,7 +36,7 @@ type regionPolicy struct {
 	servers           map[cluster.NodeID]*serverState
 	regions           map[string]*regionState
 	degradedTickCount int
-	// hasRecovered is true once every replica of the region has been current.
+	// hasRecovered is true once every replica of the region has been current while it had viewers.
 	hasRecovered bool
 }
 
