@@ -107,8 +107,8 @@ func TestViewerHasASegmentOrARefusalByItsDeadlineAfterAnyFailures(t *testing.T) 
 }
 
 func TestResumeLeavesADistantServerTimeToAnswer(t *testing.T) {
-	for _, failedNode := range []fakeNode{nil, hangRequest} {
-		for remainingTime := 700 * time.Millisecond; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
+	for minTime, failedNode := range map[time.Duration]fakeNode{500 * time.Millisecond: nil, 700 * time.Millisecond: hangRequest} {
+		for remainingTime := minTime; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
 			synctest.Test(t, func(t *testing.T) {
 				viewer, transport := startViewer(t, map[string]fakeNode{
 					"d": newSequenceNode(newRedirectingNode("a"), addDelay(newRedirectingNode("far"), nearbyExchangeTime)),

@@ -105,14 +105,79 @@ sending, must be allowed to finish.
 
 ## Random faults after these changes
 
-Ten seeds at scale 0.01 gave 2 late segments; seed 5 had none. Before, ten seeds at scale 0.02 gave 162 violations. Neither case is fixed:
+Ten seeds at scale 0.01 gave 2 late segments; seed 5 had none. Before, ten seeds at scale 0.02 gave 162 violations. The next section closes both:
 
-| Seed | Trace | Untried remedy |
+| Seed | Trace | Remedy proposed then |
 |---|---|---|
 | 3 | A viewer with a recent stall waited 4.2 s for a paused server, until 0.9 s before its deadline. The next server needed 1.4 s. Late by 0.1 s | Reserve more for a second resume; it may weaken the recovery from congestion |
 | 7 | A slow viewer left a server 0.5 s into its pause. The directory sent it back there, and it waited 3.2 s more. Late by 1.7 s | No return to the token's server after a timeout, when the deadline allows only one attempt |
 
+## One invariant instead of one rule for each trace
+
+Those two cases, and a third from the independent check (a link of 1.2 times the bitrate, 6.6 s), had one cause: after the first
+resume nothing bounded a wait. Four paths had no timeout before the deadline: a body without `abort`, a request to a new server
+with under 1.8 s left, a resume after a third timeout, and a poll after `next` had passed.
+
+The rule now is that **every wait ends by a cutoff that leaves one more resume, or is that last resume**. The last resume has a
+`Bitlark-Wait` that ends before the deadline. Its server has a marker, or a body that fits the reported link, or nothing newer (204), or
+it refuses. So any sequence of failures ends in time, if the last server is running and within reach. A test draws 2,000 sequences of
+hangs, slow and stalled bodies, redirects and errors.
+
+Ten seeds of random faults take 70 minutes and found two cases. A load with a fault every 5 s and 30% slow viewers found two in three runs of
+150 s. `workloads/faults/dense.yaml` is one of its fault schedules. The runs before the last changes had servers a quarter larger.
+All figures below are measured at scale 0.01 (12 servers, about 1,500 viewers, 3 cores), one run each.
+
+### Rejected: a refusal that the client asks for
+
+The first version ended in a lookup with a header `Bitlark-Overdue`, which any directory node refused at once. That needs no server,
+and the lab reported no violation in three dense runs. It was removed (commits dca9413 and 1aac886), for two reasons:
+
+- It only stopped the clock. The promise asks for a resume where there is capacity, and this refusal said nothing about capacity.
+- It hurt. The client's deadline is a lower bound, so all 54 such refusals of two runs came with 0.2 to 4.2 s truly left. A lookup and a response in
+  the same region take 85 ms. Instead those viewers waited 1 s, and 18 on fast links were then over 6 s behind.
+
+### What each further change is for
+
+| Trace | Change |
+|---|---|
+| Both late segments of the old client in the dense runs: pauses of different servers had added up to three timeouts, so it took them for congestion and dropped its deadline | A timeout that a prompt resume at another server follows is forgotten. A body that was still arriving is no timeout. The timeouts of a resume count only once it has ended |
+| 1.2 times the bitrate, no newer segment: `abort` at age 5.1 s is too late to repeat a body of 1.65 s, and 2.9 s of silence is too | `reload`: from the last useful instant, 0.75 s of silence ends the body. A body that the server may still hold back is exempt, so a full server loses no viewer. Shown by a unit test |
+| The same, for a viewer that is already behind | The next server refuses instead of starting a body that cannot fit by the client's own measurement |
+| That refusal hit a fast viewer with 1.3 s truly left, because a takeover had made `SavedAt` early | It applies only while the computed deadline is open |
+| Seed 7: a return to the paused server. By the code, the directory takes any later resume of a viewer for a repeated lookup | No early return for `hops=3` |
+| Seed 3: a second timeout waited until 0.9 s before the deadline | Until 1.8 s before it |
+| **Caused by the cutoff**, 35 ms late: a full region spilled the viewer 165 ms away. The hold of 360 ms and two round trips passed the cutoff, and the second attempt was too late | A new connection gets 450 ms beyond its hold, not 300. The price is a hold of 210 ms instead of 500 for a resume that starts with 0.9 s |
+| 5.93 s: a slow viewer that waited for a fresher segment left its paused server with 0.2 s, and was spilled | A poll ends 0.5 s before the deadline where it can. A slow viewer's body is planned to end by 5.25 s, not 5.5 s |
+| 30 ms late: a first segment from a stale replica outlasted `next`, so the following poll had no limit and was held for 1.9 s | A deadline that has passed on arrival counts as 200 ms away |
+| By reading: a pause during a first segment on an unmeasured link | `first` applies there too, unless the body's own rate shows a slow link |
+| `body` was 0.06 ms too late | It was negative, and rounded toward zero. Times are now rounded down |
+
+**Wrong guess:** that the cutoff could only help. Ending a request is a loss whenever the next attempt goes to the same distant server.
+
+### Results
+
+| Workload | Before | After |
+|---|---|---|
+| Dense faults | 2 late segments in 90 faults | 0 in 254 faults (eight schedules, nearly full servers; longest lag 5.93 s, and 5.84 s in the three with the last change). 1 in 191 before the last three changes for late traces |
+| Random faults, seeds 3 and 7 | 1 and 1 | 1 and 0 before those three changes |
+| One region paused, then two of three; 1,000 viewers | | 0 in two runs, longest lag 5.83 s. With 2,600 viewers on 4 cores the load generator fell 0.8 s behind, and that invalid run of the rejected version had 22 |
+| `overload-slow-viewers.yaml` at a tenth of the capacity | | No viewer dropped, goodput 85.7% |
+| [Packet limit](overload-recovery.md) with a dip that ends at 16 s: first 5 s at 90% of the deliveries | At 55 s, both runs | At 55 s, both runs; 60 s for an earlier version |
+
+### Outages
+
+A viewer that finds every directory node down made 1.3 refused connections a second, after a first sweep of eight. It now waits 1 to 2 s
+instead of 0.5 to 1 s, which halves that rate while the nodes start, and delays the mean return by about 0.4 s (by calculation). The sweep stays: it
+runs while the nodes are down and use no CPU, and a shorter one could miss the only live node before a deadline.
+
+The directory's record of retrying tokens had one mutex. With 64, `BenchmarkLookupHandlerWithTokens` on 4 cores takes 2.8 to 3.0 µs for a lookup
+instead of 3.0 to 3.5 µs, in three alternating runs each.
+
 ## Limits
 
-A half-rate viewer has 0.9 s plus the error of `SavedAt` to resume. If its whole region falls silent, a lookup and a request on new
-connections take four round trips to the next live region, which fits up to about 180 ms each.
+- **Distance.** A viewer has 0.5 to 0.9 s to resume if its link is slow, and 0.2 s if it is adequate and nearly 6 s behind, plus the error of `SavedAt` (0.1 to 0.25 s in the traces).
+  A resume in another region takes two round trips to it, and four if the viewer's own directory nodes are silent too.
+- **The last server.** If it fails within the last 0.65 s, or so shortly before that the directory still names it (0.7 s), no attempt is left.
+- **A lost body with no successor.** A link that needs T for a segment can repeat it only if the failure comes before age 6 s - T - 0.75 s less a lookup:
+  3.5 s at 1.2 times the bitrate. A viewer that is further behind gets a marker, or a refusal if nothing newer is saved by then.
+- **Congestion.** After three timeouts that no prompt resume explains, a viewer keeps no deadline for 20 to 60 s, by design.
