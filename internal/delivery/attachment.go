@@ -26,7 +26,8 @@ type attachment struct {
 func (s *slot) attachSession(now time.Time, isReservation bool) attachment {
 	s.sessionCount++
 	s.audience.referenceCount++
-	if s.awaitsViewer = isReservation; isReservation {
+	s.awaitsViewer = isReservation
+	if isReservation {
 		s.moveTarget = "" // That server may be the one that the viewer is about to leave.
 	} else {
 		s.link.observeRequest(now, s.audience.getDeclaredBitrate())

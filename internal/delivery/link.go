@@ -97,10 +97,14 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 		return
 	}
 	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
-	if transferTime >= fastTransferTime && !e.includesPause() {
-		// A rate limiter may have saved up its tokens since the headers, so the previous estimate
-		// stands as far as that explains the difference.
-		transferTime = min(max(transferTime, e.predictTransferTime(e.pending.Size)), transferTime+e.pending.HeaderLead)
+	if transferTime >= fastTransferTime {
+		// A rate limiter may have saved up its tokens since the headers. The lead counts, unless the
+		// previous estimate shows that it need not.
+		limit := transferTime + e.pending.HeaderLead
+		if e.transferTime != 0 && !e.includesPause() {
+			limit = min(limit, e.predictTransferTime(e.pending.Size))
+		}
+		transferTime = max(transferTime, limit)
 	}
 	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
 	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)

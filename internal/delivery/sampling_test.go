@@ -173,3 +173,15 @@ func TestSlowViewerDoesNotWaitForASilentHolder(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstSlowSampleCountsFromEarlyHeaders(t *testing.T) {
+	for bodyTime, expected := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: 100 * time.Millisecond, 4400 * time.Millisecond: 5400 * time.Millisecond,
+	} {
+		startedAt := time.Now()
+		link := linkEstimate{pending: egress.Timeline{StartedAt: startedAt, Size: segmentSize, HeaderLead: time.Second}}
+		if link.observeRequest(startedAt.Add(bodyTime), testBitrateBps); link.transferTime != expected {
+			t.Errorf("estimate after a first body of %v = %v, expected %v", bodyTime, link.transferTime, expected)
+		}
+	}
+}
