@@ -159,7 +159,7 @@ and the lab reported no violation in three dense runs. It was removed (commits d
 | Workload | Before | After |
 |---|---|---|
 | Dense faults | 2 late segments in 90 faults | 0 in 254 faults (eight schedules, nearly full servers; longest lag 5.93 s, and 5.84 s in the three with the last change). 1 in 191 before the last three changes for late traces |
-| Random faults, seeds 3 and 7 | 1 and 1 | 1 and 0 before those three changes |
+| Random faults, seeds 3 and 7 | 1 and 1 | Seed 3: 1 before those three changes, and 0 with them. Seed 7: 0 before them, and not repeated |
 | One region paused, then two of three; 1,000 viewers | | 0 in two runs, longest lag 5.83 s. With 2,600 viewers on 4 cores the load generator fell 0.8 s behind, and that invalid run of the rejected version had 22 |
 | `overload-slow-viewers.yaml` at a tenth of the capacity | | No viewer dropped, goodput 85.7% |
 | [Packet limit](overload-recovery.md) with a dip that ends at 16 s: first 5 s at 90% of the deliveries | At 55 s, both runs | At 55 s, both runs; 60 s for an earlier version |
