@@ -47,6 +47,34 @@ With the cores 65% busy, seed 2 had its last viewer back at 7.4 s and no violati
 A profile of those 10 s has no hot spot: 29% is system calls, mostly for new connections, and 8% page faults of new processes. The late viewers of seed 3
 had waited up to 1.5 s for their own worker process between a redirect and the next request, and then timed out once.
 
+## Two more causes
+
+**Wrong guess:** that the rest was only CPU time. Two traces said otherwise.
+
+- **Viewers went to the wrong region.** In one run 85% of Tokyo's viewers were sent to other regions, which they filled. Tokyo registers 0.9 s after the region
+  of etcd's leader, whose directory nodes had no summary of it yet. Tokyo's own nodes spilled too, probably because its origins had been current before
+  the first viewer came, which ended the grace for stale replicas. Viewers of other regions now wait 1.2 s longer for the summaries, and only
+  replicas with viewers end that grace. While a region is down, that wait also applies to a directory node that restarts alone.
+- **Copies were up to 7 s late, 20 to 30 s after the outage,** on servers that were 62% reserved. Backlogs kept the link at 98%. Viewers' connections are
+  limited by their own links, so any excess in the network probably ends up on the connections for copies. Those carry about 5% of the link, so an excess of
+  150 ms is 3 s for them. A server now confirms no delivery once its live queue has been non-empty for 1 s. By itself, on two seeds, that left no copy
+  over 1.3 s late in that phase, against 3.4 and 7.4 s. Its cost for the backlog on a full server was not measured.
+
+With both, at the same scale and load (seeds 3 to 5 as above, but not alternated with those runs):
+
+| Seed | Viewers back: p50; p99; last | Violations |
+|---|---|---|
+| 3 | 6.0; 8.1; 9.3 | 0 |
+| 4 | 5.7; 7.8; 9.3 | 0 |
+| 5 | 5.4; 6.6; 9.0 | 0 |
+| 7 | 5.1; 6.3; 8.7 | 0 |
+| 8 | 4.9; 6.4; 6.9 | 0 |
+
+The load generator was behind its schedule with seeds 3 and 4. All five had a leader within 0.9 s; a slower election would use up the margin.
+
+The unchanged file at scale 0.0075 is still too much for 8 cores, which it keeps 81% busy before the fault. One run had 906 skips and 8 late
+segments, and the p99 of the return was 12.3 s.
+
 ## Not done
 
 | Idea | Why not |

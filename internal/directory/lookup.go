@@ -68,7 +68,7 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	}
 	ready := s.warm
 	if route.Region != s.options.Self.Region {
-		ready = s.informed
+		ready = s.summariesReceived
 	}
 	if err := waitForClose(request.Context(), ready); err != nil {
 		return "", err

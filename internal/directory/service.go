@@ -68,16 +68,16 @@ type Options struct {
 
 // Service is one directory node.
 type Service struct {
-	options   Options
-	pool      *wire.Pool
-	forwarder *forwarder
-	metrics   *metrics
-	random    *rand.Rand    // Safe for concurrent use.
-	reported  chan struct{} // Closed when the node knows its own region.
-	warm      chan struct{} // Closed when it knows the other regions too.
-	informed  chan struct{} // Closed when it no longer waits for a first summary.
-	locations sync.Map      // Stream name to *cluster.StreamLocation.
-	retries   retryLog
+	options           Options
+	pool              *wire.Pool
+	forwarder         *forwarder
+	metrics           *metrics
+	random            *rand.Rand    // Safe for concurrent use.
+	reported          chan struct{} // Closed when the node knows its own region.
+	warm              chan struct{} // Closed when it knows the other regions too.
+	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
+	locations         sync.Map      // Stream name to *cluster.StreamLocation.
+	retries           retryLog
 	// ownMarks were set by this node. knownMarks also has those of other nodes.
 	ownMarks, knownMarks *priority.Table
 
@@ -98,14 +98,14 @@ func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
 // New returns a Service. Its routes answer while Run is active.
 func New(options Options) *Service {
 	s := &Service{
-		options:      options,
-		pool:         wire.NewPool(options.Network),
-		random:       rand.New(runtimeSource{}),
-		reported:     make(chan struct{}),
-		warm:         make(chan struct{}),
-		informed:     make(chan struct{}),
-		sessions:     make(map[cluster.NodeID]*session),
-		summaryTimes: make(map[string]time.Time),
+		options:           options,
+		pool:              wire.NewPool(options.Network),
+		random:            rand.New(runtimeSource{}),
+		reported:          make(chan struct{}),
+		warm:              make(chan struct{}),
+		summariesReceived: make(chan struct{}),
+		sessions:          make(map[cluster.NodeID]*session),
+		summaryTimes:      make(map[string]time.Time),
 
 		ownMarks: priority.NewTable(), knownMarks: priority.NewTable(), askedMarkSources: make(map[cluster.NodeID]bool),
 	}
@@ -155,7 +155,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	s.warmUp(groupContext)
 	group.Go(func() error {
-		defer close(s.informed)
+		defer close(s.summariesReceived)
 		s.waitUntil(groupContext, time.Now().Add(summaryWaitTimeout), s.hasAllSummaries)
 		return nil
 	})
