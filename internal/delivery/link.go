@@ -97,15 +97,7 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 		return
 	}
 	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
-	if transferTime >= fastTransferTime {
-		// A rate limiter may have saved up its tokens since the headers. The lead counts, unless the
-		// previous estimate shows that it need not.
-		limit := transferTime + e.pending.HeaderLead
-		if e.transferTime != 0 && !e.includesPause() {
-			limit = min(limit, e.predictTransferTime(e.pending.Size))
-		}
-		transferTime = max(transferTime, limit)
-	}
+	transferTime += e.computeCountedLead(transferTime)
 	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
 	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)
 	isUninformative := e.transferTime == 0 && !isSlow && transferTime >= api.SlowTransferTime && !e.isVisible
@@ -115,6 +107,19 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 		transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow,
 		isUninformative: isUninformative, isAmbiguous: isUninformative && (isPlausible || mayIncludeServerPause),
 	}
+}
+
+// computeCountedLead returns the part of the pending headers' lead that counts as transfer time,
+// because a rate limiter may have saved up its tokens during it. It never makes a link slower than
+// its previous estimate, or an adequate one slow.
+func (e *linkEstimate) computeCountedLead(bodyTime time.Duration) time.Duration {
+	switch {
+	case bodyTime >= fastTransferTime && e.transferTime != 0 && !e.includesPause():
+		return min(max(e.predictTransferTime(e.pending.Size)-bodyTime, 0), e.pending.HeaderLead)
+	case bodyTime > api.SlowTransferTime-adequateTolerance:
+		return e.pending.HeaderLead
+	}
+	return 0
 }
 
 // isPause guesses whether the client was idle for most of the slow sample transferTime, which

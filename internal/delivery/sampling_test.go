@@ -176,7 +176,7 @@ func TestSlowViewerDoesNotWaitForASilentHolder(t *testing.T) {
 
 func TestFirstSlowSampleCountsFromEarlyHeaders(t *testing.T) {
 	for bodyTime, expected := range map[time.Duration]time.Duration{
-		100 * time.Millisecond: 100 * time.Millisecond, 4400 * time.Millisecond: 5400 * time.Millisecond,
+		1800 * time.Millisecond: 1800 * time.Millisecond, 4400 * time.Millisecond: 5400 * time.Millisecond,
 	} {
 		startedAt := time.Now()
 		link := linkEstimate{pending: egress.Timeline{StartedAt: startedAt, Size: segmentSize, HeaderLead: time.Second}}
