@@ -122,8 +122,8 @@ func TestFullServerConfirmsBeforeItsQueueIsEmpty(t *testing.T) {
 			f.saveSegment(testStream, testBitrateBps)
 		}
 		f.measureWait(4)
-		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < time.Second || actual > maxOverlapTime {
-			t.Errorf("egress backlog at the confirmation = %v, expected 1s to %v", actual, maxOverlapTime)
+		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < 1450*time.Millisecond || actual > 1500*time.Millisecond {
+			t.Errorf("egress backlog at the confirmation = %v, expected 1450ms to 1500ms", actual)
 		}
 	})
 }

@@ -130,6 +130,7 @@ func (s *Service) reserveOtherTraffic() (copyBps int64) {
 // GetLoad returns the admission state.
 func (s *Service) GetLoad() placement.ServerLoad {
 	s.reserveOtherTraffic()
+	s.slots.updateCPULimit(time.Now(), s.options.IsSaturated()) // Reports are more frequent than maintenance.
 	return s.slots.getLoad()
 }
 

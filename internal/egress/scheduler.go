@@ -191,6 +191,9 @@ func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bo
 	// A deadline in the past still gets one attempt, so an idle link never refuses a transfer.
 	item.Deadline = max(item.Deadline, now+1)
 	s.queue.Push(now, item)
+	if item.Class == ClassFirst {
+		s.grantNext(now) // Its goroutine has a processor already, so maxRunnableCount does not apply.
+	}
 	s.dispatchGrants(now)
 	item.Value.isParked = item.Count > 0
 	return now, item.Value.isParked
@@ -233,25 +236,10 @@ func (s *Scheduler) cancelWaiter(item *waiter) {
 
 // dispatchGrants wakes the transfers that start at now and arms the timer. The caller holds s.mu.
 func (s *Scheduler) dispatchGrants(now time.Duration) {
-	for {
-		if s.runnableCount >= maxRunnableCount {
-			return // setParked continues.
-		}
-		grant, found := s.queue.Pop(now)
-		if !found {
-			break
-		}
-		if grant.Item.Value.isParked {
-			s.runnableCount++
-		}
-		if grant.Overdue {
-			s.metrics.classes[grant.Item.Class].overdueCount.Inc()
-		}
-		var outcome error
-		if grant.IsExpired() {
-			outcome = ErrLinkBusy
-		}
-		grant.Item.Value.outcome <- outcome
+	for s.runnableCount < maxRunnableCount && s.grantNext(now) {
+	}
+	if s.runnableCount >= maxRunnableCount {
+		return // setParked continues.
 	}
 	next, isPending := s.queue.GetNextPopTime(now)
 	next = max(next, now+minDispatchInterval)
@@ -264,6 +252,26 @@ func (s *Scheduler) dispatchGrants(now time.Duration) {
 	} else {
 		s.timer.Reset(next - now)
 	}
+}
+
+// grantNext wakes the next transfer, and reports whether one starts or expires at now. The caller holds s.mu.
+func (s *Scheduler) grantNext(now time.Duration) bool {
+	grant, found := s.queue.Pop(now)
+	if !found {
+		return false
+	}
+	if grant.Item.Value.isParked {
+		s.runnableCount++
+	}
+	if grant.Overdue {
+		s.metrics.classes[grant.Item.Class].overdueCount.Inc()
+	}
+	var outcome error
+	if grant.IsExpired() {
+		outcome = ErrLinkBusy
+	}
+	grant.Item.Value.outcome <- outcome
+	return true
 }
 
 func (s *Scheduler) handleTimer() {

@@ -115,6 +115,9 @@ func TestGrantsWaitForTheirGoroutinesToRun(t *testing.T) {
 			waiters = append(waiters, item)
 		}
 		time.Sleep(time.Second)
+		if _, isWaiting := scheduler.enqueueWaiter(&waiter{Class: ClassFirst, Bytes: 1, Count: 1, Deadline: time.Hour, Value: wakeup{outcome: make(chan error, 1)}}); isWaiting {
+			t.Error("a first segment waits for the goroutines of other transfers")
+		}
 		for index, item := range waiters[:maxRunnableCount+1] {
 			if actual, expected := scheduler.countWaiters(ClassLive), maxRunnableCount-index; actual != expected || !scheduler.HasCPUQueue() {
 				t.Fatalf("after %d transfers ran, %d wait for a grant, expected %d and a CPU queue", index, actual, expected)
