@@ -111,4 +111,15 @@ full server would stop the joins of any region.
 A healthy cluster has no mark, so a lookup costs one more atomic load and the subscriptions are silent. The local rules stay: they
 give displaced viewers the capacity before any is refused, and also against new viewers of other regions.
 
+Measured with a variant of `blackbox local` whose raid never ends, and which repeatedly kills the servers of one or two regions, or two whole
+regions, for 3 to 12 s. Each run lasted 200 s.
+
+| Version | Seeds | Checks of a 6 s streak | With a new viewer admitted |
+|---|---|---|---|
+| Local rules | 1 | 138 | 1 |
+| Marks | 1, 2 | 425 | 0 |
+
+The violation is too rare for these runs to prove its absence; the argument and the tests of each step have to. Simulated at scale 0.05,
+`raid-click`, `overload` and `faults` are unchanged, but the simulator has only the local rules.
+
 A first version marked the region by which the viewer was routed. On a viewer's last attempt that is the directory node's region, not its own.

@@ -70,6 +70,32 @@ their requests, instead of the reverse order of a closed channel, gave 0, 382 an
 
 In a region cut at scale 0.1 on 44 virtual machines, with up to 3.8 of 8 cores stolen, the guard did not fire.
 
+### Ordered queues
+
+A trace of each server's bursts showed why an earlier limit could not remove those timeouts. The probe sees nothing until the processes together need more
+than their core. In one run the burst took 0.16 s, and the next 1.15 s. A limit on CPU utilization would be early enough, but it would refuse raids on any busy
+host, and 25 Gbit/s of TLS on four cores. So the server has to survive a long burst.
+
+A viewer's silence is 2 s, minus its position in one burst, plus its position in the next. It exceeds 2.9 s only if the order changes, or if the timer that
+sends the headers at 2.1 s cannot run. Both happened, because thousands of goroutines became runnable at once, and the runtime's queues are not FIFO
+under that load. That is also why waking them in order had failed. Now only a few are runnable at a time: 8 for each stream's new segment, and 16 grants of
+the egress scheduler. The others wait in FIFO or priority order. The probe no longer sees those, so it asks for them.
+
+The same raid, on 5 cores of a machine with other load:
+
+| Version | Viewers that timed out, in each run | Viewers at the end |
+|---|---|---|
+| Before | 99, 111, 865, 2,753, 6,176; the last two with skips | 3,300 to 9,400 |
+| Ordered wakeups | 41 | 8,000 |
+| And bounded grants | 0, 0, 0, 1 | 5,500 to 7,600 |
+| And the probe counts both queues | 0, 0, 2, 306 | 5,600 to 8,200 |
+CPUROW
+The host withheld up to 9 of its 32 cores in the runs with 1 and 306. What remains is a stall of the whole process in the last burst of the ramp, probably a garbage collection on a
+quarter of a core. With two servers of one thread each, bursts of 0.9 s caused no timeout.
+
+On four servers with enough CPU time, a raid of 3,000 in 5 s had a join p99 of 292, 295 and 296 ms before. It was 297, 302 and 308 ms while first segments also
+waited for the bound, and is 288, 292 and 303 ms now that they pass it. A server used 0.33 to 0.37 cores in all nine runs.
+
 ## Control traffic
 
 Control traffic per server doubled between scales 0.01 and 0.5. A capture by protocol, with 20 streams and 350 viewers a server:

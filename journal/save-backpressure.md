@@ -74,14 +74,45 @@ Two rules in the delivery of missed segments came from other traces:
 - Servers that took over a cut-off region's viewers started 249 transfers a second on a link that carries 208. A displaced viewer now gets
   its missed segments only while the link's backlog is under 1 s. This change was not measured by itself.
 
+## Draining at the rate of the link
+
+A second stall of 12 s made publishers drop an upload, because the first backlog had not drained. The stock publisher of the black-box check drops
+one if it is over 5 s behind when a stall begins. The traces showed five things that held saves at the bitrate although no viewer needed it:
+
+| Cause | Change |
+|---|---|
+| One HLS player was assumed to need the whole server's time for a segment | Players need only the time of their own reservations and the unreserved capacity |
+| A full server confirmed when its queue was empty, and then idled | It confirms when the queue and the transfer need 1.8 s more |
+| A viewer that left without `DELETE` delayed one segment. At the end of a raid one did so for each segment | Without a transfer, 0.25 s of silence ends the wait |
+| A link of 1.2 times the declared bitrate counted as adequate for a stream of 121%, which then stayed 15 s behind for minutes | Above the declared bitrate, a link must carry the stream in 98% of real time on average |
+| The Go publisher counted the cluster's pacing against its limit | It subtracts `paced_ms` |
+
+Measured with `--upload-stall 12s --faults ''`. The rows add up, and the lag is that before a stall.
+
+| Version | Load | Highest lag | Dropped uploads |
+|---|---|---|---|
+| Before | Seed 9, 300 s | Over 6 s | 3 |
+| HLS players | A raid that never ends, 165 s | 8.5 s | 2 |
+| Confirmation at a queue of 0.6, 1 or 1.5 s | The same | 5.8, 5.9, 5.3 s | 0 before the run ended |
+| At 1 s | Seeds 9 and 20, 420 s; seed 42, 300 s | 3.9, 4.7, 5.8 s | 0, 0, 2 |
+| At 1.8 s, and viewers that left | Seeds 42, 44, 46 and 48, 300 s | 3.0, 3.8, 2.5, 3.8 s | 0 |
+FINALROWS
+No run had a skip. With `--upload-rate-ratio 1.35` and faults, seeds 206 and 31 caught up after each fault and dropped nothing outside one.
+The last change in the first table is tested only in a unit test, because the others kept the lag below its limit.
+
+Wrong guess: that removing the 0.25 s tolerance would exclude the link of 1.2. The reserved rate follows a few segments, so the link seemed adequate
+every few seconds, and counted for 10 s each time.
+
+Not built: reserving more than the bitrate for a stream that has had a backlog. After a fault that is every stream, just when displaced viewers need the room.
+
 ## Cost and limits
 
-- A backlog takes longer to clear: 12 s take about 35 s with a viewer at 1.2 times the bitrate, instead of 1 s. The publisher's hedge
+- A backlog takes longer to clear: 12 s take 25 to 35 s with a full server or a viewer at 1.2 times the bitrate, instead of 1 s. The publisher's hedge
   sends some of those uploads twice.
-- **Repeated stalls on a full fleet cannot be carried.** In each 40 s, 35 s of the declared bitrate must pass in 28 s, plus about 3 s of lag. A
-  full server carries 98/93 of its reservations, and needs 33 s. If a raid covers a cycle, the next stall takes the publisher past its
-  15 s limit: one upload was dropped in two of the three runs above. Some client must lose data here; this way every viewer gets the same
-  marked discontinuity.
+- **Repeated stalls on a fleet that stays full cannot be carried.** In each 40 s, 35 s of the declared bitrate must pass in 28 s plus about 3 s of lag, which is
+  113%. A full server carries 98/93 of its reservations, plus what other streams leave of theirs. The lag then grows by 1 to 3 s in each cycle, and a
+  publisher with a fixed limit of 15 s drops an upload after about three. So does one that stalls before the backlog of an outage has drained. Some client must lose
+  data here; this way every viewer gets the same marked discontinuity. The Go publisher falls up to 60 s behind instead.
 - With 4 s segments, a paced upload takes over 3 s to be acknowledged.
 - Not built: ignoring marginal links for the first seconds after a fault, so that the backlog clears sooner. Their skips would come 2 to 4 s
   after the saves that cause them, which after a restart is beyond the 10 s allowance.

@@ -22,6 +22,10 @@ const (
 	// maxCatchUpBusyTime is how long backlogs may keep the queue non-empty. At the full rate of the link,
 	// whatever queues in the network accumulates on the few connections that carry copies.
 	maxCatchUpBusyTime = time.Second
+	// A server is full if less than maxUnreservedPercent of its link is unreserved.
+	maxUnreservedPercent = 15
+	// minMainStreamPercent of the viewers make a stream one of the main streams of a server.
+	minMainStreamPercent = 25
 	// maxOverlapTime is how long before a viewer has a segment the next may be saved. That keeps a slow
 	// link, and that of a full server, busy, and the viewer under 4 s behind.
 	maxOverlapTime = 1800 * time.Millisecond
@@ -85,9 +89,22 @@ func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Seg
 // number, or when ctx ends. The owner may then save the next segment ahead of the bitrate. That needs
 // spare CPU time too: after an outage all streams have a backlog, and all viewers are reconnecting.
 func (s *Service) WaitForViewers(ctx context.Context, stream string, number uint64) {
-	lacksSpareTime := func() bool { return s.options.IsSaturated() || s.options.Scheduler.GetBusyTime() > maxCatchUpBusyTime }
+	lacksSpareTime := func() bool {
+		return s.options.IsSaturated() ||
+			s.options.Scheduler.GetBusyTime() > maxCatchUpBusyTime && !s.slots.isFilledBy(stream, s.options.Self.CapacityBps)
+	}
 	for (lacksSpareTime() || s.slots.hasWaitingViewer(time.Now(), stream, number, s.options.Scheduler.GetBacklog())) && timing.SleepFor(ctx, pollInterval) {
 	}
+}
+
+// isFilledBy reports whether the server is full and stream is one of its main streams. One segment of
+// such a stream keeps the link busy for about maxCatchUpBusyTime, so it could otherwise never catch up.
+func (t *slotTable) isFilledBy(stream string, capacityBps int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	watching := t.audiences[stream]
+	return watching != nil && 100*len(watching.slots) >= minMainStreamPercent*len(t.slots) &&
+		100*t.budget.GetUnreservedBps() < maxUnreservedPercent*capacityBps
 }
 
 // hasWaitingViewer ignores viewers that are slower than the reserved bitrate or have gone silent.

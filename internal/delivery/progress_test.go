@@ -184,6 +184,9 @@ func TestBusyLinkConfirmsNoOtherStream(t *testing.T) {
 		time.Sleep(segmentDuration)
 		f.saveSegment(testStream, testBitrateBps)
 		time.Sleep(maxCatchUpBusyTime + pollInterval)
+		if actual := f.measureWait(2); actual != 0 {
+			t.Errorf("confirmation of the stream that fills the server took %v, expected 0", actual)
+		}
 		f.servers["a"].WaitForViewers(t.Context(), "other", 1)
 		if actual := f.servers["a"].options.Scheduler.GetBusyTime(); actual != 0 {
 			t.Errorf("live deliveries had waited for %v at the confirmation, expected an empty queue", actual)
