@@ -89,9 +89,10 @@ The same raid, on 5 cores of a machine with other load:
 | Ordered wakeups | 41 | 8,000 |
 | And bounded grants | 0, 0, 0, 1 | 5,500 to 7,600 |
 | And the probe counts both queues | 0, 0, 2, 306 | 5,600 to 8,200 |
-CPUROW
-The host withheld up to 9 of its 32 cores in the runs with 1 and 306. What remains is a stall of the whole process in the last burst of the ramp, probably a garbage collection on a
-quarter of a core. With two servers of one thread each, bursts of 0.9 s caused no timeout.
+| **And the limit is applied with each load report; first segments pass the bound** | 0, 198 | 5,000 to 6,500 |
+
+The host withheld up to 9 of its 32 cores in the runs with 1 and 306. The remaining timeouts were not traced. Earlier traces had stalls of a whole process for up to 0.6 s, probably
+garbage collections on a quarter of a core, which no queue order can hide. With two servers of one thread each, bursts of 0.9 s caused no timeout.
 
 On four servers with enough CPU time, a raid of 3,000 in 5 s had a join p99 of 292, 295 and 296 ms before. It was 297, 302 and 308 ms while first segments also
 waited for the bound, and is 288, 292 and 303 ms now that they pass it. A server used 0.33 to 0.37 cores in all nine runs.

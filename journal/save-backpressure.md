@@ -96,7 +96,9 @@ Measured with `--upload-stall 12s --faults ''`. The rows add up, and the lag is 
 | Confirmation at a queue of 0.6, 1 or 1.5 s | The same | 5.8, 5.9, 5.3 s | 0 before the run ended |
 | At 1 s | Seeds 9 and 20, 420 s; seed 42, 300 s | 3.9, 4.7, 5.8 s | 0, 0, 2 |
 | At 1.8 s, and viewers that left | Seeds 42, 44, 46 and 48, 300 s | 3.0, 3.8, 2.5, 3.8 s | 0 |
-FINALROWS
+| No confirmation after 1 s of a busy link, which protects the copies after a restart | Seed 42, 215 s | 5.8 s | 1 |
+| **Except for a main stream of a full server** | Seeds 42 and 48, 170 s | 3.1, 1.3 s | 0 |
+
 No run had a skip. With `--upload-rate-ratio 1.35` and faults, seeds 206 and 31 caught up after each fault and dropped nothing outside one.
 The last change in the first table is tested only in a unit test, because the others kept the lag below its limit.
 

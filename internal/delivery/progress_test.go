@@ -125,6 +125,10 @@ func TestFullServerConfirmsBeforeItsQueueIsEmpty(t *testing.T) {
 		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < 1450*time.Millisecond || actual > 1500*time.Millisecond {
 			t.Errorf("egress backlog at the confirmation = %v, expected 1450ms to 1500ms", actual)
 		}
+		time.Sleep(maxCatchUpBusyTime + pollInterval)
+		if actual := f.measureWait(4); actual != 0 {
+			t.Errorf("confirmation on a link that this stream has kept busy took %v, expected 0", actual)
+		}
 	})
 }
 
@@ -184,9 +188,6 @@ func TestBusyLinkConfirmsNoOtherStream(t *testing.T) {
 		time.Sleep(segmentDuration)
 		f.saveSegment(testStream, testBitrateBps)
 		time.Sleep(maxCatchUpBusyTime + pollInterval)
-		if actual := f.measureWait(2); actual != 0 {
-			t.Errorf("confirmation of the stream that fills the server took %v, expected 0", actual)
-		}
 		f.servers["a"].WaitForViewers(t.Context(), "other", 1)
 		if actual := f.servers["a"].options.Scheduler.GetBusyTime(); actual != 0 {
 			t.Errorf("live deliveries had waited for %v at the confirmation, expected an empty queue", actual)
