@@ -57,7 +57,7 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 			if !*runMutations {
 				t.Skip("-mutations compiles and simulates the mutated code")
 			}
-			output := simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1))
+			output := simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1), m.violation)
 			report := regexp.MustCompile("VIOLATION: (" + m.violation + ").*").Find(output)
 			if report == nil {
 				t.Fatalf("the simulation reported no violation that matches %q:\n%s", m.violation, output)
@@ -67,8 +67,9 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 	}
 }
 
-// simulateMutant runs TestFaultSchedules with source in place of file, and returns its output.
-func simulateMutant(t *testing.T, file, source string) []byte {
+// simulateMutant runs TestFaultSchedules with source in place of file, and returns its output. A mutant
+// may also break other rules, so the run continues until a report matches violation.
+func simulateMutant(t *testing.T, file, source, violation string) []byte {
 	directory := t.TempDir()
 	mutantPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{file: mutantPath}})
@@ -80,7 +81,8 @@ func simulateMutant(t *testing.T, file, source string) []byte {
 			t.Fatal(err)
 		}
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".", "-schedules=5000")
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".",
+		"-schedules=5000", "-violation=^("+violation+")")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output
 }

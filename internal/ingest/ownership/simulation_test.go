@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -20,8 +21,9 @@ import (
 )
 
 var (
-	scheduleCount = flag.Uint64("schedules", 150, "number of fault schedules to simulate")
-	firstSeed     = flag.Uint64("seed", 1, "seed of the first fault schedule")
+	scheduleCount    = flag.Uint64("schedules", 150, "number of fault schedules to simulate")
+	violationPattern = flag.String("violation", "", "fail only on a violation that matches this regular expression")
+	firstSeed        = flag.Uint64("seed", 1, "seed of the first fault schedule")
 )
 
 const (
@@ -170,13 +172,14 @@ func TestFaultSchedules(t *testing.T) {
 	var nextOffset atomic.Uint64
 	var mu sync.Mutex
 	reasonCounts, exposedCount := make(map[ownership.Reason]int), 0
+	isReported := regexp.MustCompile(*violationPattern).MatchString
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && !t.Failed(); offset = nextOffset.Add(1) - 1 {
 				sim := runSchedule(*firstSeed+offset, nil)
 				mu.Lock()
-				if sim.violation != nil && !t.Failed() {
+				if sim.violation != nil && isReported(sim.violation.Error()) && !t.Failed() {
 					t.Errorf("%s\nreproduce with -seed=%d -schedules=1", strings.Join(sim.trace, "\n"), *firstSeed+offset)
 				}
 				exposedCount += len(sim.exposures)
