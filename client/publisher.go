@@ -18,9 +18,6 @@ import (
 // DefaultMaxBacklog is the backlog that the cluster accepts at once.
 const DefaultMaxBacklog = 15 * time.Second
 
-// maxPacedBacklog bounds the backlog that the cluster's own pacing may add to MaxBacklog.
-const maxPacedBacklog = 45 * time.Second
-
 // closeTimeout bounds Publisher.Close.
 const closeTimeout = 5 * time.Second
 
@@ -122,7 +119,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		segment.CompletedAt = time.Now()
 	}
 	age := time.Since(segment.CompletedAt)
-	p.pacedBacklog = max(min(p.pacedBacklog, age, maxPacedBacklog), 0)
+	p.pacedBacklog = max(min(p.pacedBacklog, age, api.MaxPacedBacklog), 0)
 	timeout := p.options.MaxBacklog + p.pacedBacklog - age
 	if timeout > 0 {
 		// In a full queue each segment has only its own duration left. On a slower path every upload

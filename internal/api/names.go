@@ -4,6 +4,7 @@ package api
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Route patterns for http.ServeMux.
@@ -59,6 +60,9 @@ type UploadResult struct {
 
 // MaxRatePercent is the sustained share of its declared bitrate that a broadcast may send.
 const MaxRatePercent = 125
+
+// MaxPacedBacklog bounds the backlog that waits for viewers may add to a broadcaster's own.
+const MaxPacedBacklog = 45 * time.Second
 
 // ParseStreamName validates name and folds it to lower case.
 func ParseStreamName(name string) (string, error) {

@@ -102,3 +102,23 @@ func TestUploadThatIsCanceledWhileItWaitsIsNotSaved(t *testing.T) {
 		server.expectSaved(t, "a", 2, http.StatusCreated, 2)
 	})
 }
+
+func TestBacklogThatPacingHasCausedIsNotRefused(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		setConfirmationTime := func(duration time.Duration) {
+			for _, server := range c.servers {
+				server.origin.confirmationTime.Store(int64(duration))
+			}
+		}
+		setConfirmationTime(time.Minute)
+		for index := range 34 { // The first 20 wait for viewers, and the other 28 s of media pass at once.
+			if index == 20 {
+				setConfirmationTime(0)
+			}
+			if response := c.servers[0].serveRequest(newUpload("a", index, make([]byte, 1000))); response.Code != http.StatusCreated {
+				t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
+			}
+		}
+	})
+}

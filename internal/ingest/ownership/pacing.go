@@ -3,6 +3,7 @@ package ownership
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -24,6 +25,8 @@ type savePacing struct {
 	// pacedTime is how long the save of pacedNumber waited.
 	pacedNumber uint64
 	pacedTime   time.Duration
+	// rateCredit is the part of all waits for which the rate limit has admitted no bytes yet.
+	rateCredit time.Duration
 }
 
 func (p *savePacing) getPacedTime(number uint64) time.Duration {
@@ -40,6 +43,7 @@ func (s *stream) reserveDelivery(request *Request) bool {
 	if pacing.deliveredAt.Sub(now) <= maxSaveLead {
 		if pacing.queriedNumber == s.tail.Number && !pacing.queriedAt.IsZero() {
 			pacing.pacedNumber, pacing.pacedTime = s.getNextNumber(), timing.GetEarlier(now, pacing.deliveredAt).Sub(pacing.queriedAt)
+			pacing.rateCredit = min(pacing.rateCredit+max(pacing.pacedTime, 0), api.MaxPacedBacklog)
 		}
 		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(s.computeDeliveryTime(request))
 		return true

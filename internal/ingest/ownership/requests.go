@@ -142,6 +142,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 			return s.dropCanceled(&request.Request)
 		}
 		s.paidUntil = s.chargeUpload(&request.Request)
+		s.pacing.rateCredit = min(s.pacing.rateCredit, max(s.node.now.Sub(s.paidUntil), 0))
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()
 	}
@@ -232,11 +233,12 @@ func (s *stream) getBitrate(request *Request) int64 {
 	return request.BitrateBps
 }
 
-// chargeUpload returns the value of s.paidUntil that includes request.
+// chargeUpload returns the value of s.paidUntil that includes request. The rate that a broadcast
+// could not use while it waited for viewers stays available.
 func (s *stream) chargeUpload(request *Request) time.Time {
 	paidUntil := s.node.now
 	if request.BroadcastID == s.record.BroadcastID {
-		paidUntil = timing.GetLater(paidUntil, s.paidUntil)
+		paidUntil = timing.GetLater(paidUntil.Add(-s.pacing.rateCredit), s.paidUntil)
 	}
 	seconds := float64(8*len(request.Body)) / (rateTolerance * float64(s.getBitrate(request)))
 	return paidUntil.Add(time.Duration(seconds * float64(time.Second)))
