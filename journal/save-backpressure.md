@@ -124,4 +124,5 @@ Not built: reserving more than the bitrate for a stream that has had a backlog. 
 In the independent check a stream at 121% of its declared bitrate came out of a cluster restart 14.7 s behind, and full servers then paced it to 18.5 s.
 When that backlog could pass, 21 uploads got 429, because the bucket holds 15 s and had overflowed during the waits. The bucket now keeps up to 45 s of
 the rate that went unused while saves waited, so the mean stays within 125%. The same run's stock publisher passed its own 15 s limit 16 times. That
-remains: at 121% on full servers, either the publisher falls behind or admitted viewers skip.
+remains: at 121% on full servers, either the publisher falls behind or admitted viewers skip. For 20 s after the raid its saves also stayed at real time,
+probably for a viewer on a link of 1.2 times the declared bitrate; that was not traced.

@@ -74,6 +74,8 @@ resume p99 was 2.4 to 5.1 s, and over 4 s in four. Those viewers waited for the 
 
 ## Stock clients
 
+[stock-viewer-links.md](stock-viewer-links.md) replaces the rules for restarts and expired slots below.
+
 A client without the headers cannot be told from one that pauses by its requests alone. The kernel can: `TCP_INFO` shows whether
 bytes are still unacknowledged. The server reads it once before each such body, and again only if the body may be slow.
 
