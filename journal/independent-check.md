@@ -139,7 +139,7 @@ one run on separate machines and 10 or 12 on one.
 | # | Finding | Evidence | Outcome |
 |---|---|---|---|
 | 13 | Pacing moved the skips to the publisher. One viewer on a link of 1.2 times the bitrate held a legal 121% stream to 100% | 15 s behind after 146 s; then 139 of 1,129 segments missed the backlog limit, with no fault | Fixed: 0. Repeated stalls on full servers remain, see below |
-| 14 | The server took a slow reader behind a buffer for a paused client, a regression of this round | 9 to 26 late responses in every run, stock viewers only | Fixed for a join: it refuses once |
+| 14 | The server took a slow reader behind a buffer for a paused client, a regression since c0ff395 | 9 to 26 late responses in every run, stock viewers only | Fixed for a join: it refuses once |
 | 15 | Only a server that had itself refused a displaced viewer held room for one | 18 outranked after one kill, 11 after the power loss of all hosts | Fixed for a single kill. It recurred after the loss of two regions, see below |
 | 16 | Token renewal needs the `Link` of a 503, which a stock viewer ignores | 16 outranked | Fixed |
 | 17 | After two regions lost power, the survivor redirected to dead nodes, and the Go client backed off between dead directory nodes | 37 late responses, up to 12.5 s | 0 in the next round, 8 on 18e0362, and 0 after a further fix |
@@ -204,7 +204,7 @@ answered, and 42 uploads took over 3 s.
 `blackbox contract` failed 2 of 2,145 comparisons on separate machines: in the opening burst, a switch to an offline stream got 503
 `stale-replica` and not 404. It had passed all of them on d00c205. On cbb5f45, two joins had got 503 `no-capacity`, which was not explained and did not recur.
 
-### The final round, on d7e0ed1
+### The round on d7e0ed1
 
 That commit shortens the Go client's backoff in a resume, and measures a slow link across a restart. The round repeated the previous one with the same
 seeds and faults, and added seeds 7 to 10 without faults: 9 with `--upload-stall 12s`, and 10 with `--upload-rate-ratio 1.35`.
@@ -227,7 +227,7 @@ The outranked viewers, the early 410 and the failed contract comparisons of 18e0
 |---|---|---|
 | `target/stock-resume-late` | 408 | A late viewer counts once for each request |
 | `target/bystander-dropped` | 212 | Viewers of healthy servers were refused during another server's fault |
-| `target/upload-latency` | 60 | In earlier rounds, mostly 4 s segments while a backlog was paced |
+| `target/upload-latency` | 60 | On cbb5f45 to 18e0362, mostly 4 s segments while a backlog was paced |
 | `target/fetch-refused` | 33 | Each fetch was answered on a retry |
 
 ### After one more fix, on 06ff06e
@@ -239,7 +239,99 @@ The server omits `first` once a broadcast has ended. The unchanged checker then 
 |---|---|---|---|
 | `freshness/late` | 11 | | Runs with faults only; the examples are on links of 0.3 to 0.8 times the bitrate |
 | `api/upload-dropped` | | 2 | `--upload-stall 12s` |
-| `api/publisher-stuck` | 1 | | A false alarm, not yet corrected. The load's own contradicting upload won the last index of the broadcast that it then abandons for 100 s |
+| `api/publisher-stuck` | 1 | | A false alarm, corrected in 206682f. The load's own contradicting upload won the last index of the broadcast that it then abandons for 100 s |
 
 A separate review of changed tests rejected one change to the ownership mutants, which had narrowed the jump mutant and allowed 20,000 schedules. The old mutant
 and the limit of 5,000 are back, and the simulation finds all 16 mutants within it.
+
+## The third check
+
+cc7bf4b listed nine known violations. While they were being fixed, the checker was audited again by a model that read only the promises, the user
+documentation and `go doc ./client`. It then ran on each new commit.
+
+### What the audit found missing
+
+| Promise | Gap | Added |
+|---|---|---|
+| "Our client resumes within the same 6 s if there is capacity" | Any 503 stopped the clock | `freshness/resume-refused`. Capacity is inferred: at most 60% of the run's peak audience, and one server down |
+| A retried upload gets its number | A 409 was judged only if some client had already seen the save, and a 503 was never retried | A 409 fails if any later response shows the save. The load fetches the first number of each jump, and retries its last 60 uploads at the end |
+| The window survives two losses, "also after the broadcast ends" | Faults chose only the holders of live streams | `wipe-ended-holders`. It changes the order that a seed draws |
+| Displaced viewers outrank new ones | HLS admissions, displaced viewers on slow links and the last seconds of a series of refusals were ignored | All three count |
+| Lost uploads are marked | The check trusted the Go publisher's indexes | `client/unmarked-loss` compares them with the encoder's |
+| A channel switch; 409 `stream-busy` | Probed only on an idle cluster | 12 switching viewers; `api/busy-stream-replaced` |
+
+### Findings
+
+Measured in 27 runs of `blackbox local --duration 6m` (seeds 201 to 227, 2.62 million exchanges) on commits from 956ae7f to cf91bac. Of these runs, 18 failed.
+
+| # | Finding | Evidence | Outcome |
+|---|---|---|---|
+| 22 | A stock viewer's link was measured wrongly, or not at all: after a first segment and a crash, across a reset or a pause, and when a body waited in the egress queue | 10 late responses, 6.02 to 12.2 s, on links of 0.3 to 0.8 times the bitrate | Fixed case by case. See 28 |
+| 23 | After a number jump, a server answered 204 to a viewer that lacked the old tail and had no marker for it | Two Go viewers, 15 and 34 s late; `Bitlark-Deadline` too late by 12 and 32 s | Fixed |
+| 24 | A stock publisher was off the air for over 30 s after the loss of both holders | 30.1 s; 49 s when its own stall restarted the server's 15 s wait | The wait is 10 s, and a stall pauses it. That widens the known case in which a saved upload gets 409 |
+| 25 | Retries of acknowledged uploads got 503 for 15 s, 20 s after both holders were back, until repair reached them | 7 of 322 retries in one run | Fixed |
+| 26 | A stream at 121% of its declared bitrate did not catch up after a fault | 32 dropped uploads of a stock publisher | Rarer, but not gone. See the round on 1e7ee44 |
+
+**A wrong guess.** Three runs on four cores, and two on three, are too many at the peak of a raid, and any other process makes it worse. Those runs had 157
+`api/headers-late`, 47 `api/hold-time`, 21 `api/wait-exceeded`, 8 `overload/dropped` and 8 late responses of Go viewers, with timers up to 0.83 s late. Most came in the
+same second in independent clusters. None was traced to the product, and none occurred in the 20 runs with two cores each, or on separate machines.
+
+The recorder caused one skip itself: its mutex held 117 clients for up to 0.84 s, and a server took that for transfer time. It is now lock-free, and collects garbage less often.
+
+### Changed checks
+
+No limit changed. A model that had not written them reviewed and accepted the first three changes.
+
+| Report | Argument | Change |
+|---|---|---|
+| `api/publisher-stuck` while the load had stopped its encoder | The encoder had no segment | 206682f subtracts exactly that idle time |
+| None | The rank check skipped the end of a series of refusals | 956ae7f checks at every refusal after 6 s |
+| `freshness/slow-resume-late`, 6.08 s, for a stock viewer whose paused server answered 50 ms after its pause | No running process could have answered. A pause 0.13 s longer was already `target/stock-resume-late` | 3a95359 counts a redirect, refusal or marker within 100 ms of a pause's end there too. This was one violation under the earlier checker, so counts before and after differ in meaning |
+| A server began to redirect a viewer to itself before an unmeasured body | A redirect stops the 6 s | `freshness/self-redirect` allows one after each lookup |
+
+Two proposals were rejected:
+
+- **The rule for a first segment, applied to a stock viewer's resume.** It would have passed histories that the documented predicate fails. The age of the
+  viewer's segment is evidence enough for a refusal, and the product now uses it.
+- **A refusal that the Go client asks for when its time is up.** It stops the clock and serves nobody. The checker did not count it (d612556), and the feature and that check were removed.
+
+### The rounds
+
+Measured. Each cluster had nine servers of 20 Mbit/s and up to 562 viewers, and each seed was used once.
+
+- **Separate machines:** nine 1-core hosts in three regions, 60 to 100 ms apart, and a 2-core load host with no added delay. `blackbox contract`, then 605 s with the
+  faults of [the round on 18e0362](#the-round-on-18e0362).
+- **One machine:** ten runs of `blackbox local --duration 9m`, each on two cores of its own. Seeds that end in 01, 02 and 07 had `--upload-stall 12s`;
+  03, 04 and 08 had `--upload-rate-ratio 1.35`; 07 and 08 had no faults.
+
+| | 56ece99 | 1e7ee44 | 756d07a |
+|---|---|---|---|
+| Seed on separate machines; seeds on one | 301; none | 302; 401 to 410 | 303; 501 to 510 |
+| Exchanges | 174,789 | 1,627,586 | 1,621,688 |
+| Runs without a violation | 0 of 1 | 10 of 11 | 9 of 11 |
+| Failed comparisons of `blackbox contract`, of 2,145 | 0 | **18** | 0 |
+| `saved/fetch-unanswered` | **1** | 0 | 0 |
+| `freshness/late` | 0 | 0 | **1** |
+| `api/upload-dropped` | 0 | **16** | **1** |
+| `api/rate-refused` | 0 | **21** | 0 |
+| Any other check; any check of the Go client | 0 | 0 | 0 |
+| `target/stock-resume-late` | 453 | 104 | 188 |
+| `target/false-slow-link` | 48 | 24 | 38 |
+| `target/bystander-dropped` | 9 | 0 | 37 |
+| `target/fetch-refused` | 3 | 5 | 21 |
+| `target/upload-latency` | 8 | 49 | 19 |
+| `target/over-rate-skipped` | 0 | 15 | 5 |
+
+On 756d07a the checks applied to 47,839 fetches, 708,591 comparisons of content, 294,767 deliveries that may not skip, 783,463 instants of freshness and 356,071
+responses that may not drop a viewer. The recorder's timers were at most 181 ms late.
+
+| # | Commit, seed | Finding | Outcome |
+|---|---|---|---|
+| 27 | 56ece99, 301 | During the one-way cut of a region, a fetch spent 14 of its 15 s at four nodes of that region. The fifth node was full, and refused it | Since 3562a48 an isolated region refuses sooner. It did not recur, but the draw of four such nodes is rare |
+| 28 | 756d07a, 509 | A stock viewer on a measured link of 0.8 times the bitrate was 6.49 s late at a healthy server. Its segment fitted when it asked, but the response waited 1.2 s in the egress queue behind backlogs, and was sent unchanged | Open |
+| 29 | 1e7ee44, 404 | A restart of the cluster left a stock publisher at 121% 14.7 s behind. Saves were paced at about real time for 50 s, the last 20 s with only 27 viewers, so it gave up 16 uploads outside the fault. All were saved, because the load leaves its requests open | Open; documented |
+| 30 | 1e7ee44, 404 | That publisher got 429 when its backlog drained | Fixed in 756d07a |
+| 31 | 756d07a, 502 | A stock publisher that was still 4.5 s behind after two faults stalled for 12 s during a raid, and dropped one segment unsent | Open; documented |
+| 32 | 1e7ee44, contract | One join in the opening burst got 503 `no-capacity`, as two had on cbb5f45. The 18 comparisons follow from it. A guess: the concurrent ffmpeg probes each reserve 10 Mbit/s | Not explained. New joins may be refused, so it breaks no promise |
+
+`target/false-slow-link` is the price of finding 22: after an outage, a fast stock viewer whose link is not measured gets one refusal.
