@@ -56,6 +56,7 @@ truncated to "unmeasured". The token now rounds up.
 |---|---|---|
 | A link of 0.5 was 4 ms late, and one of 0.8 was 18 ms late, without a fault | **Wrong guess:** that the body had left the queue after its deadline; the queue never allows that. The previous body had a gap, so its headers went first, and the checker's rate limiter saved up tokens while the body waited. The sample was 0.25 to 0.6 s too short | The previous estimate stands as far as the headers' lead explains the difference. A link that must skip anyway also plans for 5.4 s |
 | A link of 0.3 was 0.3 s late after a first segment with a gap | The same lead, with no previous estimate | The lead then counts in full, if the body alone took over 2.25 s. A review showed that a lower threshold made a link of 1.8 s slow |
+| A link of 0.8 was 0.5 s late during a backlog | The lead was so long that the previous body seemed to take under 1.25 s, below which the lead was ignored | It counts for any sample, up to the previous estimate |
 | A link of 0.3 got a second body after a first one of 5.5 s | Its request waited 2.8 s in a paused server, and 8.3 s implied under a fifth of the bitrate | Such a sample is ambiguous, and gets the redirect |
 | A fast viewer was refused during a drain | Its move target began to drain before it arrived, and reserved the slot that it was leaving. Both servers then forwarded it to each other | A reserved slot is not moved until its viewer has arrived |
 | A link of 0.7 was 0.2 s late when its broadcast stalled (seeded test) | Only a sample of 2.5 s or more could lead to a refusal | Any measured link that is not adequate can |

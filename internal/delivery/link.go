@@ -114,7 +114,7 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 // its previous estimate, or an adequate one slow.
 func (e *linkEstimate) computeCountedLead(bodyTime time.Duration) time.Duration {
 	switch {
-	case bodyTime >= fastTransferTime && e.transferTime != 0 && !e.includesPause():
+	case e.transferTime != 0 && !e.includesPause():
 		return min(max(e.predictTransferTime(e.pending.Size)-bodyTime, 0), e.pending.HeaderLead)
 	case bodyTime > api.SlowTransferTime-adequateTolerance:
 		return e.pending.HeaderLead

@@ -185,3 +185,12 @@ func TestFirstSlowSampleCountsFromEarlyHeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestBodyThatSavedTokensPassAtOnceKeepsTheEstimate(t *testing.T) {
+	startedAt := time.Now()
+	link := newLinkEstimate(startedAt, 2300*time.Millisecond, segmentSize)
+	link.pending = egress.Timeline{StartedAt: startedAt, Size: segmentSize, HeaderLead: 2 * time.Second}
+	if link.observeRequest(startedAt.Add(300*time.Millisecond), testBitrateBps); link.transferTime != 2300*time.Millisecond {
+		t.Errorf("estimate after a body of 0.3 s that followed its headers by 2 s = %v, expected the previous 2.3 s", link.transferTime)
+	}
+}
