@@ -274,7 +274,7 @@ Measured in 27 runs of `blackbox local --duration 6m` (seeds 201 to 227, 2.62 mi
 
 **A wrong guess.** Three runs on four cores, and two on three, are too many at the peak of a raid, and any other process makes it worse. Those runs had 157
 `api/headers-late`, 47 `api/hold-time`, 21 `api/wait-exceeded`, 8 `overload/dropped` and 8 late responses of Go viewers, with timers up to 0.83 s late. Most came in the
-same second in independent clusters. None was traced to the product, and none occurred in the 20 runs with two cores each, or on separate machines.
+same second in independent clusters. None was traced to the product. The 30 runs with two cores each had one such miss (35), and separate machines had none.
 
 The recorder caused one skip itself: its mutex held 117 clients for up to 0.84 s, and a server took that for transfer time. It is now lock-free, and collects garbage less often.
 
@@ -304,34 +304,39 @@ Measured. Each cluster had nine servers of 20 Mbit/s and up to 562 viewers, and 
 - **One machine:** ten runs of `blackbox local --duration 9m`, each on two cores of its own. Seeds that end in 01, 02 and 07 had `--upload-stall 12s`;
   03, 04 and 08 had `--upload-rate-ratio 1.35`; 07 and 08 had no faults.
 
-| | 56ece99 | 1e7ee44 | 756d07a |
-|---|---|---|---|
-| Seed on separate machines; seeds on one | 301; none | 302; 401 to 410 | 303; 501 to 510 |
-| Exchanges | 174,789 | 1,627,586 | 1,621,688 |
-| Runs without a violation | 0 of 1 | 10 of 11 | 9 of 11 |
-| Failed comparisons of `blackbox contract`, of 2,145 | 0 | **18** | 0 |
-| `saved/fetch-unanswered` | **1** | 0 | 0 |
-| `freshness/late` | 0 | 0 | **1** |
-| `api/upload-dropped` | 0 | **16** | **1** |
-| `api/rate-refused` | 0 | **21** | 0 |
-| Any other check; any check of the Go client | 0 | 0 | 0 |
-| `target/stock-resume-late` | 453 | 104 | 188 |
-| `target/false-slow-link` | 48 | 24 | 38 |
-| `target/bystander-dropped` | 9 | 0 | 37 |
-| `target/fetch-refused` | 3 | 5 | 21 |
-| `target/upload-latency` | 8 | 49 | 19 |
-| `target/over-rate-skipped` | 0 | 15 | 5 |
+| | 56ece99 | 1e7ee44 | 756d07a | 47d0ca9 |
+|---|---|---|---|---|
+| Seed on separate machines; seeds on one | 301; none | 302; 401 to 410 | 303; 501 to 510 | 304; 601 to 610 |
+| Exchanges | 174,789 | 1,627,586 | 1,621,688 | 1,625,973 |
+| Runs without a violation | 0 of 1 | 10 of 11 | 9 of 11 | 8 of 11 |
+| Failed comparisons of `blackbox contract`, of 2,145 | 0 | **18** | 0 | **2** |
+| `saved/fetch-unanswered` | **1** | 0 | 0 | **8** |
+| `freshness/late` | 0 | 0 | **1** | 0 |
+| `api/upload-dropped` | 0 | **16** | **1** | **3** |
+| `api/rate-refused` | 0 | **21** | 0 | 0 |
+| `api/wait-exceeded` | 0 | 0 | 0 | **1** |
+| Any other check | 0 | 0 | 0 | 0 |
+| `target/stock-resume-late` | 453 | 104 | 188 | 163 |
+| `target/false-slow-link` | 48 | 24 | 38 | 16 |
+| `target/bystander-dropped` | 9 | 0 | 37 | 183 |
+| `target/fetch-refused` | 3 | 5 | 21 | 11 |
+| `target/upload-latency` | 8 | 49 | 19 | 14 |
+| `target/over-rate-skipped` | 0 | 15 | 5 | 3 |
 
-On 756d07a the checks applied to 47,839 fetches, 708,591 comparisons of content, 294,767 deliveries that may not skip, 783,463 instants of freshness and 356,071
-responses that may not drop a viewer. The recorder's timers were at most 181 ms late.
+Only `api/wait-exceeded` concerned the Go client. On 47d0ca9 the checks applied to 48,008 fetches, 712,237 comparisons of content, 272,780 deliveries that may not skip,
+785,567 instants of freshness and 327,857 responses that may not drop a viewer. The recorder's timers were at most 246 ms late.
 
 | # | Commit, seed | Finding | Outcome |
 |---|---|---|---|
 | 27 | 56ece99, 301 | During the one-way cut of a region, a fetch spent 14 of its 15 s at four nodes of that region. The fifth node was full, and refused it | Since 3562a48 an isolated region refuses sooner. It did not recur, but the draw of four such nodes is rare |
-| 28 | 756d07a, 509 | A stock viewer on a measured link of 0.8 times the bitrate was 6.49 s late at a healthy server. Its segment fitted when it asked, but the response waited 1.2 s in the egress queue behind backlogs, and was sent unchanged | Open |
+| 28 | 756d07a, 509 | A stock viewer on a measured link of 0.8 times the bitrate was 6.49 s late at a healthy server. Its segment fitted when it asked, but the response waited 1.2 s in the egress queue behind backlogs, and was sent unchanged | 47d0ca9 corrects the estimate of that link, which early headers had lowered. It did not recur, but it had occurred in only 1 of 22 runs |
 | 29 | 1e7ee44, 404 | A restart of the cluster left a stock publisher at 121% 14.7 s behind. Saves were paced at about real time for 50 s, the last 20 s with only 27 viewers, so it gave up 16 uploads outside the fault. All were saved, because the load leaves its requests open | Open; documented |
 | 30 | 1e7ee44, 404 | That publisher got 429 when its backlog drained | Fixed in 756d07a |
 | 31 | 756d07a, 502 | A stock publisher that was still 4.5 s behind after two faults stalled for 12 s during a raid, and dropped one segment unsent | Open; documented |
 | 32 | 1e7ee44, contract | One join in the opening burst got 503 `no-capacity`, as two had on cbb5f45. The 18 comparisons follow from it. A guess: the concurrent ffmpeg probes each reserve 10 Mbit/s | Not explained. New joins may be refused, so it breaks no promise |
+| 33 | 47d0ca9, 604 | **Acknowledged segments were probably lost.** The two holders of a stream lost their disks 60.0 s apart, and a raid at 121% filled the cluster for the last 35 s or so of that time. Of that epoch's 61 segments, 27 were fetched after the second loss, and 9 of those got only 503. Seven were retried at several nodes for over 15 s, up to 220 s after the loss. The disks were not kept, so an unfinished repair is the likely cause, not a proven one | Open. It breaks promise 1 |
+| 34 | 47d0ca9, 602 | As 31: a stock publisher about 6 s behind stalled for 12 s | Open; documented |
+| 35 | 47d0ca9, 601 | A `stale-replica` refusal took 111 ms with `Bitlark-Wait: 0`, where the check allows 100 ms. Timers were up to 60 ms late | Not explained |
+| 36 | 47d0ca9, contract | A new broadcast got 409 `stream-busy` 1.1 s after the acknowledgement of one with 0.5 s segments. The second comparison follows from it | Not explained |
 
 `target/false-slow-link` is the price of finding 22: after an outage, a fast stock viewer whose link is not measured gets one refusal.
