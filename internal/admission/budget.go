@@ -13,14 +13,17 @@ const (
 	// displacedTotalPercent limits viewers plus copying when a displaced viewer asks. The
 	// remainder is for window fetches and repair.
 	displacedTotalPercent = 97
+	// maxExtraRepairPercent bounds SetExtraRepairBps, so that a repair that is stuck cannot close the server.
+	maxExtraRepairPercent = 40
 )
 
 // Budget is the egress reservations of one server. It is not safe for concurrent use.
 type Budget struct {
-	capacityBps int64
-	load        placement.ServerLoad // GetLoad computes the free rates.
-	displaced   displacedDemand
-	cpuLimit    cpuLimit
+	capacityBps    int64
+	load           placement.ServerLoad // GetLoad computes the free rates.
+	displaced      displacedDemand
+	cpuLimit       cpuLimit
+	extraRepairBps int64
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
@@ -30,6 +33,12 @@ func NewBudget(capacityBps int64) *Budget {
 
 // SetCopyBps records the rate that the server sends to other servers.
 func (b *Budget) SetCopyBps(copyBps int64) { b.load.CopyBps = copyBps }
+
+// SetExtraRepairBps records the rate that repair needs beyond what SetCopyBps includes. Only
+// displaced viewers outrank it.
+func (b *Budget) SetExtraRepairBps(extraBps int64) {
+	b.extraRepairBps = min(extraBps, b.capacityBps*maxExtraRepairPercent/100)
+}
 
 // SetDraining makes the Budget refuse every further reservation while draining is true.
 func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
@@ -42,7 +51,7 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	}
 	limitBps := b.capacityBps*displacedTotalPercent/100 - b.load.CopyBps
 	if kind != placement.ViewerDisplaced {
-		limitBps = min(b.capacityBps*newViewerPercent/100, b.capacityBps*newTotalPercent/100-b.load.CopyBps)
+		limitBps = min(b.capacityBps*newViewerPercent/100, b.capacityBps*newTotalPercent/100-b.load.CopyBps-b.extraRepairBps)
 		if b.cpuLimit.limitBps > 0 {
 			limitBps = min(limitBps, b.cpuLimit.limitBps)
 		}

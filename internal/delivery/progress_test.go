@@ -194,3 +194,15 @@ func TestBusyLinkConfirmsNoOtherStream(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairAboveTheBackgroundShareKeepsNewViewersOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newFixture(t, 0).servers["a"]
+		for repairPercent, expectedPercent := range map[int64]int64{0: 88, 20: 73, 42: 51, 500: 33} {
+			server.repairBps.Store(testCapacityBps * repairPercent / 100)
+			if actual, expected := server.GetLoad().NewViewerFreeBps, testCapacityBps*expectedPercent/100; actual != expected {
+				t.Errorf("repair at %d%%: NewViewerFreeBps = %d, expected %d", repairPercent, actual, expected)
+			}
+		}
+	})
+}

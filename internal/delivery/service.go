@@ -123,7 +123,8 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) reserveOtherTraffic() (copyBps int64) {
 	copyBps = s.options.GetCopyBps()
 	backgroundBps := s.options.Scheduler.GetWindowBps() + s.options.GetRepairBps()
-	s.slots.setCopyBps(copyBps + min(backgroundBps, int64(egress.MaxBackgroundShare*float64(s.options.Self.CapacityBps))))
+	sharedBps := min(backgroundBps, int64(egress.MaxBackgroundShare*float64(s.options.Self.CapacityBps)))
+	s.slots.setOtherTraffic(copyBps+sharedBps, backgroundBps-sharedBps)
 	return copyBps
 }
 
