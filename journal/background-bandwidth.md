@@ -49,3 +49,16 @@ The repair needed about 3 Gbit/s, and the fleet had 2.2 free. So some displaced 
 
 A source whose admitted viewers leave too little room, in a fleet with no room for them, still takes longer: no viewer is dropped for a repair.
 Anybody can take up to 10% of a server's capacity from new viewers by fetching.
+
+## A repair that needs more than 20%
+
+In seed 604 of the [independent check](independent-check.md), nine acknowledged segments never answered again after both holders had lost their disks 60 s apart.
+The logs show that the first survivor held four of the seven streams. By calculation their windows needed about 40% of its 20 Mbit/s link for 48 s. It
+reserved 20%, and after 26 s a raid took the rest. The disks were not kept, so this cause is inferred.
+
+| Option | Result |
+|---|---|
+| Raise the whole background share | Not run. It would also refuse more displaced viewers, move admitted ones, and let repair bypass live bursts |
+| **Keep only new viewers out of the rest, up to 40% more** | Chosen. Repair already gets idle link time, so the queue is unchanged |
+
+A server that is already full when its partner fails still repairs at 20% or less, until viewers leave or move.
