@@ -334,9 +334,20 @@ Only `api/wait-exceeded` concerned the Go client. On 47d0ca9 the checks applied 
 | 30 | 1e7ee44, 404 | That publisher got 429 when its backlog drained | Fixed in 756d07a |
 | 31 | 756d07a, 502 | A stock publisher that was still 4.5 s behind after two faults stalled for 12 s during a raid, and dropped one segment unsent | Open; documented |
 | 32 | 1e7ee44, contract | One join in the opening burst got 503 `no-capacity`, as two had on cbb5f45. The 18 comparisons follow from it. A guess: the concurrent ffmpeg probes each reserve 10 Mbit/s | Not explained. New joins may be refused, so it breaks no promise |
-| 33 | 47d0ca9, 604 | **Acknowledged segments were probably lost.** The two holders of a stream lost their disks 60.0 s apart, and a raid at 121% filled the cluster for the last 35 s or so of that time. Of that epoch's 61 segments, 27 were fetched after the second loss, and 9 of those got only 503. Seven were retried at several nodes for over 15 s, up to 220 s after the loss. The disks were not kept, so an unfinished repair is the likely cause, not a proven one | Open. It breaks promise 1 |
+| 33 | 47d0ca9, 604 | **Acknowledged segments were probably lost.** The two holders of a stream lost their disks 60.0 s apart, and a raid at 121% filled the cluster for the last 35 s or so of that time. Of that epoch's 61 segments, 27 were fetched after the second loss, and 9 of those got only 503. Seven were retried at several nodes for over 15 s, up to 220 s after the loss. The disks were not kept, so an unfinished repair is the likely cause, not a proven one | It breaks promise 1. Since c9a83a2 repair [outranks new viewers](background-bandwidth.md); a full fleet can still cause it |
 | 34 | 47d0ca9, 602 | As 31: a stock publisher about 6 s behind stalled for 12 s | Open; documented |
 | 35 | 47d0ca9, 601 | A `stale-replica` refusal took 111 ms with `Bitlark-Wait: 0`, where the check allows 100 ms. Timers were up to 60 ms late | Not explained |
 | 36 | 47d0ca9, contract | A new broadcast got 409 `stream-busy` 1.1 s after the acknowledgement of one with 0.5 s segments. The second comparison follows from it | Not explained |
 
 `target/false-slow-link` is the price of finding 22: after an outage, a fast stock viewer whose link is not measured gets one refusal.
+
+### The round on c9a83a2
+
+A second model repeated the unchanged check; [the performance page](../docs/performance.md#independent-check) has its figures. It rebuilt the fault plan for separate
+machines from the previous round's times. Seed 604 had a raid for 38 of the 60 s between its wipes, as before, and lost nothing. Seeds 702 and 703 had overlaps of
+27 to 51 s in four pairs of wipes, with no violation there. One run without a loss does not prove the fix.
+
+| # | Seed | Finding | Outcome |
+|---|---|---|---|
+| 37 | 702 | After a second wipe, five fetches got 503 for over 15 s during a raid. Three of those segments were served later, and two expired first | Open, not traced |
+| 38 | 305, separate machines | With six hosts down for 40 s, the retry of a saved upload got 409 three times | Known violation 3. The former wait of 15 s would also have ended within that outage |

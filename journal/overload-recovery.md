@@ -117,3 +117,8 @@ was changed.
 
 The capture did show waste. gRPC answered nearly every report with a ping to size its window. A static window lowered the packets
 between servers and directory nodes from 1,170 to 530 a second.
+
+## Raid join time after the ordered queues
+
+`raid-click.yaml`, cut to 20 s, at scale 0.02 with `--warm-up 16s` on 32 cores, alternating, seeds 1 to 3: join p99 was 318, 315 and 341 ms at cc7bf4b, and 310, 305 and 315 ms
+at 47d0ca9. That was run because one full `raid.yaml` had given 314 ms, against 282 on an earlier commit. It shows no regression.
