@@ -49,8 +49,8 @@ func (s *Session) boundLink(snapshot *replica.Snapshot, after uint64) linkEstima
 		startedAt, size = snapshot.Segments[index].SavedAt, len(snapshot.Segments[index].Body)
 	}
 	claims := s.viewer.claims
-	if issuedAt := claims.ExpiresAt.Add(-token.Lifetime); claims.TransferTime == 0 && claims.TransferBytes > 0 && issuedAt.Before(s.receivedAt) {
-		startedAt, size = timing.GetLater(startedAt, issuedAt), claims.TransferBytes
+	if issuedAt := claims.ExpiresAt.Add(-token.Lifetime); claims.PendingBytes > 0 && issuedAt.Before(s.receivedAt) {
+		startedAt, size = timing.GetLater(startedAt, issuedAt), claims.PendingBytes
 	}
 	return boundLinkEstimate(s.receivedAt.Sub(startedAt), size, s.audience.getDeclaredBitrate())
 }

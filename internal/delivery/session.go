@@ -167,10 +167,7 @@ func (s *Session) SignToken() string {
 func (s *Session) signTokenFor(server cluster.NodeID) string {
 	transferTime, transferBytes := s.link.getTrustedSample()
 	if s.hints.FollowsDeadlines() && transferTime > deliveryBudget {
-		transferTime = 0 // This client reports its link, and tries it again after a refusal.
-	}
-	if transferTime == 0 {
-		transferBytes = s.bodySize
+		transferTime, transferBytes = 0, 0 // This client reports its link, and tries it again after a refusal.
 	}
 	return s.service.options.Signer.SignToken(token.Claims{
 		ViewerID:      s.viewer.claims.ViewerID,
@@ -179,6 +176,7 @@ func (s *Session) signTokenFor(server cluster.NodeID) string {
 		ExpiresAt:     time.Now().Add(token.Lifetime),
 		TransferTime:  transferTime,
 		TransferBytes: transferBytes,
+		PendingBytes:  s.bodySize,
 	})
 }
 

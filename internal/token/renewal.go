@@ -24,7 +24,7 @@ func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err e
 		return
 	}
 	if claims.ExpiresAt = now.Add(Lifetime); claims.TransferTime == 0 {
-		claims.TransferBytes = 0 // No segment is sent with this token.
+		claims.PendingBytes = 0 // No segment is sent with this token.
 	}
 	query.Set(api.QueryToken, s.SignToken(claims))
 	query.Del(api.QueryHops)

@@ -26,8 +26,9 @@ const Lifetime = 30 * time.Second
 const maxOutage = 5 * time.Minute
 
 // A token is the unpadded base64url form of: version (1 byte), viewer ID (8), expiry in Unix
-// seconds (8), transfer time in milliseconds (2), transfer bytes (4), stream length (1), stream,
-// server, and an HMAC-SHA256 of all of these truncated to signatureSize.
+// seconds (8), transfer time in milliseconds (2), transfer bytes or, without a transfer time, pending
+// bytes (4), stream length (1), stream, server, and an HMAC-SHA256 of all of these truncated to
+// signatureSize.
 const (
 	formatVersion  = 2
 	fixedSize      = 24
@@ -56,9 +57,11 @@ type Claims struct {
 	// TransferTime is how long the viewer needs for one segment, or 0 if that is unknown. It is
 	// rounded up to milliseconds and saturates at 65 s.
 	TransferTime time.Duration
-	// TransferBytes is the size of the segment that took TransferTime. If that is 0, it is the size
-	// of the segment that was sent with the token, if any.
+	// TransferBytes is the size of the segment that took TransferTime.
 	TransferBytes int
+	// PendingBytes is the size of the segment that was sent with the token, or 0. A token with a
+	// TransferTime omits it.
+	PendingBytes int
 }
 
 // Signer signs and verifies tokens. It is safe for concurrent use.
@@ -95,12 +98,16 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 
 // SignToken returns the token for claims. It needs no escaping in a URL path or query.
 func (s *Signer) SignToken(claims Claims) string {
+	byteCount := claims.TransferBytes
+	if claims.TransferTime == 0 {
+		byteCount = claims.PendingBytes
+	}
 	payload := make([]byte, 0, 160)
 	payload = append(payload, formatVersion)
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(claims.ExpiresAt.Unix()))
 	payload = binary.BigEndian.AppendUint16(payload, uint16(min((claims.TransferTime+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
-	payload = binary.BigEndian.AppendUint32(payload, uint32(claims.TransferBytes))
+	payload = binary.BigEndian.AppendUint32(payload, uint32(byteCount))
 	payload = append(payload, byte(len(claims.Stream)))
 	payload = append(payload, claims.Stream...)
 	payload = append(payload, claims.Server...)
@@ -126,12 +133,16 @@ func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 	}
 	names := string(payload[fixedSize:])
 	claims := Claims{
-		ViewerID:      binary.BigEndian.Uint64(payload[1:]),
-		ExpiresAt:     time.Unix(int64(binary.BigEndian.Uint64(payload[9:])), 0),
-		TransferTime:  time.Duration(binary.BigEndian.Uint16(payload[17:])) * time.Millisecond,
-		TransferBytes: int(binary.BigEndian.Uint32(payload[19:])),
-		Stream:        names[:streamLength],
-		Server:        cluster.NodeID(names[streamLength:]),
+		ViewerID:     binary.BigEndian.Uint64(payload[1:]),
+		ExpiresAt:    time.Unix(int64(binary.BigEndian.Uint64(payload[9:])), 0),
+		TransferTime: time.Duration(binary.BigEndian.Uint16(payload[17:])) * time.Millisecond,
+		Stream:       names[:streamLength],
+		Server:       cluster.NodeID(names[streamLength:]),
+	}
+	if byteCount := int(binary.BigEndian.Uint32(payload[19:])); claims.TransferTime == 0 {
+		claims.PendingBytes = byteCount
+	} else {
+		claims.TransferBytes = byteCount
 	}
 	followsOutage := now.Sub(s.startedAt) < Lifetime && s.startedAt.Sub(claims.ExpiresAt) < maxOutage
 	if now.After(claims.ExpiresAt) && !followsOutage {
