@@ -54,8 +54,9 @@ func (s *Service) renewRetriedToken(request *http.Request) {
 	if errors.Is(err, token.ErrInvalid) || !s.retries.recordLookup(now, claims.ViewerID, err == nil) || err == nil {
 		return
 	}
-	if claims.ExpiresAt = now.Add(token.Lifetime); claims.TransferTime == 0 || claims.TransferTime >= api.SlowTransferTime {
-		claims.TransferTime, claims.TransferBytes = 0, 0 // The link is measured again.
+	claims.RenewExpiry(now)
+	if claims.TransferTime >= api.SlowTransferTime {
+		claims.TransferTime, claims.TransferBytes = 0, 0 // The sample may be the cause of the refusals, so the link is measured again.
 	}
 	query.Set(api.QueryToken, s.options.Signer.SignToken(claims))
 	request.URL.RawQuery = query.Encode()

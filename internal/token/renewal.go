@@ -9,6 +9,11 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
+// RenewExpiry prepares c for a token that is issued at now, without a segment.
+func (c *Claims) RenewExpiry(now time.Time) {
+	c.ExpiresAt, c.PendingBytes = now.Add(Lifetime), 0
+}
+
 // RenewOnRefusal sets the Link header of the response to a live request that has ended with err,
 // if err is a refusal and the request's token is valid. The Link has the same claims with a new
 // expiry, so a displaced viewer keeps its rank while it retries, and nobody gains one. A viewer
@@ -23,9 +28,7 @@ func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err e
 	if err != nil {
 		return
 	}
-	if claims.ExpiresAt = now.Add(Lifetime); claims.TransferTime == 0 {
-		claims.PendingBytes = 0 // No segment is sent with this token.
-	}
+	claims.RenewExpiry(now)
 	query.Set(api.QueryToken, s.SignToken(claims))
 	query.Del(api.QueryHops)
 	query.Del(api.QueryForwarded)
