@@ -30,6 +30,25 @@ const (
 	estimateLifetime = 20 * time.Second
 )
 
+// sampleKind is what the transfer time of a linkEstimate says about the link.
+type sampleKind uint8
+
+const (
+	// sampleOrdinary is a fast sample, or a slow one that is taken for a pause of the client on a
+	// link that an earlier sample or the kernel has seen. A bound without ambiguity has this kind too.
+	sampleOrdinary sampleKind = iota
+	// sampleSlow is a slow sample that is not taken for a pause.
+	sampleSlow
+	// sampleUninformative is a first sample that can only be a pause.
+	sampleUninformative
+	// sampleAmbiguous is a first sample that is taken for a pause, but could as well be a link that
+	// meets no deadline. checkUnmeasuredLink resolves it.
+	sampleAmbiguous
+	// sampleAmbiguousBound is sampleAmbiguous for an upper bound, which may include an outage or a
+	// pause of the server.
+	sampleAmbiguousBound
+)
+
 // linkEstimate predicts how long a viewer needs for a segment. A write returns when the socket
 // buffer has the bytes, so a sample is the time from the start of a transfer to the next request.
 type linkEstimate struct {
@@ -37,13 +56,7 @@ type linkEstimate struct {
 	transferTime time.Duration
 	sampleSize   int
 	sampledAt    time.Time
-	// isSlow is true if the sample is slow and is not taken for a pause of the client.
-	isSlow bool
-	// isAmbiguous is true, until checkUnmeasuredLink, if a first sample that is taken for a pause, or a
-	// bound, could as well be a link that meets no deadline.
-	isAmbiguous bool
-	// isUninformative is true if the only sample is taken for a pause.
-	isUninformative bool
+	kind         sampleKind
 
 	pending egress.Timeline // The transfer that no request has followed yet, or the zero value.
 	// hasBacklog is true if the kernel still had bytes of that transfer after fastTransferTime.
@@ -54,13 +67,20 @@ type linkEstimate struct {
 
 // newLinkEstimate returns the estimate for a sample that is known to include no pause.
 func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEstimate {
-	return linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now, isSlow: transferTime >= api.SlowTransferTime}
+	estimate := linkEstimate{transferTime: transferTime, sampleSize: size, sampledAt: now}
+	if transferTime >= api.SlowTransferTime {
+		estimate.kind = sampleSlow
+	}
+	return estimate
 }
 
 // boundLinkEstimate returns the estimate for a link that has carried size bytes in at most limit.
 func boundLinkEstimate(limit time.Duration, size int, bitrateBps int64) linkEstimate {
-	isAmbiguous := limit > maxSafeTransferTime && isPlausibleLink(size, maxSafeTransferTime, bitrateBps)
-	return linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxSafeTransferTime), sampleSize: size, isAmbiguous: isAmbiguous}
+	bound := linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxSafeTransferTime), sampleSize: size}
+	if limit > maxSafeTransferTime && isPlausibleLink(size, maxSafeTransferTime, bitrateBps) {
+		bound.kind = sampleAmbiguousBound
+	}
+	return bound
 }
 
 // isPlausibleLink reports whether size bytes in transferTime are at least minLinkShare of bitrateBps.
@@ -73,8 +93,18 @@ func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
 	return linkEstimate{transferTime: min(2*sample.Duration+defaultTransferTime, maxPauseTransferTime), sampleSize: len(sample.Body)}
 }
 
+func (e *linkEstimate) isSlow() bool { return e.kind == sampleSlow }
+
+func (e *linkEstimate) isAmbiguous() bool {
+	return e.kind == sampleAmbiguous || e.kind == sampleAmbiguousBound
+}
+
+func (e *linkEstimate) isUnmeasured() bool {
+	return e.transferTime == 0 || e.kind == sampleUninformative || e.isAmbiguous()
+}
+
 func (e *linkEstimate) includesPause() bool {
-	return !e.isSlow && e.transferTime >= api.SlowTransferTime
+	return !e.isSlow() && e.transferTime >= api.SlowTransferTime
 }
 
 // getTrustedSample returns what another server should know, which excludes a pause that it would
@@ -91,22 +121,33 @@ func (e *linkEstimate) discardTransfer() { e.pending = egress.Timeline{} }
 // observeRequest takes a sample if a transfer is pending.
 func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 	if e.pending.Size == 0 {
-		if e.isSlow && now.Sub(e.sampledAt) > estimateLifetime {
+		if e.isSlow() && now.Sub(e.sampledAt) > estimateLifetime {
 			*e = linkEstimate{}
 		}
 		return
 	}
 	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
 	transferTime += e.computeCountedLead(transferTime)
+	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, kind: e.classifySample(transferTime, bitrateBps)}
+}
+
+// classifySample returns the kind of the sample transferTime of the pending transfer.
+func (e *linkEstimate) classifySample(transferTime time.Duration, bitrateBps int64) sampleKind {
 	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
-	isSlow := transferTime >= api.SlowTransferTime && !e.isPause(transferTime, isPlausible)
-	isUninformative := e.transferTime == 0 && !isSlow && transferTime >= api.SlowTransferTime && !e.isVisible
-	mayIncludeServerPause := transferTime > deliveryBudget && transferTime < slotIdleTimeout &&
-		isPlausibleLink(e.pending.Size, max(transferTime-api.StallTimeout, maxSafeTransferTime), bitrateBps)
-	*e = linkEstimate{
-		transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, isSlow: isSlow,
-		isUninformative: isUninformative, isAmbiguous: isUninformative && (isPlausible || mayIncludeServerPause),
+	switch {
+	case transferTime < api.SlowTransferTime:
+		return sampleOrdinary
+	case !e.isPause(transferTime, isPlausible):
+		return sampleSlow
+	case e.transferTime != 0 || e.isVisible:
+		return sampleOrdinary
+	case isPlausible:
+		return sampleAmbiguous
+	case transferTime > deliveryBudget && transferTime < slotIdleTimeout &&
+		isPlausibleLink(e.pending.Size, max(transferTime-api.StallTimeout, maxSafeTransferTime), bitrateBps):
+		return sampleAmbiguousBound // The request may have waited in a paused server.
 	}
+	return sampleUninformative
 }
 
 // computeCountedLead returns the part of the pending headers' lead that counts as transfer time,
@@ -144,7 +185,7 @@ func (e *linkEstimate) predictTransferTime(size int) time.Duration {
 		return defaultTransferTime
 	}
 	ratio := float64(size) / float64(max(e.sampleSize, 1))
-	if e.isSlow {
+	if e.isSlow() {
 		return time.Duration(min(float64(e.transferTime)*ratio, float64(time.Hour)))
 	}
 	return min(time.Duration(float64(e.transferTime)*min(max(ratio, 1.0/maxSizeRatio), maxSizeRatio)), maxPauseTransferTime)

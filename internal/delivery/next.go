@@ -119,8 +119,9 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 	choice.now, choice.link = time.Now(), s.link
 	if s.link.transferTime == 0 && !s.hasSlot && choice.now.Sub(choice.candidates[0].SavedAt) > maxBlindResumeAge {
 		choice.link, choice.isLinkAssumed = assumeHalfRateLink(newest), true
-		// A client that sends a wait limit omits its report only after a refusal for a slow link.
-		choice.link.isSlow = s.hints.HasWait
+		if s.hints.HasWait { // Such a client omits its report only after a refusal for a slow link.
+			choice.link.kind = sampleSlow
+		}
 	}
 	chosen := choice.selectSegment()
 	if chosen.isRefused {
@@ -134,7 +135,7 @@ func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, is
 // listCandidates returns the segments above after, which snapshot must have at least one of. It
 // fetches those that the replica lacks, newest first, until one is too old to be sent.
 func (s *Session) listCandidates(ctx context.Context, snapshot *replica.Snapshot, after uint64) []*segment.Segment {
-	if s.link.isSlow {
+	if s.link.isSlow() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, slowLinkBackfillTimeout)
 		defer cancel()

@@ -36,7 +36,7 @@ func (s *Session) applyTransferReport(after uint64) {
 // it has had a segment.
 func (s *Session) lacksSample() bool {
 	isArriving := s.request.Token != "" && (!s.hasSlot || s.request.Hops > 0 || s.viewer.claims.Server != s.service.options.Self.ID)
-	return isArriving && (s.link.transferTime == 0 || s.link.isUninformative) && !s.hints.FollowsDeadlines()
+	return isArriving && s.link.isUnmeasured() && !s.hints.FollowsDeadlines()
 }
 
 // boundLink returns what follows from the viewer having segment after by now: its transfer began
@@ -59,7 +59,7 @@ func (s *Session) boundLink(snapshot *replica.Snapshot, after uint64) linkEstima
 // slow sample must not expire, and a missing one is replaced by a bound.
 func (s *Session) keepEstimateForIdleViewer(after uint64) {
 	switch snapshot := s.audience.replica.GetSnapshot(); {
-	case s.link.isSlow:
+	case s.link.isSlow():
 		s.link.sampledAt = time.Now()
 	case s.lacksSample() && len(snapshot.Segments) > 0:
 		s.link = s.boundLink(snapshot, after)
@@ -76,21 +76,21 @@ func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) 
 	isOwnToken := s.viewer.claims.Server == s.service.options.Self.ID
 	followsMove := isOwnToken && s.hasSlot && s.request.Hops > 0
 	if !followsMove && s.viewer.kind == placement.ViewerDisplaced && s.link.transferTime == 0 && s.lacksSample() {
-		bound := s.boundLink(snapshot, after)
-		// This server may have restarted during the transfer, in which case the bound is a sample.
-		bound.isSlow = !bound.isAmbiguous && isOwnToken &&
-			bound.transferTime >= api.SlowTransferTime && bound.transferTime < maxSafeTransferTime
-		if bound.isAmbiguous || bound.isSlow {
+		switch bound := s.boundLink(snapshot, after); {
+		case bound.isAmbiguous():
+			s.link = bound
+		case isOwnToken && bound.transferTime >= api.SlowTransferTime && bound.transferTime < maxSafeTransferTime:
+			// This server may have restarted during the transfer, in which case the bound is a sample.
+			bound.kind = sampleSlow
 			s.link = bound
 		}
 	}
-	if !s.link.isAmbiguous {
+	if !s.link.isAmbiguous() {
 		return nil
 	}
 	// Without a plausible sample, this server's own viewer must not be refused: it may be admitted,
 	// on an adequate link, and long past any fault.
-	isRedirected := isOwnToken && s.hasSlot &&
-		(!s.link.isUninformative || !isPlausibleLink(s.link.sampleSize, s.link.transferTime, s.audience.getDeclaredBitrate()))
+	isRedirected := isOwnToken && s.hasSlot && s.link.kind == sampleAmbiguousBound
 	s.link = linkEstimate{}
 	s.storeEstimate()
 	if isRedirected {

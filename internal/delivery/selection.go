@@ -85,7 +85,7 @@ func (s *selector) selectSegment() selection {
 	if s.isLinkAssumed {
 		waitUntil = timing.GetEarlier(waitUntil, s.holdUntil) // After a 204 it would get an even older segment.
 	}
-	mustFit := s.link.isSlow || s.mustSkip(newest) || s.missesReportedDeadline(newest)
+	mustFit := s.link.isSlow() || s.mustSkip(newest) || s.missesReportedDeadline(newest)
 	if !mustFit {
 		waitUntil = timing.GetEarlier(waitUntil, nextSavedAt.Add(uploadJitter))
 	}
