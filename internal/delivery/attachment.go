@@ -103,6 +103,12 @@ func (t *slotTable) recordTransfer(attached attachment, timeline egress.Timeline
 	}
 }
 
+func (t *slotTable) updateLink(updated *slot, update func(*linkEstimate)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	update(&updated.link)
+}
+
 // updateBitrate changes the reservation to bitrateBps, and reports whether it fits. Only a rise of
 // declaredBps needs admission. A measured rise stops other admissions and may start planned moves.
 func (t *slotTable) updateBitrate(attached attachment, bitrateBps, declaredBps int64) bool {

@@ -91,30 +91,18 @@ func (t *slotTable) setMoveTarget(viewerID uint64, stream string, target cluster
 func (t *slotTable) relocateSlot(now time.Time, viewerID uint64, server cluster.NodeID) cluster.NodeID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	other := t.forwards[viewerID].server
+	record := t.renewRecord(now, viewerID)
+	other := record.forwardTarget
+	record.forwardTarget, record.expiredLink = server, nil
 	if relocated := t.slots[viewerID]; relocated != nil {
 		other = relocated.moveTarget
 		t.removeSlot(relocated)
 	}
 	if server == "" {
-		delete(t.forwards, viewerID)
-	} else {
-		t.forwards[viewerID] = forward{server: server, expiresAt: now.Add(token.Lifetime)}
+		delete(t.records, viewerID)
 	}
 	if other == server {
 		return ""
 	}
 	return other
-}
-
-// renewForward returns the server that has the viewer's slot, or "". Each use extends the
-// forward, because some HLS players return to their first server for every request.
-func (t *slotTable) renewForward(now time.Time, viewerID uint64) cluster.NodeID {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	renewed, found := t.forwards[viewerID]
-	if found {
-		t.forwards[viewerID] = forward{server: renewed.server, expiresAt: now.Add(token.Lifetime)}
-	}
-	return renewed.server
 }

@@ -96,7 +96,7 @@ func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) 
 	if isRedirected {
 		return s.newSlotRedirect(s.service.options.Self, "measure")
 	}
-	if !s.service.slots.recordAmbiguousRefusal(s.viewer.claims.ViewerID, ambiguousRefusal{after, s.receivedAt}) {
+	if !s.service.slots.recordAmbiguousRefusal(s.receivedAt, s.viewer.claims.ViewerID, after) {
 		return nil
 	}
 	return s.refuseSlowLink("segment %d may have needed more than %v on this link", after, maxSafeTransferTime)

@@ -92,7 +92,7 @@ func (v *stockViewer) eraseServerState(link string) {
 	server.slots.dropSlot(claims.ViewerID)
 	server.slots.mu.Lock()
 	defer server.slots.mu.Unlock()
-	delete(server.slots.expiredLinks, claims.ViewerID)
+	delete(server.slots.records, claims.ViewerID)
 }
 
 // injectFault may fail the viewer's server, and returns the URL of the next request. Only a restart

@@ -31,16 +31,7 @@ type slotTable struct {
 	slots         map[uint64]*slot
 	audiences     map[string]*audience
 	addressCounts map[netip.Addr]int
-	forwards      map[uint64]forward
-	// expiredLinks holds the links of slots that have expired during a transfer, by viewer ID.
-	expiredLinks      map[uint64]linkEstimate
-	ambiguousRefusals map[uint64]ambiguousRefusal
-}
-
-// forward records where a viewer's slot went, so its old tokens lead there and not to a second slot.
-type forward struct {
-	server    cluster.NodeID
-	expiresAt time.Time
+	records       map[uint64]*viewerRecord // By viewer ID.
 }
 
 // admissionRequest is a viewer that asks for a slot, or for another stream in its slot.
@@ -65,9 +56,7 @@ func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
 		slots:              make(map[uint64]*slot),
 		audiences:          make(map[string]*audience),
 		addressCounts:      make(map[netip.Addr]int),
-		forwards:           make(map[uint64]forward),
-		expiredLinks:       make(map[uint64]linkEstimate),
-		ambiguousRefusals:  make(map[uint64]ambiguousRefusal),
+		records:            make(map[uint64]*viewerRecord),
 	}
 }
 
@@ -134,8 +123,9 @@ func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBp
 		bitrateBps: bitrateBps,
 		region:     viewer.region,
 	}
-	if expired, found := t.expiredLinks[created.viewerID]; found && viewer.claims.Server == t.self {
-		created.link = expired
+	record := t.records[created.viewerID]
+	if record != nil && record.expiredLink != nil && viewer.claims.Server == t.self {
+		created.link = *record.expiredLink
 	} else if viewer.kind == placement.ViewerDisplaced {
 		created.link = newLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
 	}
@@ -155,8 +145,9 @@ func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBp
 		t.addressCounts[created.address]++
 	}
 	t.slots[created.viewerID] = created
-	delete(t.forwards, created.viewerID)
-	delete(t.expiredLinks, created.viewerID)
+	if record != nil {
+		record.forwardTarget, record.expiredLink = "", nil
+	}
 	return created, nil
 }
 
@@ -211,7 +202,7 @@ func (t *slotTable) releaseAudience(released *audience) {
 	}
 }
 
-// expireIdle removes idle slots, old links and forwards, and an old reservation for displaced viewers. It
+// expireIdle removes idle slots, old records, and an old reservation for displaced viewers. It
 // returns the number of removed slots.
 func (t *slotTable) expireIdle(now time.Time) int {
 	t.mu.Lock()
@@ -220,16 +211,13 @@ func (t *slotTable) expireIdle(now time.Time) int {
 	slotCount := len(t.slots)
 	for _, candidate := range t.slots {
 		if candidate.sessionCount == 0 && now.Sub(candidate.idleSince) >= slotIdleTimeout {
-			t.expiredLinks[candidate.viewerID] = candidate.link
+			if link := candidate.link; link.pending.Size > 0 {
+				t.renewRecord(link.pending.StartedAt, candidate.viewerID).expiredLink = &link
+			}
 			t.removeSlot(candidate)
 		}
 	}
-	t.expireLinkRecords(now)
-	for viewerID, candidate := range t.forwards {
-		if now.After(candidate.expiresAt) {
-			delete(t.forwards, viewerID)
-		}
-	}
+	t.expireRecords(now)
 	return slotCount - len(t.slots)
 }
 
