@@ -10,20 +10,21 @@ const (
 	newViewerPercent = 88
 	// newTotalPercent limits viewers plus copying when a new viewer asks.
 	newTotalPercent = 93
-	// displacedTotalPercent limits viewers plus copying when a displaced viewer asks. The
-	// remainder is for window fetches and repair.
+	// newReservedPercent limits viewers, copying and background traffic when a new viewer asks.
+	newReservedPercent = 95
+	// displacedTotalPercent limits the same when a displaced viewer asks.
 	displacedTotalPercent = 97
-	// maxExtraRepairPercent bounds SetExtraRepairBps, so that a repair that is stuck cannot close the server.
-	maxExtraRepairPercent = 40
+	// maxBackgroundPercent bounds SetBackgroundBps, so that a repair that is stuck cannot close the server.
+	maxBackgroundPercent = 70
 )
 
 // Budget is the egress reservations of one server. It is not safe for concurrent use.
 type Budget struct {
-	capacityBps    int64
-	load           placement.ServerLoad // GetLoad computes the free rates.
-	displaced      displacedDemand
-	cpuLimit       cpuLimit
-	extraRepairBps int64
+	capacityBps   int64
+	load          placement.ServerLoad // GetLoad computes the free rates.
+	displaced     displacedDemand
+	cpuLimit      cpuLimit
+	backgroundBps int64
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
@@ -34,11 +35,14 @@ func NewBudget(capacityBps int64) *Budget {
 // SetCopyBps records the rate that the server sends to other servers.
 func (b *Budget) SetCopyBps(copyBps int64) { b.load.CopyBps = copyBps }
 
-// SetExtraRepairBps records the rate that repair needs beyond what SetCopyBps includes. Only
-// displaced viewers outrank it.
-func (b *Budget) SetExtraRepairBps(extraBps int64) {
-	b.extraRepairBps = min(extraBps, b.capacityBps*maxExtraRepairPercent/100)
+// SetBackgroundBps records the rate to keep free for window fetches and repair.
+func (b *Budget) SetBackgroundBps(backgroundBps int64) {
+	b.backgroundBps = min(backgroundBps, b.computeShare(maxBackgroundPercent))
 }
+
+func (b *Budget) computeShare(percent int64) int64 { return b.capacityBps * percent / 100 }
+
+func (b *Budget) getReservedBps() int64 { return b.load.ViewerBps + b.load.CopyBps + b.backgroundBps }
 
 // SetDraining makes the Budget refuse every further reservation while draining is true.
 func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
@@ -49,9 +53,10 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	if b.load.Draining || b.displaced.isExclusive() && kind != placement.ViewerDisplaced {
 		return 0
 	}
-	limitBps := b.capacityBps*displacedTotalPercent/100 - b.load.CopyBps
+	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.backgroundBps
 	if kind != placement.ViewerDisplaced {
-		limitBps = min(b.capacityBps*newViewerPercent/100, b.capacityBps*newTotalPercent/100-b.load.CopyBps-b.extraRepairBps)
+		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
+			b.computeShare(newReservedPercent)-b.load.CopyBps-b.backgroundBps)
 		if b.cpuLimit.limitBps > 0 {
 			limitBps = min(limitBps, b.cpuLimit.limitBps)
 		}
@@ -61,14 +66,14 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 }
 
 // GetExcessBps returns the rate of viewers that should move to other servers because copying
-// has grown since their admission.
+// or background traffic has grown since their admission.
 func (b *Budget) GetExcessBps() int64 {
-	return max(b.load.ViewerBps+b.load.CopyBps-b.capacityBps*displacedTotalPercent/100, 0)
+	return max(b.getReservedBps()-b.computeShare(displacedTotalPercent), 0)
 }
 
-// GetUnreservedBps returns the capacity that neither viewers nor copying have reserved.
+// GetUnreservedBps returns the capacity that nothing has reserved.
 func (b *Budget) GetUnreservedBps() int64 {
-	return max(b.capacityBps-b.load.ViewerBps-b.load.CopyBps, 0)
+	return max(b.capacityBps-b.getReservedBps(), 0)
 }
 
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.
@@ -111,6 +116,7 @@ func (b *Budget) ReleaseViewer(bitrateBps int64) {
 // GetLoad returns the state that the server reports to directory nodes.
 func (b *Budget) GetLoad() placement.ServerLoad {
 	load := b.load
+	load.CopyBps += b.backgroundBps
 	load.NewViewerFreeBps = b.GetFreeBps(placement.ViewerNew)
 	load.DisplacedFreeBps = b.GetFreeBps(placement.ViewerDisplaced)
 	return load

@@ -13,9 +13,8 @@ const (
 	// recent with the time constant surgeDecayTime.
 	surgeFactor    = 3
 	surgeDecayTime = 1500 * time.Millisecond
-	// Above exhaustedPercent, displaced viewers have taken most of their reserve, so others may be
+	// Above newReservedPercent, displaced viewers have taken most of their reserve, so others may be
 	// waiting at a directory node. That is assumed for displacedRetention after the last one asked.
-	exhaustedPercent   = 95
 	displacedRetention = time.Minute
 )
 
@@ -55,7 +54,7 @@ func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	if d.hasAsked {
 		d.askedAt = now
 	}
-	if d.wasRefused || (now.Sub(d.askedAt) < displacedRetention && 100*(b.load.ViewerBps+b.load.CopyBps) > exhaustedPercent*b.capacityBps) {
+	if d.wasRefused || (now.Sub(d.askedAt) < displacedRetention && b.getReservedBps() > b.computeShare(newReservedPercent)) {
 		d.exclusiveUntil = now.Add(placement.DisplacedPriorityDuration)
 	}
 	decay := timing.ComputeDecay(now.Sub(d.updatedAt), surgeDecayTime)

@@ -30,7 +30,8 @@ type reservation struct {
 // requestMoves asks other servers to reserve slots for the viewers that should move. Each viewer
 // is redirected at its first request after the reply.
 func (s *Service) requestMoves(ctx context.Context) {
-	moves := s.slots.listMoves(time.Now(), s.options.GetRepairBps() > 0)
+	_, isRepairing := s.options.GetRepairBps()
+	moves := s.slots.listMoves(time.Now(), isRepairing)
 	if len(moves) == 0 {
 		return
 	}

@@ -53,13 +53,14 @@ func TestSilentAndSlowViewersDoNotDelayConfirmation(t *testing.T) {
 	})
 }
 
-func TestRepairRateIsReservedUpToTheBackgroundShare(t *testing.T) {
+func TestRepairRateIsReservedAgainstAllViewers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newFixture(t, 0).servers["a"]
-		for repairPercent, expectedPercent := range map[int64]int64{0: 97, 8: 89, 50: 77} {
-			server.repairBps.Store(testCapacityBps * repairPercent / 100)
-			if actual, expected := server.GetLoad().DisplacedFreeBps, testCapacityBps*expectedPercent/100; actual != expected {
-				t.Errorf("repair at %d%%: DisplacedFreeBps = %d, expected %d", repairPercent, actual, expected)
+		for _, testCase := range []struct{ repairPercent, newPercent, displacedPercent int64 }{{0, 88, 97}, {8, 87, 89}, {50, 45, 47}, {500, 25, 27}} {
+			server.repairBps.Store(testCapacityBps * testCase.repairPercent / 100)
+			load := server.GetLoad()
+			if load.NewViewerFreeBps != testCapacityBps*testCase.newPercent/100 || load.DisplacedFreeBps != testCapacityBps*testCase.displacedPercent/100 {
+				t.Errorf("%+v: load = %+v of %d bit/s", testCase, load, testCapacityBps)
 			}
 		}
 	})
@@ -191,18 +192,6 @@ func TestBusyLinkConfirmsNoOtherStream(t *testing.T) {
 		f.servers["a"].WaitForViewers(t.Context(), "other", 1)
 		if actual := f.servers["a"].options.Scheduler.GetBusyTime(); actual != 0 {
 			t.Errorf("live deliveries had waited for %v at the confirmation, expected an empty queue", actual)
-		}
-	})
-}
-
-func TestRepairAboveTheBackgroundShareKeepsNewViewersOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server := newFixture(t, 0).servers["a"]
-		for repairPercent, expectedPercent := range map[int64]int64{0: 88, 20: 73, 42: 51, 500: 33} {
-			server.repairBps.Store(testCapacityBps * repairPercent / 100)
-			if actual, expected := server.GetLoad().NewViewerFreeBps, testCapacityBps*expectedPercent/100; actual != expected {
-				t.Errorf("repair at %d%%: NewViewerFreeBps = %d, expected %d", repairPercent, actual, expected)
-			}
 		}
 	})
 }

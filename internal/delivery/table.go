@@ -221,11 +221,11 @@ func (t *slotTable) expireIdle(now time.Time) int {
 	return slotCount - len(t.slots)
 }
 
-func (t *slotTable) setOtherTraffic(copyBps, extraRepairBps int64) {
+func (t *slotTable) setOtherTraffic(copyBps, backgroundBps int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.budget.SetCopyBps(copyBps)
-	t.budget.SetExtraRepairBps(extraRepairBps)
+	t.budget.SetBackgroundBps(backgroundBps)
 }
 
 // sumDeclaredBps returns the rate of all viewers without the excess of any broadcaster, which gets

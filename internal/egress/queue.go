@@ -32,9 +32,10 @@ const (
 	// Window fetches and repair start without waiting, within the share of the link that live
 	// deliveries and copies do not need. They may save up that share for backgroundBurst.
 	minBackgroundShare = 0.01
-	MaxBackgroundShare = 0.2
+	maxBackgroundShare = 0.2
 	backgroundBurst    = 2 * time.Second
-	// windowGrantsPerRepair keeps window fetches from starving repair.
+	// While repair waits, window fetches get windowGrantsPerRepair grants for each of its own, and at
+	// most maxWindowShare of the link, which is all that admission reserves for them.
 	windowGrantsPerRepair = 3
 )
 
@@ -58,10 +59,11 @@ type Queue[T any] struct {
 	itemCount    int
 	waitingBytes [classCount]int
 	nextSequence uint64
-	// Three token buckets, each stored as the time at which it is empty.
+	// Four token buckets, each stored as the time at which it is empty.
 	linkReadyAt       time.Duration
 	firstReadyAt      time.Duration
 	backgroundReadyAt time.Duration
+	windowReadyAt     time.Duration
 	idleAt            time.Duration // The last time at which the Queue was empty.
 	liveSince         time.Duration // The last time at which no live delivery waited.
 	windowGrantCount  int           // Since the last repair grant.
@@ -72,7 +74,7 @@ func NewQueue[T any](capacityBps int64) *Queue[T] {
 	return &Queue[T]{
 		nanosecondsPerByte: 8 * float64(time.Second) / (float64(capacityBps) * pacingShare),
 		capacityBps:        capacityBps,
-		backgroundShare:    MaxBackgroundShare,
+		backgroundShare:    maxBackgroundShare,
 		linkReadyAt:        -idleBurst,
 		firstReadyAt:       -firstBurst,
 	}
@@ -80,7 +82,7 @@ func NewQueue[T any](capacityBps int64) *Queue[T] {
 
 // SetLiveBps records the rate that live deliveries and copies need.
 func (q *Queue[T]) SetLiveBps(liveBps int64) {
-	q.backgroundShare = min(max(pacingShare-float64(liveBps)/float64(q.capacityBps), minBackgroundShare), MaxBackgroundShare)
+	q.backgroundShare = min(max(pacingShare-float64(liveBps)/float64(q.capacityBps), minBackgroundShare), maxBackgroundShare)
 }
 
 // Push adds item, whose Count must be positive. Call Pop afterwards.
@@ -163,7 +165,7 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 		return q.grantItem(now, item, count), true
 	}
 	if q.hasBackground() && q.backgroundReadyAt <= now {
-		item := q.getNextItem(q.chooseBackgroundClass())
+		item := q.getNextItem(q.chooseBackgroundClass(now))
 		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / q.backgroundShare)
 		q.backgroundReadyAt = max(q.backgroundReadyAt, now-backgroundBurst) + cost
 		return q.grantItem(now, item, 1), true
@@ -171,7 +173,7 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 	if q.linkReadyAt > now {
 		return Grant[T]{}, false
 	}
-	item := q.getNextItem(q.choosePacedClass())
+	item := q.getNextItem(q.choosePacedClass(now))
 	return q.grantItem(now, item, countAffordable(now-q.linkReadyAt, q.computeLinkTime(item.Bytes), item.Count)), true
 }
 
@@ -203,19 +205,24 @@ func (q *Queue[T]) hasBackground() bool {
 }
 
 // choosePacedClass returns the class that gets the next link time. The Queue must not be empty.
-func (q *Queue[T]) choosePacedClass() Class {
+func (q *Queue[T]) choosePacedClass(now time.Duration) Class {
 	for _, class := range []Class{ClassLive, ClassFirst, ClassCatchUp} {
 		if len(q.heaps[class]) > 0 {
 			return class
 		}
 	}
-	return q.chooseBackgroundClass()
+	return q.chooseBackgroundClass(now)
 }
 
 // chooseBackgroundClass returns ClassWindow or ClassRepair, one of which must have an item.
-func (q *Queue[T]) chooseBackgroundClass() Class {
-	if q.CountItems(ClassWindow) > 0 && (q.CountItems(ClassRepair) == 0 || q.windowGrantCount < windowGrantsPerRepair) {
+func (q *Queue[T]) chooseBackgroundClass(now time.Duration) Class {
+	switch {
+	case q.CountItems(ClassRepair) == 0:
+		return ClassWindow
+	case q.CountItems(ClassWindow) > 0 && q.windowGrantCount < windowGrantsPerRepair && q.windowReadyAt <= now:
 		q.windowGrantCount++
+		cost := time.Duration(float64(q.computeLinkTime(q.getNextItem(ClassWindow).Bytes)) / maxWindowShare)
+		q.windowReadyAt = max(q.windowReadyAt, now-backgroundBurst) + cost
 		return ClassWindow
 	}
 	q.windowGrantCount = 0

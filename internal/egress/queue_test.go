@@ -163,6 +163,26 @@ func TestBackgroundGetsTheUnreservedShareDuringLiveBursts(t *testing.T) {
 	}
 }
 
+func TestFetchesCannotTakeTheReservationOfRepair(t *testing.T) {
+	const duration, linkCount = time.Minute, 60 * capacityBps / 8 / segmentBytes
+	queue := NewQueue[string](capacityBps)
+	queue.SetLiveBps(capacityBps / 2)
+	pushBatch(queue, 0, ClassWindow, linkCount, farDeadline)
+	pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)
+	var counts [classCount]int
+	for now := time.Duration(0); now < duration; now += 2 * time.Millisecond {
+		if now%(2*time.Second) == 0 {
+			pushBatch(queue, now, ClassLive, linkCount/30/2, now+2500*time.Millisecond)
+		}
+		for _, grant := range popAll(queue, now) {
+			counts[grant.Item.Class] += grant.Count
+		}
+	}
+	if counts[ClassWindow] < linkCount*8/100 || counts[ClassRepair] < linkCount*37/100 {
+		t.Errorf("grants by class = %v, expected 8%% and 37%% of %d for fetches and repair", counts, linkCount)
+	}
+}
+
 func TestWaitingFetchExpiresBehindContinuations(t *testing.T) {
 	const fetchDeadline = 100 * time.Millisecond
 	queue := NewQueue[string](segmentBytes)

@@ -17,8 +17,12 @@ import (
 	"bitlark.example/bitlark/internal/segmentlog"
 )
 
-// queueTimeout is the longest wait of a request at its owner. It covers one takeover.
-const queueTimeout = 4 * time.Second
+const (
+	// queueTimeout is the longest wait of a request at its owner. It covers one takeover.
+	queueTimeout = 4 * time.Second
+	// forwardTime covers a round trip between regions and the caller's own egress queue.
+	forwardTime = 500 * time.Millisecond
+)
 
 var errStopped = errors.New("the server is shutting down")
 
@@ -120,13 +124,23 @@ func (h holderServer) DescribeStream(ctx context.Context, request *ingestpb.Desc
 	return localHolder{h.service}.DescribeStream(ctx, request)
 }
 
+// getGrantDeadline leaves the caller time to receive and forward a segment. An overloaded queue grants
+// each read at the last moment, so all of its link time would otherwise go to reads that time out.
+func getGrantDeadline(ctx context.Context) time.Time {
+	deadline, found := ctx.Deadline()
+	if !found {
+		deadline = time.Now().Add(readTimeout)
+	}
+	return deadline.Add(-forwardTime)
+}
+
 func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadRequest) (*ingestpb.ReadResponse, error) {
 	s := h.service
 	response := s.lookUpSegment(request)
 	switch size := int(response.Segment.GetSize()); {
 	case size == 0:
 	case request.LowPriority:
-		if err := s.options.Egress.AcquireGrant(ctx, egress.ClassWindow, size, time.Now().Add(readTimeout)); err != nil {
+		if err := s.options.Egress.AcquireGrant(ctx, egress.ClassWindow, size, getGrantDeadline(ctx)); err != nil {
 			return nil, err
 		}
 	default:

@@ -50,24 +50,32 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 	}
 }
 
-func TestRepairRateIsReportedFromTheFailureUntilTheRepairEnds(t *testing.T) {
+func TestRepairRateIsReservedBeforeDuringAndAfterAFailure(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		c.servers[0].publishSegments(t, 0, 47)
-		owner, backup := c.getHolders()
-		if actual := backup.GetRepairBps(); actual != 0 {
-			t.Fatalf("GetRepairBps() before a failure = %d, expected 0", actual)
+		var expectedBps int64 // The window has 48 segments, which must be sent in 48 s.
+		for index := range 48 {
+			expectedBps += int64(8 * len(makeBody("a", index)))
 		}
+		expectedBps /= 48
+		expectRate := func(phase string, holder *testServer, expectedRepairing bool) {
+			t.Helper()
+			if rateBps, isRepairing := holder.GetRepairBps(); rateBps != expectedBps || isRepairing != expectedRepairing {
+				t.Errorf("GetRepairBps() %s = %d, %t, expected %d, %t", phase, rateBps, isRepairing, expectedBps, expectedRepairing)
+			}
+		}
+		time.Sleep(time.Second)
+		owner, backup := c.getHolders()
+		expectRate("of the owner", owner, false)
+		expectRate("of the backup", backup, false)
 		owner.stop()
 		time.Sleep(10 * time.Millisecond)
-		// The window has 48 segments, which must be sent in 48 s.
-		if actual, expected := backup.GetRepairBps(), int64(8*len(makeBody("a", 47))); actual != expected {
-			t.Errorf("GetRepairBps() before the takeover = %d, expected %d", actual, expected)
-		}
+		expectRate("before the takeover", backup, true)
 		time.Sleep(10 * time.Second)
-		if actual := backup.GetRepairBps(); actual != 0 {
-			t.Errorf("GetRepairBps() after the repair = %d, expected 0", actual)
-		}
+		owner, backup = c.getHolders()
+		expectRate("of the new owner", owner, false)
+		expectRate("of the new backup", backup, false)
 	})
 }
 

@@ -17,7 +17,7 @@ type ServerLoad struct {
 	ViewerCount int
 	// ViewerBps is reserved for admitted viewers.
 	ViewerBps int64
-	// CopyBps is sent to other servers.
+	// CopyBps is sent to other servers, or kept free for window fetches and repair.
 	CopyBps int64
 	// NewViewerFreeBps is what new viewers can still reserve.
 	NewViewerFreeBps int64

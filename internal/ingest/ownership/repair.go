@@ -64,8 +64,10 @@ func (s *stream) advanceRepair() {
 		return
 	}
 	if r.outdated {
+		if r.countMissing() == 0 { // A new epoch does not give a running repair more time.
+			r.startedAt = n.now
+		}
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
-		r.startedAt = n.now
 		slices.Reverse(r.queue)
 	}
 	// Every stream may have one fetch, because a source reserves bandwidth only while it gets requests.
@@ -116,6 +118,8 @@ func (n *Node) isFetchOverdue(f fetch) bool {
 	age := n.now.Sub(f.startedAt)
 	return age > maxFetchTime || min(age, n.now.Sub(n.openPeer(f.source).fetchedAt)) > fetchTimeout
 }
+
+func (r *repair) countMissing() int { return len(r.queue) + len(r.fetches) }
 
 func (r *repair) findFetch(number uint64) int {
 	return slices.IndexFunc(r.fetches, func(f fetch) bool { return f.key.number == number })

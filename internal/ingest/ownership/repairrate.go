@@ -6,7 +6,7 @@ const (
 	// repairTargetTime leaves the rest of the promised 60 s for a takeover and for retries.
 	repairTargetTime = 48 * time.Second
 	// minRepairTimeLeft bounds the rate of a repair that is late.
-	minRepairTimeLeft = time.Second
+	minRepairTimeLeft = 5 * time.Second
 	// repairRateLifetime covers the pauses of a requester, and the time until its first Fetch.
 	repairRateLifetime = 5 * time.Second
 )
@@ -30,40 +30,52 @@ type repairRates struct {
 	neededBps int64
 	// requested is what the peer needs from this server, according to its last Fetch.
 	requested recentRate
+	// standbyBps is what the loss of the peer would need from this server.
+	standbyBps int64
 }
 
 // computeRepairBps returns the rate that copies segmentCount segments of s within duration.
 func (s *stream) computeRepairBps(segmentCount int, duration time.Duration) int64 {
-	return int64(8 * float64(segmentCount) * float64(s.tail.Size) / duration.Seconds())
+	meanSize := float64(s.tail.Size)
+	if len(s.window.entries) > 0 {
+		meanSize = float64(s.window.byteCount) / float64(len(s.window.entries))
+	}
+	return int64(8 * float64(segmentCount) * meanSize / duration.Seconds())
 }
 
-// updateRepairRates computes the rate from each source that ends every repair within repairTargetTime.
+// updateRepairRates computes the rates that end each current and each possible repair within repairTargetTime.
 func (n *Node) updateRepairRates() {
 	for _, p := range n.peers {
-		p.repairRates.neededBps = 0
+		p.repairRates.neededBps, p.repairRates.standbyBps = 0, 0
 	}
 	for _, s := range n.streams {
-		if missingCount := len(s.repair.queue) + len(s.repair.fetches); missingCount > 0 {
+		if s.role == roleNone {
+			continue
+		}
+		missingCount := s.repair.countMissing()
+		n.openPeer(s.getPartner().ID).repairRates.standbyBps += s.computeRepairBps(len(s.window.byNumber)+missingCount, repairTargetTime)
+		if missingCount > 0 {
 			timeLeft := max(repairTargetTime-n.now.Sub(s.repair.startedAt), minRepairTimeLeft)
 			n.openPeer(s.getRepairSource()).repairRates.neededBps += s.computeRepairBps(missingCount, timeLeft)
 		}
 	}
 }
 
-// GetRepairBps returns the rate that other servers need from this one for repair. It includes the
-// windows whose partner is suspected, because that server's viewers arrive before the takeover ends.
-func (n *Node) GetRepairBps(now time.Time) int64 {
-	var expectedBps, requestedBps int64
-	for _, s := range n.streams {
-		if s.role != roleNone && n.isSuspected(s.getPartner().ID) {
-			expectedBps += s.computeRepairBps(len(s.window.byNumber), repairTargetTime)
+// GetRepairBps returns the rate to keep free for repair, and whether another server needs it now. It
+// always covers the loss of any one partner, because admitted viewers cannot be dropped afterwards.
+// Suspected partners add up, because their viewers arrive before the takeovers end.
+func (n *Node) GetRepairBps(now time.Time) (rateBps int64, isRepairing bool) {
+	var standbyBps, expectedBps, requestedBps int64
+	for id, p := range n.peers {
+		standbyBps = max(standbyBps, p.repairRates.standbyBps)
+		requestedBps += p.repairRates.requested.getBps(now)
+		if n.isSuspected(id) {
+			expectedBps += p.repairRates.standbyBps
 		}
 	}
 	if expectedBps >= n.expectedRepair.getBps(now) {
 		n.expectedRepair = recentRate{expectedBps, now}
 	}
-	for _, p := range n.peers {
-		requestedBps += p.repairRates.requested.getBps(now)
-	}
-	return max(n.expectedRepair.getBps(now), expectedBps+requestedBps)
+	activeBps := max(n.expectedRepair.getBps(now), expectedBps+requestedBps)
+	return max(standbyBps, activeBps), activeBps > 0
 }

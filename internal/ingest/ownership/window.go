@@ -49,6 +49,7 @@ type window struct {
 	entries        map[entryKey]*entry
 	byNumber       map[uint64]*entry // Served entries.
 	byUpload       map[uploadKey]*entry
+	byteCount      int64 // Of all entries.
 	marks          []expiryMark
 	expiredThrough uint64
 	nextExpiryAt   time.Time
@@ -68,6 +69,7 @@ func (w *window) addEntry(added *entry) bool {
 		return false
 	}
 	w.entries[added.getKey()] = added
+	w.byteCount += int64(added.Size)
 	w.indexEntry(added)
 	return true
 }
@@ -108,6 +110,7 @@ func (w *window) indexEntry(e *entry) {
 
 func (w *window) removeEntry(e *entry) {
 	delete(w.entries, e.getKey())
+	w.byteCount -= int64(e.Size)
 	if w.byNumber[e.Number] == e {
 		delete(w.byNumber, e.Number)
 		delete(w.byUpload, uploadKey{e.BroadcastID, e.Index})
