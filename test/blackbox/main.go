@@ -92,8 +92,7 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	go func() { recorded <- load.RunClients(ctx) }()
 	faultContext, cancel := context.WithTimeout(ctx, options.Duration-20*time.Second)
 	defer cancel()
-	streams := faults.Streams{Continuous: load.ListContinuousStreams(), Ended: load.GetEndedStream()}
-	injected, faultError := faults.InjectFaults(faultContext, cluster, streams, scenarios, options.Seed)
+	injected, faultError := faults.InjectFaults(faultContext, cluster, load, scenarios, options.Seed)
 	record := <-recorded
 	record.Faults = injected
 	return errors.Join(faultError, record.WriteFile(filepath.Join(*outputDirectory, "history.json")),

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/deployment"
@@ -17,20 +18,14 @@ import (
 	"bitlark.example/bitlark/test/blackbox/traffic"
 )
 
-// Streams names the streams whose servers fail.
-type Streams struct {
-	// Continuous streams broadcast for the whole run.
-	Continuous []string
-	// Ended is offline for most of its window.
-	Ended string
-}
-
 // Injector runs one scenario at a time, so that the faults stay within the promises' failure model.
 type Injector struct {
 	cluster *deployment.Local
-	streams Streams
+	load    *traffic.Load
 	random  *rand.Rand
 	faults  []history.Fault
+	// attempts joins the intercepted uploads that are in flight at a fault.
+	attempts sync.WaitGroup
 }
 
 // ListScenarioNames returns the names that InjectFaults accepts.
@@ -38,10 +33,11 @@ func ListScenarioNames() []string {
 	return slices.Sorted(maps.Keys(listScenarios()))
 }
 
-// InjectFaults runs the named scenarios in seeded order against the holders and replicas of streams.
+// InjectFaults runs the named scenarios in seeded order against the holders and replicas of the streams of load.
 // It starts none after ctx has ended, and completes the running one with shortened waits.
-func InjectFaults(ctx context.Context, cluster *deployment.Local, streams Streams, names []string, seed uint64) ([]history.Fault, error) {
-	injector := &Injector{cluster: cluster, streams: streams, random: rand.New(rand.NewPCG(seed, 0))}
+func InjectFaults(ctx context.Context, cluster *deployment.Local, load *traffic.Load, names []string, seed uint64) ([]history.Fault, error) {
+	injector := &Injector{cluster: cluster, load: load, random: rand.New(rand.NewPCG(seed, 0))}
+	defer injector.attempts.Wait()
 	scenarios := listScenarios()
 	for len(names) > 0 {
 		for _, index := range injector.random.Perm(len(names)) {
@@ -81,7 +77,8 @@ func (i *Injector) recordFault(name string, scope history.Scope, nodes []deploym
 
 // drawServers returns the owner, the backup and a replica with viewers of a random continuous stream.
 func (i *Injector) drawServers() ([]deployment.Node, error) {
-	return i.listServers(i.streams.Continuous[i.random.IntN(len(i.streams.Continuous))])
+	streams := i.load.ListContinuousStreams()
+	return i.listServers(streams[i.random.IntN(len(streams))])
 }
 
 // listServers returns the owner, the backup and the replica with the most viewers of stream.

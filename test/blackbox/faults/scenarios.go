@@ -19,6 +19,9 @@ import (
 // redundancyTimeout is the promised time from a disk loss to two copies.
 const redundancyTimeout = 60 * time.Second
 
+// holderLossTime is a downtime of both holders that ends their broadcast.
+const holderLossTime = 50 * time.Second
+
 // Indexes into the result of drawServers.
 const (
 	ownerIndex = iota
@@ -58,10 +61,12 @@ func listScenarios() map[string]scenario {
 			return i.killNodes(ctx, "kill-holders", history.ScopeHolders, holders, i.drawDuration(0, 25))
 		}),
 		"lose-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
-			return i.killNodes(ctx, "lose-holders", history.ScopeHolders, holders, 50*time.Second)
+			return i.killNodes(ctx, "lose-holders", history.ScopeHolders, holders, holderLossTime)
 		}),
-		"wipe-ended-holders": (*Injector).wipeEndedHolders,
-		"rolling-restart":    (*Injector).restartNodesInTurn,
+		"lose-holders-in-save": interceptSave((*Injector).loseHoldersInSave),
+		"wipe-after-save":      interceptSave((*Injector).wipeHolderAfterSave),
+		"wipe-ended-holders":   (*Injector).wipeEndedHolders,
+		"rolling-restart":      (*Injector).restartNodesInTurn,
 		"pause-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.pauseNodes(ctx, "pause-holders", history.ScopeHolders, holders)
 		}),
@@ -206,7 +211,7 @@ func (i *Injector) wipeServersInTurn(ctx context.Context, holders []deployment.N
 
 // wipeEndedHolders tests the repair of a window that no upload extends.
 func (i *Injector) wipeEndedHolders(ctx context.Context) error {
-	servers, err := i.listServers(i.streams.Ended)
+	servers, err := i.listServers(i.load.GetEndedStream())
 	if err != nil {
 		log.Printf("skip wipe-ended-holders, because the window has expired: %v", err)
 		return nil

@@ -65,18 +65,23 @@ func (l *Load) runBroadcaster(ctx context.Context, stream *stream) {
 	b.repeatUploads(context.WithoutCancel(ctx))
 }
 
-// repeatUploads retries each of the latest acknowledged uploads until a definite response, or for fetchTimeout.
+// repeatUploads retries each of the latest acknowledged uploads.
 func (b *broadcaster) repeatUploads(ctx context.Context) {
 	for index, segment := range b.acknowledged {
 		b.requests.Go(func() {
 			WaitForDuration(ctx, time.Duration(index)*100*time.Millisecond)
-			b.retryAtRandomNodes(ctx, func(baseURL, _ string) *response {
-				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-				defer cancel()
-				return b.sendUpload(attemptContext, "final", baseURL, segment)
-			})
+			b.repeatUpload(ctx, segment)
 		})
 	}
+}
+
+// repeatUpload retries the upload until a definite response, or for fetchTimeout.
+func (b *broadcaster) repeatUpload(ctx context.Context, segment upload) {
+	b.retryAtRandomNodes(ctx, func(baseURL, _ string) *response {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		return b.sendUpload(attemptContext, "final", baseURL, segment)
+	})
 }
 
 // publishBroadcast uploads in real time, and reports whether the broadcast reached its length.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// smallBufferBytes holds less than 0.3 s of the slowest link.
+// smallBufferBytes holds less than 1 s of the slowest link.
 const smallBufferBytes = 4096
 
 // newViewerTransport returns a viewer's own connections. With a small receive buffer, the server's kernel

@@ -61,6 +61,7 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 	suffix := "-" + strconv.FormatInt(time.Now().Unix(), 36)
 	for index, stream := range load.streams {
 		stream.name, stream.usesGoClient = stream.profile+suffix, (options.Seed+uint64(index))%2 == 1
+		stream.interceptions = make(chan *InterceptedUpload)
 		var err error
 		if stream.key, err = cluster.RotateKey(ctx, stream.name); err != nil {
 			return nil, err
@@ -71,9 +72,13 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 
 // ListContinuousStreams returns the names of the streams that broadcast for the whole run.
 func (l *Load) ListContinuousStreams() []string {
+	return l.listStreams(func(stream *stream) bool { return stream.broadcastLength == 0 })
+}
+
+func (l *Load) listStreams(isSelected func(*stream) bool) []string {
 	var names []string
 	for _, stream := range l.streams {
-		if stream.broadcastLength == 0 {
+		if isSelected(stream) {
 			names = append(names, stream.name)
 		}
 	}
@@ -116,7 +121,7 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 func (l *Load) runViewerSessions(ctx context.Context, viewerIndex int) {
 	name := fmt.Sprintf("viewer-%d", viewerIndex)
 	random := l.newRandom(name)
-	linkRatios := []float64{0.3, 0.5, 0.8, 1.2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+	linkRatios := []float64{0.1, 0.3, 0.5, 0.8, 1.2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
 	for sessionIndex := 0; WaitForDuration(ctx, drawDuration(random, 4*time.Second)); sessionIndex++ {
 		sessionContext, cancel := context.WithTimeout(ctx, 10*time.Second+drawDuration(random, 200*time.Second))
 		l.runViewer(sessionContext, fmt.Sprintf("%s.%d", name, sessionIndex), viewerIndex, drawElement(random, l.streams),

@@ -18,6 +18,10 @@ const (
 	hedgeDelay = time.Second
 )
 
+// rejectedRetryDelay is the time from 409 broadcast-ended to one more retry. Failed holders are back by
+// then, so its response shows whether the rejected upload was saved.
+const rejectedRetryDelay = time.Minute
+
 var (
 	errBroadcastEnded = errors.New("the broadcast has ended")
 	errBacklogFull    = errors.New("no acknowledgement within the backlog limit")
@@ -34,6 +38,7 @@ func (*stockPublisher) loseSegment() {}
 
 func (p *stockPublisher) publishSegment(ctx context.Context, index uint64, body []byte, completedAt time.Time) (uint64, error) {
 	segment := upload{p.broadcast, index, body}
+	isIntercepted := p.offerInterception(ctx, segment)
 	switch p.random.IntN(20) {
 	case 0, 1:
 		p.sendExtraUpload(ctx, "duplicate", segment)
@@ -41,7 +46,7 @@ func (p *stockPublisher) publishSegment(ctx context.Context, index uint64, body 
 		p.sendExtraUpload(ctx, "racing", upload{p.broadcast, index, p.generateBody()})
 	}
 	deadline := completedAt.Add(maxBacklog)
-	if p.stream.retriesForever && time.Now().Before(deadline) {
+	if isIntercepted || p.stream.retriesForever && time.Now().Before(deadline) {
 		deadline = deadline.Add(p.options.Duration)
 	}
 	switch result := p.retryUpload(ctx, segment, deadline); {
@@ -49,6 +54,11 @@ func (p *stockPublisher) publishSegment(ctx context.Context, index uint64, body 
 		p.uploadURLs = nil // Otherwise a full backlog leaves time to ask only the former owner.
 		return 0, errBacklogFull
 	case result.Problem == "broadcast-ended":
+		p.requests.Go(func() {
+			if WaitForDuration(ctx, rejectedRetryDelay) {
+				p.repeatUpload(context.WithoutCancel(ctx), segment)
+			}
+		})
 		return 0, errBroadcastEnded
 	case result.Status/100 != 2:
 		return 0, nil // A racing upload has taken the index, which the checks of uploads verify.

@@ -23,6 +23,8 @@ type stream struct {
 	usesGoClient bool
 	// retriesForever makes a stock publisher repeat an upload, once begun, beyond maxBacklog.
 	retriesForever bool
+	// interceptions passes an upload from a stock publisher to InterceptUpload.
+	interceptions chan *InterceptedUpload
 
 	mu       sync.Mutex // Guards segments.
 	segments []savedSegment
