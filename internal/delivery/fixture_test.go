@@ -87,9 +87,8 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,
-			GetCopyBps:   server.copyBps.Load,
-			GetRepairBps: func() (int64, bool) { return server.repairBps.Load(), server.repairBps.Load() > 0 },
-			IsSaturated:  server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
+			IsSaturated: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

@@ -30,8 +30,7 @@ type reservation struct {
 // requestMoves asks other servers to reserve slots for the viewers that should move. Each viewer
 // is redirected at its first request after the reply.
 func (s *Service) requestMoves(ctx context.Context) {
-	_, isRepairing := s.options.GetRepairBps()
-	moves := s.slots.listMoves(time.Now(), isRepairing)
+	moves := s.slots.listMoves(time.Now())
 	if len(moves) == 0 {
 		return
 	}

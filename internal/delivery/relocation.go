@@ -19,8 +19,8 @@ const (
 
 // listMoves marks and returns the viewers that should move: all on a draining server, those of
 // draining replicas, and enough others to end an excess of reservations.
-// While isRepairing, the excess may use the reserve for displaced viewers: repair has a deadline too.
-func (t *slotTable) listMoves(now time.Time, isRepairing bool) []admissionRequest {
+// The excess outranks new viewers elsewhere, because it occupies the reservation for repair.
+func (t *slotTable) listMoves(now time.Time) []admissionRequest {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	isServerDraining, excessBps := t.budget.GetLoad().Draining, t.budget.GetExcessBps()
@@ -47,9 +47,9 @@ func (t *slotTable) listMoves(now time.Time, isRepairing bool) []admissionReques
 			continue
 		}
 		kind := placement.ViewerMoving
-		if isServerDraining || (isRepairing && excessBps > 0) {
+		if isServerDraining || excessBps > 0 {
 			kind = placement.ViewerDisplaced
-		} else if excessBps <= 0 && !drainingAudiences[candidate.audience] {
+		} else if !drainingAudiences[candidate.audience] {
 			continue
 		}
 		excessBps -= candidate.bitrateBps

@@ -49,8 +49,8 @@ type Options struct {
 	Scheduler *egress.Scheduler
 	// GetCopyBps returns the rate that this server sends to other servers.
 	GetCopyBps func() int64
-	// GetRepairBps returns the rate to keep free for repair, and whether another server needs it now.
-	GetRepairBps func() (rateBps int64, isRepairing bool)
+	// GetRepairBps returns the rate to keep free for repair.
+	GetRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
 	// MaxSlotsPerAddress limits new viewers from one IPv4 address or IPv6 /64. 0 is unlimited,
@@ -122,8 +122,7 @@ func (s *Service) Run(ctx context.Context) error {
 // repair need. It returns the rate of the copies.
 func (s *Service) reserveOtherTraffic() (copyBps int64) {
 	copyBps = s.options.GetCopyBps()
-	repairBps, _ := s.options.GetRepairBps()
-	s.slots.setOtherTraffic(copyBps, s.options.Scheduler.GetWindowBps()+repairBps)
+	s.slots.setOtherTraffic(copyBps, s.options.Scheduler.GetWindowBps()+s.options.GetRepairBps())
 	return copyBps
 }
 

@@ -59,23 +59,23 @@ func TestRepairRateIsReservedBeforeDuringAndAfterAFailure(t *testing.T) {
 			expectedBps += int64(8 * len(makeBody("a", index)))
 		}
 		expectedBps /= 48
-		expectRate := func(phase string, holder *testServer, expectedRepairing bool) {
+		expectRate := func(phase string, holder *testServer) {
 			t.Helper()
-			if rateBps, isRepairing := holder.GetRepairBps(); rateBps != expectedBps || isRepairing != expectedRepairing {
-				t.Errorf("GetRepairBps() %s = %d, %t, expected %d, %t", phase, rateBps, isRepairing, expectedBps, expectedRepairing)
+			if actual := holder.GetRepairBps(); actual != expectedBps {
+				t.Errorf("GetRepairBps() %s = %d, expected %d", phase, actual, expectedBps)
 			}
 		}
 		time.Sleep(time.Second)
 		owner, backup := c.getHolders()
-		expectRate("of the owner", owner, false)
-		expectRate("of the backup", backup, false)
+		expectRate("of the owner", owner)
+		expectRate("of the backup", backup)
 		owner.stop()
 		time.Sleep(10 * time.Millisecond)
-		expectRate("before the takeover", backup, true)
+		expectRate("before the takeover", backup)
 		time.Sleep(10 * time.Second)
 		owner, backup = c.getHolders()
-		expectRate("of the new owner", owner, false)
-		expectRate("of the new backup", backup, false)
+		expectRate("of the new owner", owner)
+		expectRate("of the new backup", backup)
 	})
 }
 

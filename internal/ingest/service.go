@@ -158,10 +158,10 @@ func (s *Service) Run(ctx context.Context) error {
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
 func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps }
 
-// GetRepairBps returns the rate to keep free for repair, and whether another server needs it now.
-func (s *Service) GetRepairBps() (rateBps int64, isRepairing bool) {
-	s.useNode(func(node *ownership.Node, now time.Time) { rateBps, isRepairing = node.GetRepairBps(now) })
-	return rateBps, isRepairing
+// GetRepairBps returns the rate to keep free for repair.
+func (s *Service) GetRepairBps() (repairBps int64) {
+	s.useNode(func(node *ownership.Node, now time.Time) { repairBps = node.GetRepairBps(now) })
+	return repairBps
 }
 
 func (s *Service) getSummary() (summary ownership.Summary) {

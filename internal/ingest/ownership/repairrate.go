@@ -61,10 +61,10 @@ func (n *Node) updateRepairRates() {
 	}
 }
 
-// GetRepairBps returns the rate to keep free for repair, and whether another server needs it now. It
-// always covers the loss of any one partner, because admitted viewers cannot be dropped afterwards.
-// Suspected partners add up, because their viewers arrive before the takeovers end.
-func (n *Node) GetRepairBps(now time.Time) (rateBps int64, isRepairing bool) {
+// GetRepairBps returns the rate to keep free for repair. It always covers the loss of any one partner,
+// because admitted viewers cannot be dropped afterwards. Suspected partners add up, because their
+// viewers arrive before the takeovers end.
+func (n *Node) GetRepairBps(now time.Time) int64 {
 	var standbyBps, expectedBps, requestedBps int64
 	for id, p := range n.peers {
 		standbyBps = max(standbyBps, p.repairRates.standbyBps)
@@ -76,6 +76,5 @@ func (n *Node) GetRepairBps(now time.Time) (rateBps int64, isRepairing bool) {
 	if expectedBps >= n.expectedRepair.getBps(now) {
 		n.expectedRepair = recentRate{expectedBps, now}
 	}
-	activeBps := max(n.expectedRepair.getBps(now), expectedBps+requestedBps)
-	return max(standbyBps, activeBps), activeBps > 0
+	return max(standbyBps, n.expectedRepair.getBps(now), expectedBps+requestedBps)
 }
