@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -211,12 +212,20 @@ type reply struct {
 	next    string
 	number  uint64
 	elapsed time.Duration
+	// flushedAt is when the headers were sent, if that was before the body.
+	flushedAt time.Time
+}
+
+// Flush implements http.Flusher.
+func (r *reply) Flush() {
+	r.flushedAt = cmp.Or(r.flushedAt, time.Now())
+	r.ResponseRecorder.Flush()
 }
 
 func (f *fixture) sendRequest(method, url string) reply {
 	request, startedAt := httptest.NewRequestWithContext(f.t.Context(), method, url, nil), time.Now()
 	result := reply{ResponseRecorder: httptest.NewRecorder()}
-	f.servers[cluster.NodeID(request.Host)].mux.ServeHTTP(result, request)
+	f.servers[cluster.NodeID(request.Host)].mux.ServeHTTP(&result, request)
 	header := result.Header()
 	result.elapsed = time.Since(startedAt)
 	result.next = header.Get("Location") + strings.TrimSuffix(strings.TrimPrefix(header.Get("Link"), "<"), `>; rel="next"`)

@@ -126,8 +126,13 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 		}
 		return
 	}
-	transferTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
-	transferTime += e.computeCountedLead(transferTime)
+	// A rate limiter may have saved up its tokens since the headers, so the link's time lies between
+	// bodyTime and its sum with the lead. Only an earlier sample justifies less than the upper bound.
+	bodyTime := e.pending.ComputeLinkTime(now, defaultTransferTime)
+	transferTime := bodyTime + e.pending.HeaderLead
+	if e.transferTime != 0 && !e.includesPause() {
+		transferTime = min(max(e.predictTransferTime(e.pending.Size), bodyTime), transferTime)
+	}
 	*e = linkEstimate{transferTime: transferTime, sampleSize: e.pending.Size, sampledAt: now, kind: e.classifySample(transferTime, bitrateBps)}
 }
 
@@ -148,19 +153,6 @@ func (e *linkEstimate) classifySample(transferTime time.Duration, bitrateBps int
 		return sampleAmbiguousBound // The request may have waited in a paused server.
 	}
 	return sampleUninformative
-}
-
-// computeCountedLead returns the part of the pending headers' lead that counts as transfer time,
-// because a rate limiter may have saved up its tokens during it. It never makes a link slower than
-// its previous estimate, or an adequate one slow.
-func (e *linkEstimate) computeCountedLead(bodyTime time.Duration) time.Duration {
-	switch {
-	case e.transferTime != 0 && !e.includesPause():
-		return min(max(e.predictTransferTime(e.pending.Size)-bodyTime, 0), e.pending.HeaderLead)
-	case bodyTime > api.SlowTransferTime-adequateTolerance:
-		return e.pending.HeaderLead
-	}
-	return 0
 }
 
 // isPause guesses whether the client was idle for most of the slow sample transferTime, which

@@ -69,21 +69,18 @@ func (s *Session) keepEstimateForIdleViewer(after uint64) {
 	s.storeEstimate()
 }
 
-// checkUnmeasuredLink precedes a body. If the link may meet no deadline, it ends the viewer's service
-// once, so that a first segment can measure the link. Directories route every retry with one token
-// to the same server.
+// checkUnmeasuredLink precedes a body, which it lets be planned for the slowest link that the viewer
+// can have. If that may meet no deadline, it ends the viewer's service once, so that a first segment
+// can measure the link. Directories route every retry with one token to the same server.
 func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) error {
 	isOwnToken := s.viewer.claims.Server == s.service.options.Self.ID
 	followsMove := isOwnToken && s.hasSlot && s.request.Hops > 0
 	if !followsMove && s.viewer.kind == placement.ViewerDisplaced && s.link.transferTime == 0 && s.lacksSample() {
-		switch bound := s.boundLink(snapshot, after); {
-		case bound.isAmbiguous():
-			s.link = bound
-		case isOwnToken && bound.transferTime >= api.SlowTransferTime && bound.transferTime < maxSafeTransferTime:
-			// This server may have restarted during the transfer, in which case the bound is a sample.
-			bound.kind = sampleSlow
-			s.link = bound
+		s.link = s.boundLink(snapshot, after)
+		if isOwnToken && s.link.transferTime >= api.SlowTransferTime && s.link.transferTime < maxSafeTransferTime {
+			s.link.kind = sampleSlow // This server may have restarted during the transfer, in which case the bound is a sample.
 		}
+		s.storeEstimate()
 	}
 	if !s.link.isAmbiguous() {
 		return nil

@@ -174,9 +174,9 @@ func TestSlowViewerDoesNotWaitForASilentHolder(t *testing.T) {
 	})
 }
 
-func TestFirstSlowSampleCountsFromEarlyHeaders(t *testing.T) {
+func TestFirstSampleCountsFromEarlyHeaders(t *testing.T) {
 	for bodyTime, expected := range map[time.Duration]time.Duration{
-		1800 * time.Millisecond: 1800 * time.Millisecond, 4400 * time.Millisecond: 5400 * time.Millisecond,
+		1800 * time.Millisecond: 2800 * time.Millisecond, 4400 * time.Millisecond: 5400 * time.Millisecond,
 	} {
 		startedAt := time.Now()
 		link := linkEstimate{pending: egress.Timeline{StartedAt: startedAt, Size: segmentSize, HeaderLead: time.Second}}
@@ -184,6 +184,25 @@ func TestFirstSlowSampleCountsFromEarlyHeaders(t *testing.T) {
 			t.Errorf("estimate after a first body of %v = %v, expected %v", bodyTime, link.transferTime, expected)
 		}
 	}
+}
+
+func TestUnmeasuredResumeLeavesTheQueueInTimeForItsBound(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		const transferTime = 2 * time.Second
+		link := replaceServer(f.joinViewers("a", 1)[0], "b")
+		time.Sleep(transferTime / 2)
+		f.saveSegment(testStream, testBitrateBps)
+		savedAt := time.Now()
+		time.Sleep(transferTime / 2)
+		for delay := range 5 { // Copies keep the server's link busy for 6 s.
+			time.AfterFunc(time.Duration(delay)*time.Second, func() { f.servers["b"].options.Scheduler.ChargeBytes(testCapacityBps) })
+		}
+		time.Sleep(time.Millisecond)
+		f.expectSegment(link, 2, "")
+		if age := time.Since(savedAt) + transferTime; age > deliveryBudget {
+			t.Errorf("age at the last byte on a link of %v = %v, expected at most %v", transferTime, age, deliveryBudget)
+		}
+	})
 }
 
 func TestBodyThatSavedTokensPassAtOnceKeepsTheEstimate(t *testing.T) {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -24,7 +25,9 @@ type stockViewer struct {
 	f       *fixture
 	random  *rand.Rand
 	linkBps int64
-	trace   []string
+	// savesTokens is true for a rate limiter that accumulates credit from the arrival of the headers.
+	savesTokens bool
+	trace       []string
 
 	// coveredNumber is the highest number that the viewer has, or has a marker for.
 	coveredNumber uint64
@@ -34,16 +37,16 @@ type stockViewer struct {
 	isResuming bool
 }
 
-func (v *stockViewer) checkLag() {
+func (v *stockViewer) checkLag(now time.Time) {
 	v.f.mu.Lock()
 	defer v.f.mu.Unlock()
 	saved := v.f.streams[testStream].segments
 	if v.servedAt.IsZero() || v.isResuming || int(v.coveredNumber) >= len(saved) {
 		return
 	}
-	if age := time.Since(timing.GetLater(saved[v.coveredNumber].SavedAt, v.servedAt)); age > api.FreshnessBound {
+	if age := now.Sub(timing.GetLater(saved[v.coveredNumber].SavedAt, v.servedAt)); age > api.FreshnessBound {
 		v.f.t.Errorf("at %d bit/s, segment %d is settled at age %v, expected at most %v:\n%s",
-			v.linkBps, v.coveredNumber+1, age, api.FreshnessBound, strings.Join(v.trace[max(len(v.trace)-12, 0):], "\n"))
+			v.linkBps, v.coveredNumber+1, age, api.FreshnessBound, strings.Join(v.trace[max(len(v.trace)-7, 0):], "\n"))
 		v.servedAt = time.Time{}
 	}
 }
@@ -59,12 +62,17 @@ func (v *stockViewer) watchStream(ctx context.Context) {
 	for url := link; ctx.Err() == nil; {
 		result := v.f.sendRequest(http.MethodGet, url)
 		v.logEvent("%.8s %d segment %d of %d bytes, gap %q", url, result.Code, result.number, result.Body.Len(), result.Header().Get(api.HeaderGap))
-		v.checkLag()
+		v.checkLag(cmp.Or(result.flushedAt, time.Now())) // A marker counts from its headers.
 		switch url = result.next; result.Code {
 		case http.StatusOK:
 			v.coveredNumber = result.number - 1
-			time.Sleep(timing.ComputeTransferTime(result.Body.Len(), v.linkBps))
-			v.checkLag()
+			transferTime := timing.ComputeTransferTime(result.Body.Len(), v.linkBps)
+			if v.savesTokens && !result.flushedAt.IsZero() {
+				v.logEvent("the headers led by %v", time.Since(result.flushedAt))
+				transferTime -= time.Since(result.flushedAt)
+			}
+			time.Sleep(transferTime)
+			v.checkLag(time.Now())
 			link, v.coveredNumber = url, result.number
 		case http.StatusNoContent:
 			link = url
@@ -80,7 +88,9 @@ func (v *stockViewer) watchStream(ctx context.Context) {
 			v.servedAt = time.Now()
 		}
 		v.isResuming = false
-		url = v.injectFault(link, result.Code == http.StatusOK)
+		if url = v.injectFault(link, result.Code == http.StatusOK); v.servedAt.IsZero() {
+			link = url
+		}
 	}
 }
 
@@ -108,11 +118,15 @@ func (v *stockViewer) injectFault(link string, followsBody bool) string {
 		v.isResuming = true
 		time.Sleep(time.Duration(v.random.Int64N(int64(12 * time.Second))))
 		return replaceServer(link, drawServer(v.random))
+	case draw == 2: // Most rules concern a link that is not measured yet.
+		v.logEvent("another viewer has joined instead")
+		v.servedAt = time.Time{}
+		return formatJoinURL(drawServer(v.random))
 	}
 	return link
 }
 
-// TestStockViewersMeetEveryDeadline varies the links, segment sizes, stalls, moves and faults.
+// TestStockViewersMeetEveryDeadline varies the links, segment sizes, stalls, egress queues, moves and faults.
 func TestStockViewersMeetEveryDeadline(t *testing.T) {
 	for seed := range uint64(*scheduleCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -124,14 +138,19 @@ func TestStockViewersMeetEveryDeadline(t *testing.T) {
 					f.saveSegmentOfSize(testStream, testBitrateBps, duration, int(duration.Seconds()*testBitrateBps/8*(0.8+random.Float64()/5)))
 				}
 				saveSegment()
+				hasQueues := seed%2 == 1
 				var viewers sync.WaitGroup
 				for index, ratio := range []float64{0.3, 0.35, 0.4, 0.5, 0.6, 0.7, 0.8, 1.2, 50} {
 					viewer := &stockViewer{f: f, random: rand.New(rand.NewPCG(seed, uint64(index+1))), linkBps: int64(ratio * testBitrateBps)}
+					viewer.savesTokens = viewer.random.IntN(2) == 0
 					viewers.Go(func() { viewer.watchStream(ctx) })
 				}
 				for timing.SleepFor(ctx, duration) {
 					if random.IntN(15) == 0 {
 						time.Sleep(time.Duration(random.Int64N(int64(40 * time.Second))))
+					}
+					if scheduler := f.servers[cluster.NodeID(drawServer(random))].options.Scheduler; hasQueues && scheduler.GetBacklog() < time.Second {
+						scheduler.ChargeBytes(random.IntN(6 * testCapacityBps / 8))
 					}
 					saveSegment()
 					f.setRouteTarget(cluster.NodeID(drawServer(random)))
