@@ -229,16 +229,14 @@ func TestClientThatPausesAfterEverySegmentIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestAmbiguousFirstPauseIsRefusedOnce(t *testing.T) {
+func TestAmbiguousFirstPauseIsRedirectedOnce(t *testing.T) {
 	for pause := 6500 * time.Millisecond; pause < 13*time.Second; pause += time.Second {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			f.startBroadcast()
 			time.Sleep(1900 * time.Millisecond)
 			link := f.joinViewers("a", 1)[0]
 			time.Sleep(pause)
-			if pause < slotIdleTimeout { // No kernel tells whether the link needed that long.
-				f.expectStatus(link, http.StatusServiceUnavailable)
-			}
+			link = f.expectStatus(link, http.StatusTemporaryRedirect).next // No kernel tells whether the link needed that long.
 			if gap := f.expectStatus(link, http.StatusOK).Header().Get(api.HeaderGap); !strings.HasPrefix(gap, "2-") {
 				t.Errorf("gap after a pause of %v = %q, expected one that starts at 2", pause, gap)
 			}

@@ -6,6 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	maxSafeTransferTime = 4500 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
 	minLinkShare = 0.2
+	// minSignificantTime is the time at the declared bitrate below which a segment is too small to cast
+	// doubt on a link. A link of a twentieth of the bitrate carries it within maxSafeTransferTime.
+	minSignificantTime = maxSafeTransferTime / 20
 	// maxAdequateTransferTime and adequateTolerance define an adequate link, with room for the
 	// round trip that a sample includes.
 	maxAdequateTransferTime = 2800 * time.Millisecond
@@ -39,14 +43,11 @@ const (
 	sampleOrdinary sampleKind = iota
 	// sampleSlow is a slow sample that is not taken for a pause.
 	sampleSlow
-	// sampleUninformative is a first sample that can only be a pause.
+	// sampleUninformative is a first sample of a segment that is not significant, so it is a pause.
 	sampleUninformative
-	// sampleAmbiguous is a first sample that is taken for a pause, but could as well be a link that
-	// meets no deadline. checkUnmeasuredLink resolves it.
+	// sampleAmbiguous is a first sample or a bound that may include a pause or an outage, but could
+	// as well be a link that meets no deadline. checkUnmeasuredLink resolves it.
 	sampleAmbiguous
-	// sampleAmbiguousBound is sampleAmbiguous for an upper bound, which may include an outage or a
-	// pause of the server.
-	sampleAmbiguousBound
 )
 
 // linkEstimate predicts how long a viewer needs for a segment. A write returns when the socket
@@ -77,8 +78,8 @@ func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEs
 // boundLinkEstimate returns the estimate for a link that has carried size bytes in at most limit.
 func boundLinkEstimate(limit time.Duration, size int, bitrateBps int64) linkEstimate {
 	bound := linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxSafeTransferTime), sampleSize: size}
-	if limit > maxSafeTransferTime && isPlausibleLink(size, maxSafeTransferTime, bitrateBps) {
-		bound.kind = sampleAmbiguousBound
+	if limit > maxSafeTransferTime && isSignificantSize(size, bitrateBps) {
+		bound.kind = sampleAmbiguous
 	}
 	return bound
 }
@@ -88,6 +89,10 @@ func isPlausibleLink(size int, transferTime time.Duration, bitrateBps int64) boo
 	return float64(size)*8/transferTime.Seconds() >= minLinkShare*float64(bitrateBps)
 }
 
+func isSignificantSize(size int, bitrateBps int64) bool {
+	return timing.ComputeTransferTime(size, bitrateBps) >= minSignificantTime
+}
+
 // assumeHalfRateLink returns an estimate with which sample fits while it is fresh.
 func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
 	return linkEstimate{transferTime: min(2*sample.Duration+defaultTransferTime, maxPauseTransferTime), sampleSize: len(sample.Body)}
@@ -95,12 +100,8 @@ func assumeHalfRateLink(sample *segment.Segment) linkEstimate {
 
 func (e *linkEstimate) isSlow() bool { return e.kind == sampleSlow }
 
-func (e *linkEstimate) isAmbiguous() bool {
-	return e.kind == sampleAmbiguous || e.kind == sampleAmbiguousBound
-}
-
 func (e *linkEstimate) isUnmeasured() bool {
-	return e.transferTime == 0 || e.kind == sampleUninformative || e.isAmbiguous()
+	return e.transferTime == 0 || e.kind == sampleUninformative || e.kind == sampleAmbiguous
 }
 
 func (e *linkEstimate) includesPause() bool {
@@ -138,21 +139,17 @@ func (e *linkEstimate) observeRequest(now time.Time, bitrateBps int64) {
 
 // classifySample returns the kind of the sample transferTime of the pending transfer.
 func (e *linkEstimate) classifySample(transferTime time.Duration, bitrateBps int64) sampleKind {
-	isPlausible := isPlausibleLink(e.pending.Size, transferTime, bitrateBps)
 	switch {
 	case transferTime < api.SlowTransferTime:
 		return sampleOrdinary
-	case !e.isPause(transferTime, isPlausible):
+	case !e.isPause(transferTime, isPlausibleLink(e.pending.Size, transferTime, bitrateBps)):
 		return sampleSlow
 	case e.transferTime != 0 || e.isVisible:
 		return sampleOrdinary
-	case isPlausible:
-		return sampleAmbiguous
-	case transferTime > deliveryBudget && transferTime < slotIdleTimeout &&
-		isPlausibleLink(e.pending.Size, max(transferTime-api.StallTimeout, maxSafeTransferTime), bitrateBps):
-		return sampleAmbiguousBound // The request may have waited in a paused server.
+	case !isSignificantSize(e.pending.Size, bitrateBps):
+		return sampleUninformative
 	}
-	return sampleUninformative
+	return sampleAmbiguous
 }
 
 // isPause guesses whether the client was idle for most of the slow sample transferTime, which

@@ -14,6 +14,9 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
+// queryRemeasure is the URL parameter of SessionRequest.isRemeasuring. Only servers set and read it.
+const queryRemeasure = "remeasure"
+
 // liveQuery is the validated URL of a request to api.RouteLive.
 type liveQuery struct {
 	SessionRequest
@@ -33,6 +36,7 @@ func parseLiveQuery(request *http.Request) (liveQuery, error) {
 	}
 	query := liveQuery{SessionRequest: SessionRequest{
 		Stream: stream, Token: values.Get(api.QueryToken), Region: values.Get(api.QueryRegion),
+		isRemeasuring: values.Has(queryRemeasure),
 	}}
 	if signature := values.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		query.signature = signature
@@ -80,6 +84,9 @@ func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
 	if q.signature != "" {
 		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
 	}
+	if q.isRemeasuring {
+		appendParameter(queryRemeasure, "1")
+	}
 	if q.Hops > 0 {
 		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))
 	}
@@ -96,6 +103,7 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 	}
 	if redirect, isRedirect := errors.AsType[*Redirect](err); isRedirect {
 		query.Token, query.Hops = redirect.Token, redirect.Hops
+		query.isRemeasuring = query.isRemeasuring || redirect.remeasures
 		header["Location"] = []string{string(query.appendURL(nil, redirect.Target.PublicURL))}
 		writer.WriteHeader(http.StatusTemporaryRedirect)
 	} else if err != nil {
@@ -128,6 +136,9 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	}
 	link := *query
 	link.Token, link.Hops = session.SignToken(), 0
+	if transferTime, _ := session.link.getTrustedSample(); transferTime != 0 {
+		link.isRemeasuring = false
+	}
 	if next != nil {
 		link.after = next.Number
 	}

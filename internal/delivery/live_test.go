@@ -92,7 +92,7 @@ func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 		f.saveSegment(testStream, testBitrateBps)
 		f.saveSegment(testStream, testBitrateBps)
 		time.Sleep(9 * time.Second) // At this segment size it could also be a very slow link.
-		f.expectStatus(link, http.StatusServiceUnavailable)
+		link = f.expectStatus(link, http.StatusTemporaryRedirect).next
 		f.expectSegment(link, 3, "2-2")
 	})
 }

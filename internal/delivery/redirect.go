@@ -33,6 +33,9 @@ type Redirect struct {
 	Hops  int
 	// Moved is true if Target already has the viewer's slot.
 	Moved bool
+
+	// remeasures sets SessionRequest.isRemeasuring in the request to Target.
+	remeasures bool
 }
 
 func (r *Redirect) Error() string { return fmt.Sprintf("viewer continues at node %s", r.Target.ID) }

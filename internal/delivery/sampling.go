@@ -75,23 +75,27 @@ func (s *Session) keepEstimateForIdleViewer(after uint64) {
 func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) error {
 	isOwnToken := s.viewer.claims.Server == s.service.options.Self.ID
 	followsMove := isOwnToken && s.hasSlot && s.request.Hops > 0
-	if !followsMove && s.viewer.kind == placement.ViewerDisplaced && s.link.transferTime == 0 && s.lacksSample() {
+	// A token can expire during the body that it came with.
+	mayBeServed := s.viewer.kind == placement.ViewerDisplaced || s.viewer.claims.PendingBytes > 0
+	if !followsMove && mayBeServed && s.link.transferTime == 0 && s.lacksSample() {
 		s.link = s.boundLink(snapshot, after)
 		if isOwnToken && s.link.transferTime >= api.SlowTransferTime && s.link.transferTime < maxSafeTransferTime {
 			s.link.kind = sampleSlow // This server may have restarted during the transfer, in which case the bound is a sample.
 		}
 		s.storeEstimate()
 	}
-	if !s.link.isAmbiguous() {
+	if s.link.kind != sampleAmbiguous {
 		return nil
 	}
-	// Without a plausible sample, this server's own viewer must not be refused: it may be admitted,
-	// on an adequate link, and long past any fault.
-	isRedirected := isOwnToken && s.hasSlot && s.link.kind == sampleAmbiguousBound
 	s.link = linkEstimate{}
 	s.storeEstimate()
-	if isRedirected {
-		return s.newSlotRedirect(s.service.options.Self, "measure")
+	// This server's own viewer may be admitted, on an adequate link, and long past any fault, so it
+	// is refused only if the repeated measurement is ambiguous too.
+	if isOwnToken && !s.request.isRemeasuring {
+		s.service.slots.announceSlot(s.attachment)
+		redirect := s.newSlotRedirect(s.service.options.Self, "measure")
+		redirect.remeasures = true
+		return redirect
 	}
 	if !s.service.slots.recordAmbiguousRefusal(s.receivedAt, s.viewer.claims.ViewerID, after) {
 		return nil

@@ -26,7 +26,7 @@ func TestRestartedServerMeasuresTheLinkByItsOwnToken(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		restartServer(f.servers["a"])
 		time.Sleep(4 * time.Second)
-		f.expectStatus(link, http.StatusServiceUnavailable)
+		f.expectStatus(link, http.StatusTemporaryRedirect)
 	})
 }
 
@@ -37,7 +37,7 @@ func TestRestartedServerMeasuresALongTransfer(t *testing.T) {
 		restartServer(f.servers["a"])
 		time.Sleep(13 * time.Second)
 		f.saveSegment(testStream, testBitrateBps/2)
-		f.expectStatus(link, http.StatusServiceUnavailable)
+		f.expectStatus(link, http.StatusTemporaryRedirect)
 	})
 }
 
@@ -81,7 +81,7 @@ func TestAmbiguousLinkOutlastsAnIdleBroadcast(t *testing.T) {
 	}{
 		{"a", time.Second, http.StatusOK},
 		{"b", time.Second, http.StatusOK},
-		{"a", 7 * time.Second, http.StatusServiceUnavailable},
+		{"a", 7 * time.Second, http.StatusTemporaryRedirect},
 		{"b", 7 * time.Second, http.StatusTemporaryRedirect},
 	} {
 		runScenario(t, func(t *testing.T, f *fixture) {
@@ -91,12 +91,38 @@ func TestAmbiguousLinkOutlastsAnIdleBroadcast(t *testing.T) {
 				link = f.expectStatus(link, http.StatusNoContent).next
 			}
 			f.saveSegment(testStream, testBitrateBps)
-			switch result := f.expectStatus(link, testCase.expectedStatus); result.Code {
-			case http.StatusServiceUnavailable:
-				f.expectSegment(link, 2, "")
-			case http.StatusTemporaryRedirect:
+			if result := f.expectStatus(link, testCase.expectedStatus); result.Code == http.StatusTemporaryRedirect {
 				f.expectSegment(result.next, 2, "")
 			}
+		})
+	}
+}
+
+func TestVerySlowLinkIsRedirectedOnceAndThenRefused(t *testing.T) {
+	// The slot expires during the second time, and the token during the third.
+	for _, transferTime := range []time.Duration{7 * time.Second, 20 * time.Second, 40 * time.Second} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			f.startBroadcast()
+			link := f.joinViewers("a", 1)[0]
+			time.Sleep(transferTime)
+			link = f.expectStatus(link, http.StatusTemporaryRedirect).next
+			for range 3 {
+				link = f.expectStatus(link, http.StatusOK).next
+				time.Sleep(transferTime)
+				f.expectSlowLink(link)
+			}
+		})
+	}
+}
+
+func TestPauseAfterAnInsignificantSegmentGoesUnnoticed(t *testing.T) {
+	for _, pause := range []time.Duration{7 * time.Second, 20 * time.Second, 40 * time.Second} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			f.saveSegmentOfSize(testStream, testBitrateBps, segmentDuration, segmentSize/10)
+			link := f.joinViewers("a", 1)[0]
+			time.Sleep(pause)
+			f.saveSegment(testStream, testBitrateBps)
+			f.expectSegment(link, 3, "")
 		})
 	}
 }

@@ -42,6 +42,10 @@ type SessionRequest struct {
 	Region string
 	// Hops is the Hops of the Redirect that led here, or 0.
 	Hops int
+
+	// isRemeasuring is true from a redirect that lets a first segment measure the link again, until
+	// the link has a trusted sample. It travels in the URL, so it outlasts the slot and the server.
+	isRemeasuring bool
 }
 
 // Session is one request of an admitted viewer. It is not safe for concurrent use, but a slot

@@ -35,6 +35,8 @@ type stockViewer struct {
 	servedAt time.Time
 	// isResuming is true from a crash to the next complete response.
 	isResuming bool
+	// hasSelfRedirect is true if a server has redirected the viewer to itself since its last lookup.
+	hasSelfRedirect bool
 }
 
 func (v *stockViewer) checkLag(now time.Time) {
@@ -45,8 +47,7 @@ func (v *stockViewer) checkLag(now time.Time) {
 		return
 	}
 	if age := now.Sub(timing.GetLater(saved[v.coveredNumber].SavedAt, v.servedAt)); age > api.FreshnessBound {
-		v.f.t.Errorf("at %d bit/s, segment %d is settled at age %v, expected at most %v:\n%s",
-			v.linkBps, v.coveredNumber+1, age, api.FreshnessBound, strings.Join(v.trace[max(len(v.trace)-7, 0):], "\n"))
+		v.reportFailure(fmt.Sprintf("segment %d is settled at age %v, expected at most %v", v.coveredNumber+1, age, api.FreshnessBound))
 		v.servedAt = time.Time{}
 	}
 }
@@ -55,12 +56,34 @@ func (v *stockViewer) logEvent(format string, arguments ...any) {
 	v.trace = append(v.trace, time.Now().Format("04:05.000 ")+fmt.Sprintf(format, arguments...))
 }
 
+func getServerID(url string) cluster.NodeID { return cluster.NodeID(url[len("http://"):][:1]) }
+
+// checkSelfRedirect fails if a redirect to the same server, which ends the viewer's service, replaces every refusal.
+func (v *stockViewer) checkSelfRedirect(server cluster.NodeID, location string) {
+	if getServerID(location) != server {
+		return
+	}
+	if v.hasSelfRedirect {
+		v.reportFailure("a second redirect to the same server, expected at most one after each lookup")
+	}
+	v.hasSelfRedirect = true
+}
+
+func (v *stockViewer) reportFailure(description string) {
+	v.f.t.Errorf("at %d bit/s, %s:\n%s", v.linkBps, description, strings.Join(v.trace[max(len(v.trace)-12, 0):], "\n"))
+}
+
 func drawServer(random *rand.Rand) string { return []string{"a", "b", "c"}[random.IntN(3)] }
+
+func (v *stockViewer) lookUpServer(link string) string {
+	v.hasSelfRedirect = false
+	return replaceServer(link, drawServer(v.random))
+}
 
 func (v *stockViewer) watchStream(ctx context.Context) {
 	link := formatJoinURL(drawServer(v.random))
 	for url := link; ctx.Err() == nil; {
-		result := v.f.sendRequest(http.MethodGet, url)
+		server, result := getServerID(url), v.f.sendRequest(http.MethodGet, url)
 		v.logEvent("%.8s %d segment %d of %d bytes, gap %q", url, result.Code, result.number, result.Body.Len(), result.Header().Get(api.HeaderGap))
 		v.checkLag(cmp.Or(result.flushedAt, time.Now())) // A marker counts from its headers.
 		switch url = result.next; result.Code {
@@ -77,11 +100,12 @@ func (v *stockViewer) watchStream(ctx context.Context) {
 		case http.StatusNoContent:
 			link = url
 		case http.StatusTemporaryRedirect:
+			v.checkSelfRedirect(server, url)
 			v.servedAt = time.Time{}
 			continue
 		default:
 			time.Sleep(time.Second)
-			url, v.servedAt, v.isResuming = replaceServer(link, drawServer(v.random)), time.Time{}, false
+			url, v.servedAt, v.isResuming = v.lookUpServer(link), time.Time{}, false
 			continue
 		}
 		if v.servedAt.IsZero() {
@@ -96,7 +120,7 @@ func (v *stockViewer) watchStream(ctx context.Context) {
 
 // eraseServerState makes the server of link lose what it knows of the viewer.
 func (v *stockViewer) eraseServerState(link string) {
-	server := v.f.servers[cluster.NodeID(link[len("http://"):][:1])]
+	server := v.f.servers[getServerID(link)]
 	_, signed, _ := strings.Cut(link, "token=")
 	claims, _ := server.options.Signer.VerifyToken(signed, time.Now())
 	server.slots.dropSlot(claims.ViewerID)
@@ -117,11 +141,11 @@ func (v *stockViewer) injectFault(link string, followsBody bool) string {
 		v.eraseServerState(link)
 		v.isResuming = true
 		time.Sleep(time.Duration(v.random.Int64N(int64(12 * time.Second))))
-		return replaceServer(link, drawServer(v.random))
+		return v.lookUpServer(link)
 	case draw == 2: // Most rules concern a link that is not measured yet.
 		v.logEvent("another viewer has joined instead")
 		v.servedAt = time.Time{}
-		return formatJoinURL(drawServer(v.random))
+		return v.lookUpServer(formatJoinURL("a"))
 	}
 	return link
 }
@@ -140,7 +164,7 @@ func TestStockViewersMeetEveryDeadline(t *testing.T) {
 				saveSegment()
 				hasQueues := seed%2 == 1
 				var viewers sync.WaitGroup
-				for index, ratio := range []float64{0.3, 0.35, 0.4, 0.5, 0.6, 0.7, 0.8, 1.2, 50} {
+				for index, ratio := range []float64{0.02, 0.1, 0.15, 0.19, 0.3, 0.35, 0.4, 0.5, 0.6, 0.7, 0.8, 1.2, 50} {
 					viewer := &stockViewer{f: f, random: rand.New(rand.NewPCG(seed, uint64(index+1))), linkBps: int64(ratio * testBitrateBps)}
 					viewer.savesTokens = viewer.random.IntN(2) == 0
 					viewers.Go(func() { viewer.watchStream(ctx) })
