@@ -210,7 +210,7 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 		ceiling := c.metadata.getRecord(testStream).Ceiling
 		owner, backup, server := c.stopHoldersUntilJump()
 
-		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		server.expectRejected(t, 3, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 		expectProblem(t, server.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
 		returned := c.startServer(backup.index, backup.disk.SimulateRestart())
@@ -251,7 +251,7 @@ func TestPublisherThatRepeatsEvery503IsLiveAgainWithin30Seconds(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
-		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		server.expectRejected(t, 3, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 		if elapsed := time.Since(lostAt); elapsed > 24*time.Second {
 			t.Fatalf("the new broadcast began %v after the first failed upload, expected at most 30 s less one segment of 6 s", elapsed)
@@ -328,9 +328,9 @@ func TestRetryIsUnknownUntilExpiryAfterTheLossOfBothDisks(t *testing.T) {
 		c.startServer(owner.index, memfs.New())
 		c.startServer(backup.index, memfs.New())
 		time.Sleep(4 * time.Minute)
-		server.expectRejected(t, 4, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
+		server.expectRejected(t, 3, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		time.Sleep(2 * time.Minute)
-		server.expectRejected(t, 4, http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectRejected(t, 3, http.StatusConflict, api.ProblemBroadcastEnded)
 	})
 }
 

@@ -27,6 +27,8 @@ func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Su
 		func(summary ownership.Summary) int { return summary.BackedUpCount })
 	addGauge("bitlark_ingest_stream_states", "Streams of which this server keeps any state.",
 		func(summary ownership.Summary) int { return summary.StateCount })
+	addGauge("bitlark_ingest_observed_epochs", "Epochs of other servers whose newest assigned number this server keeps.",
+		func(summary ownership.Summary) int { return summary.AssignmentCount })
 	addGauge("bitlark_ingest_stored_segments", "Segments that this server stores.",
 		func(summary ownership.Summary) int { return summary.EntryCount })
 	addGauge("bitlark_ingest_unrepaired_segments", "Segments of the window that this server lacks, or holds while its partner is lost.",

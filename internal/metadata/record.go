@@ -59,6 +59,9 @@ type EpochRange struct {
 	Unresolved bool `json:"unresolved,omitempty"`
 	// BroadcastID names the broadcast of an unresolved range.
 	BroadcastID string `json:"broadcast_id,omitempty"`
+	// Owner and Backup are the holders of the Epoch of an unresolved range. They determine its observers.
+	Owner  cluster.NodeID `json:"owner,omitempty"`
+	Backup cluster.NodeID `json:"backup,omitempty"`
 	// Witnesses are the holders of Epoch that have not reported their tail of an unresolved range.
 	Witnesses []Holder `json:"witnesses,omitempty"`
 }

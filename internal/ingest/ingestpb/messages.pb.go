@@ -281,6 +281,8 @@ type Message struct {
 	//	*Message_TailReport
 	//	*Message_Fetch
 	//	*Message_Fetched
+	//	*Message_Assignment
+	//	*Message_AssignmentQuery
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -438,6 +440,24 @@ func (x *Message) GetFetched() *Fetched {
 	return nil
 }
 
+func (x *Message) GetAssignment() *Assignment {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Assignment); ok {
+			return x.Assignment
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAssignmentQuery() *AssignmentQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_AssignmentQuery); ok {
+			return x.AssignmentQuery
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -490,6 +510,14 @@ type Message_Fetched struct {
 	Fetched *Fetched `protobuf:"bytes,13,opt,name=fetched,proto3,oneof"`
 }
 
+type Message_Assignment struct {
+	Assignment *Assignment `protobuf:"bytes,15,opt,name=assignment,proto3,oneof"`
+}
+
+type Message_AssignmentQuery struct {
+	AssignmentQuery *AssignmentQuery `protobuf:"bytes,16,opt,name=assignment_query,json=assignmentQuery,proto3,oneof"`
+}
+
 func (*Message_Ping) isMessage_Kind() {}
 
 func (*Message_Pong) isMessage_Kind() {}
@@ -513,6 +541,10 @@ func (*Message_TailReport) isMessage_Kind() {}
 func (*Message_Fetch) isMessage_Kind() {}
 
 func (*Message_Fetched) isMessage_Kind() {}
+
+func (*Message_Assignment) isMessage_Kind() {}
+
+func (*Message_AssignmentQuery) isMessage_Kind() {}
 
 type Ping struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1275,6 +1307,96 @@ func (x *TailReport) GetStateId() uint64 {
 	return 0
 }
 
+// Assignment names the upload to which an owner has assigned a number. It has no payload.
+type Assignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Assignment) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+// AssignmentQuery asks for the newest Assignment of an epoch. A receiver without one does not answer.
+type AssignmentQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignmentQuery) Reset() {
+	*x = AssignmentQuery{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignmentQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignmentQuery) ProtoMessage() {}
+
+func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignmentQuery.ProtoReflect.Descriptor instead.
+func (*AssignmentQuery) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AssignmentQuery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Fetch asks for a copy of one entry, for repair.
 type Fetch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1288,7 +1410,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1422,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1435,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -1352,7 +1474,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1486,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1499,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fetched) GetNumber() uint64 {
@@ -1437,7 +1559,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"request_id\x18\f \x01(\x06R\trequestId\"X\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xab\x05\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xb7\x06\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -1455,7 +1577,11 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\vtail_report\x18\v \x01(\v2\x1a.bitlark.ingest.TailReportH\x00R\n" +
 	"tailReport\x12-\n" +
 	"\x05fetch\x18\f \x01(\v2\x15.bitlark.ingest.FetchH\x00R\x05fetch\x123\n" +
-	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetchedB\x06\n" +
+	"\afetched\x18\r \x01(\v2\x17.bitlark.ingest.FetchedH\x00R\afetched\x12<\n" +
+	"\n" +
+	"assignment\x18\x0f \x01(\v2\x1a.bitlark.ingest.AssignmentH\x00R\n" +
+	"assignment\x12L\n" +
+	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQueryB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"u\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
@@ -1514,7 +1640,12 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\vhas_entries\x18\x03 \x01(\bR\n" +
 	"hasEntries\x12/\n" +
 	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\x12\x19\n" +
-	"\bstate_id\x18\x05 \x01(\x06R\astateId\"T\n" +
+	"\bstate_id\x18\x05 \x01(\x06R\astateId\"?\n" +
+	"\n" +
+	"Assignment\x121\n" +
+	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"'\n" +
+	"\x0fAssignmentQuery\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"T\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -1547,26 +1678,28 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
-	(EpochState)(0),       // 0: bitlark.ingest.EpochState
-	(*Segment)(nil),       // 1: bitlark.ingest.Segment
-	(*StoredSegment)(nil), // 2: bitlark.ingest.StoredSegment
-	(*Message)(nil),       // 3: bitlark.ingest.Message
-	(*Ping)(nil),          // 4: bitlark.ingest.Ping
-	(*StreamEpoch)(nil),   // 5: bitlark.ingest.StreamEpoch
-	(*Pong)(nil),          // 6: bitlark.ingest.Pong
-	(*StreamStatus)(nil),  // 7: bitlark.ingest.StreamStatus
-	(*Append)(nil),        // 8: bitlark.ingest.Append
-	(*AppendAck)(nil),     // 9: bitlark.ingest.AppendAck
-	(*Retain)(nil),        // 10: bitlark.ingest.Retain
-	(*Prepare)(nil),       // 11: bitlark.ingest.Prepare
-	(*Prepared)(nil),      // 12: bitlark.ingest.Prepared
-	(*Activate)(nil),      // 13: bitlark.ingest.Activate
-	(*TailQuery)(nil),     // 14: bitlark.ingest.TailQuery
-	(*TailReport)(nil),    // 15: bitlark.ingest.TailReport
-	(*Fetch)(nil),         // 16: bitlark.ingest.Fetch
-	(*Fetched)(nil),       // 17: bitlark.ingest.Fetched
+	(EpochState)(0),         // 0: bitlark.ingest.EpochState
+	(*Segment)(nil),         // 1: bitlark.ingest.Segment
+	(*StoredSegment)(nil),   // 2: bitlark.ingest.StoredSegment
+	(*Message)(nil),         // 3: bitlark.ingest.Message
+	(*Ping)(nil),            // 4: bitlark.ingest.Ping
+	(*StreamEpoch)(nil),     // 5: bitlark.ingest.StreamEpoch
+	(*Pong)(nil),            // 6: bitlark.ingest.Pong
+	(*StreamStatus)(nil),    // 7: bitlark.ingest.StreamStatus
+	(*Append)(nil),          // 8: bitlark.ingest.Append
+	(*AppendAck)(nil),       // 9: bitlark.ingest.AppendAck
+	(*Retain)(nil),          // 10: bitlark.ingest.Retain
+	(*Prepare)(nil),         // 11: bitlark.ingest.Prepare
+	(*Prepared)(nil),        // 12: bitlark.ingest.Prepared
+	(*Activate)(nil),        // 13: bitlark.ingest.Activate
+	(*TailQuery)(nil),       // 14: bitlark.ingest.TailQuery
+	(*TailReport)(nil),      // 15: bitlark.ingest.TailReport
+	(*Assignment)(nil),      // 16: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil), // 17: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),           // 18: bitlark.ingest.Fetch
+	(*Fetched)(nil),         // 19: bitlark.ingest.Fetched
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
@@ -1580,20 +1713,23 @@ var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	13, // 8: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
 	14, // 9: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
 	15, // 10: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	16, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	17, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	5,  // 13: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	7,  // 14: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	0,  // 15: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 16: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 17: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 18: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 19: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	19, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	16, // 13: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
+	17, // 14: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
+	5,  // 15: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	7,  // 16: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	0,  // 17: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 18: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 19: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 20: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 21: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	1,  // 22: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }
@@ -1614,6 +1750,8 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 		(*Message_TailReport)(nil),
 		(*Message_Fetch)(nil),
 		(*Message_Fetched)(nil),
+		(*Message_Assignment)(nil),
+		(*Message_AssignmentQuery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1621,7 +1759,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_messages_proto_rawDesc), len(file_internal_ingest_ingestpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

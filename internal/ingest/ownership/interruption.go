@@ -20,27 +20,48 @@ type stalledUploads struct {
 // isInterrupted reports whether the broadcast of request has ended, and its index may be saved on
 // servers that have not answered yet.
 func (s *stream) isInterrupted(request *Request) bool {
-	_, isUnresolved := s.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.BroadcastID == request.BroadcastID })
+	_, isUnresolved := s.findInterruptedRange(request.BroadcastID)
 	return isUnresolved || (hasEnded(s.record, request.BroadcastID) && s.mayBeMissing(request))
 }
 
-// refuseInterrupted returns 503, except to a publisher that keeps the stream offline because it
-// repeats every 503. After interruptionGrace its highest index gets 409, which makes it start a new
-// broadcast.
-func (s *stream) refuseInterrupted(request *Request) *api.Problem {
-	now, stalled := s.node.now, &s.stalledUploads
-	if stalled.broadcastID != request.BroadcastID {
-		*stalled = stalledUploads{broadcastID: request.BroadcastID}
+func isSameUpload(record metadata.SegmentRecord, request *Request) bool {
+	return record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
+}
+
+// mayHaveNumber reports whether the tail or an observer's assignment leaves open that request has a
+// number. Neither covers a resolved broadcast that a later one has followed.
+func (s *stream) mayHaveNumber(request *Request) bool {
+	coversRequest := func(record metadata.SegmentRecord) bool {
+		return isSameUpload(record, request) || (record.BroadcastID == request.BroadcastID && request.Index < record.Index)
 	}
-	if request.Index >= stalled.highestIndex && s.record.BroadcastID == "" {
-		if gap := now.Sub(stalled.lastAt); gap <= maxRetryGap {
-			stalled.retryTime += gap
-		}
-		stalled.highestIndex, stalled.lastAt = request.Index, now
-		if stalled.retryTime >= interruptionGrace {
-			return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded,
-				"broadcast %q has ended, and it is still unknown after %v whether index %d was saved", request.BroadcastID, interruptionGrace, request.Index)
-		}
+	r, isUnresolved := s.findInterruptedRange(request.BroadcastID)
+	return coversRequest(s.tail) || coversRequest(s.getAssignment(r.Epoch)) || (!isUnresolved && !hasEndedLast(s.record, request.BroadcastID))
+}
+
+// observeRetry adds request to the series, and returns the duration of the series if request has
+// its highest index. Another broadcast replaces the series only after maxRetryGap.
+func (u *stalledUploads) observeRetry(now time.Time, request *Request) time.Duration {
+	gap := now.Sub(u.lastAt)
+	if u.broadcastID != request.BroadcastID && gap > maxRetryGap {
+		*u = stalledUploads{broadcastID: request.BroadcastID}
+	}
+	if u.broadcastID != request.BroadcastID || request.Index < u.highestIndex {
+		return 0
+	}
+	if gap <= maxRetryGap {
+		u.retryTime += gap
+	}
+	u.highestIndex, u.lastAt = request.Index, now
+	return u.retryTime
+}
+
+// refuseInterrupted returns 503, except to a publisher that keeps the stream offline because it
+// repeats every 503. After interruptionGrace, in which the observers answer, its highest index gets
+// 409 unless it may have a number. That makes the publisher start a new broadcast.
+func (s *stream) refuseInterrupted(request *Request) *api.Problem {
+	if s.record.BroadcastID == "" && !s.mayHaveNumber(request) && s.stalledUploads.observeRetry(s.node.now, request) >= interruptionGrace {
+		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded,
+			"broadcast %q has ended, and no server has reported a number for index %d within %v", request.BroadcastID, request.Index, interruptionGrace)
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted,
 		"broadcast %q has ended, and index %d may be saved on servers that have not answered yet", request.BroadcastID, request.Index)

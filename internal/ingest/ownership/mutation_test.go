@@ -43,6 +43,9 @@ func listMutations() []mutation {
 		{"no 409 for an unresolved range", "interruption.go", "return isUnresolved || (", "return (isUnresolved && false) || (", "false rejection"},
 		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation},
 		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
+		{"restore only the assigned bytes", "interruption.go", " && record.Digest == request.Digest", "", "two contents"},
+		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges|no progress"},
+		{"no 409 for an assigned upload", "unresolved.go", "s.queryObservers(r)", "", "false rejection"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }

@@ -50,6 +50,7 @@ type Node struct {
 	streamsByName map[string]*stream
 	streams       []*stream // Ascending by name.
 	peers         map[cluster.NodeID]*peer
+	assignments   map[assignmentKey]assignment
 	loopback      []envelope // Messages to this server, handled at the end of each event.
 	fetchCount    int        // Repair fetches in flight.
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
@@ -76,6 +77,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		now:           now,
 		streamsByName: make(map[string]*stream),
 		peers:         make(map[cluster.NodeID]*peer),
+		assignments:   make(map[assignmentKey]assignment),
 		disk:          diskHealth{writes: make(map[segmentlog.Key]time.Time)},
 		isolation:     isolation{contactAt: now},
 	}
@@ -104,6 +106,7 @@ func (n *Node) HandleTick(now time.Time) {
 		return idle
 	})
 	n.updateRepairRates()
+	n.expireAssignments()
 	n.sendPings()
 	n.endEvent(nil)
 }
@@ -125,6 +128,12 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, p
 		return nil
 	case *ingestpb.Message_Pong:
 		n.handlePong(from, kind.Pong)
+		return nil
+	case *ingestpb.Message_Assignment:
+		n.handleAssignment(message.Stream, ingestpb.DecodeSegment(kind.Assignment.Segment))
+		return nil
+	case *ingestpb.Message_AssignmentQuery:
+		n.handleAssignmentQuery(from, message.Stream, kind.AssignmentQuery)
 		return nil
 	}
 	s := n.openStream(message.Stream)

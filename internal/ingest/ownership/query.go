@@ -100,6 +100,8 @@ type Summary struct {
 	OwnedCount    int
 	BackedUpCount int
 	EntryCount    int
+	// AssignmentCount is the number of epochs whose newest assignment the server keeps.
+	AssignmentCount int
 	// UnrepairedCount is the number of segments that the server lacks, or holds while its partner
 	// has failed.
 	UnrepairedCount int
@@ -109,7 +111,7 @@ type Summary struct {
 
 // GetSummary returns the current counts.
 func (n *Node) GetSummary() Summary {
-	summary := Summary{StateCount: len(n.streams)}
+	summary := Summary{StateCount: len(n.streams), AssignmentCount: len(n.assignments)}
 	for _, s := range n.streams {
 		summary.EntryCount += len(s.window.entries)
 		summary.UnrepairedCount += len(s.repair.queue) + len(s.repair.fetches)

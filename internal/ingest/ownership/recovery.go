@@ -115,11 +115,7 @@ func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailRepo
 	report := &tailReport{hasEntries: answer.HasEntries, stateID: answer.StateId}
 	isRecovering := s.recovery != nil && answer.Epoch == s.record.Epoch
 	if answer.Newest != nil {
-		report.newest = &unsavedSegment{
-			SegmentRecord: ingestpb.DecodeSegment(answer.Newest),
-			body:          body,
-			replicatingAt: s.node.now.Add(-segment.WindowDuration),
-		}
+		report.newest = s.newRecoveredSegment(ingestpb.DecodeSegment(answer.Newest), body)
 		report.storedKey = report.newest.getKey()
 		if len(body) == 0 {
 			if !isRecovering {
@@ -139,6 +135,11 @@ func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailRepo
 	case answer.Final:
 		s.handleWitnessReport(from, answer.Epoch, report)
 	}
+}
+
+// newRecoveredSegment returns a segment of a lost epoch, which may have been exposed at any time.
+func (s *stream) newRecoveredSegment(record metadata.SegmentRecord, body []byte) *unsavedSegment {
+	return &unsavedSegment{SegmentRecord: record, body: body, replicatingAt: s.node.now.Add(-segment.WindowDuration)}
 }
 
 // findRecoveryReason returns reasonNone while the epoch must not be closed.

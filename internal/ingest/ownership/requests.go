@@ -128,7 +128,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	if outcome := s.matchRetry(request); outcome != nil {
 		return outcome
 	}
-	if s.pending != nil || s.sealReason != reasonNone {
+	if s.pending != nil || s.sealReason != reasonNone || s.resolveByUpload(&request.Request) {
 		return nil
 	}
 	if problem := s.checkUpload(&request.Request); problem != nil {

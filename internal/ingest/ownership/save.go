@@ -50,6 +50,7 @@ func (s *stream) startSave(request *Request) {
 		record.DiscontinuityCount++
 	}
 	s.pending = &unsavedSegment{SegmentRecord: record, body: request.Body}
+	s.announceAssignment(record) // Precedes the write, from which a witness could later restore the segment.
 	s.storeEntry(newEntry(s.node.now, record, false), request.Body)
 }
 

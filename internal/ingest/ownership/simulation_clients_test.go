@@ -22,10 +22,12 @@ type broadcaster struct {
 	sim       *simulation
 	name      string
 	isErratic bool
-	runCount  int
-	index     uint64
-	variant   int
-	target    *server
+	// A persistent broadcaster repeats an upload after 503 broadcast-interrupted, and deviates less meanwhile.
+	isPersistent bool
+	runCount     int
+	index        uint64
+	variant      int
+	target       *server
 	// attempt identifies the request that the broadcaster waits for.
 	attempt int
 	// interruptedAt holds the first 503 broadcast-interrupted of each broadcast ID.
@@ -34,10 +36,14 @@ type broadcaster struct {
 
 func (sim *simulation) startBroadcaster(index int, isErratic bool) {
 	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer(), interruptedAt: make(map[string]time.Time)}
+	sim.broadcasters = append(sim.broadcasters, b)
 	b.scheduleUpload(sim.drawDuration(time.Second))
 }
 
 func (b *broadcaster) drawDeviation(probability float64) bool {
+	if b.isPersistent && b.sim.now.Sub(b.sim.acknowledgedAt) > clientTimeout {
+		probability /= 10
+	}
 	return b.isErratic && b.sim.drawChance(probability)
 }
 
@@ -87,6 +93,8 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 		b.target, delay = b.sim.findServer(outcome.Record.Owner.ID), b.sim.drawDuration(100*time.Millisecond)
 	case outcome.Problem == nil, outcome.Problem.Type == api.ProblemContentConflict, outcome.Problem.Type == api.ProblemIndexPassed:
 		b.target, b.index, b.variant = target, b.index+1, 0
+	case outcome.Problem.Type == api.ProblemBroadcastInterrupted && b.isPersistent:
+		b.target = target
 	case outcome.Problem.Type == api.ProblemBroadcastEnded,
 		outcome.Problem.Type == api.ProblemBroadcastInterrupted && b.sim.drawChance(0.2):
 		b.startNewBroadcast()
@@ -97,18 +105,19 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
 
 // isDocumentedRejection reports whether outcome is the one 409 that an upload may get although it
-// is saved: broadcast-ended, after 10 s of 503, while no other broadcast has started.
-func (b *broadcaster) isDocumentedRejection(broadcastID string, outcome ownership.Outcome) bool {
-	interruptedAt, found := b.interruptedAt[broadcastID]
+// is saved: broadcast-ended, after 10 s of 503, while no other broadcast has started, from an
+// owner that cannot learn of the upload's assignment.
+func (b *broadcaster) isDocumentedRejection(owner *server, request ownership.Request, outcome ownership.Outcome) bool {
+	interruptedAt, found := b.interruptedAt[request.BroadcastID]
 	return found && b.sim.now.Sub(interruptedAt) >= 10*time.Second &&
-		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == ""
+		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == "" && !b.sim.canLearnAssignment(owner, request)
 }
 
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
 	broadcastID, isCurrentIndex := b.getBroadcastID(), index == b.index
 	upload := fmt.Sprintf("%s/%d", broadcastID, index)
 	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited
-	request := ownership.Request{Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
+	request := ownership.Request{BroadcastID: broadcastID, Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
 	b.submitRequest(target, request, func(outcome ownership.Outcome) {
 		switch {
 		case outcome.Redirected:
@@ -119,7 +128,7 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 			}
 		case outcome.Problem.Type == api.ProblemBroadcastInterrupted:
 			b.interruptedAt[broadcastID] = cmp.Or(b.interruptedAt[broadcastID], b.sim.now)
-		case isCurrentIndex && b.isDocumentedRejection(broadcastID, outcome):
+		case isCurrentIndex && b.isDocumentedRejection(target, request, outcome):
 		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
 			b.sim.checkRejection(target, upload)
 		}

@@ -2,8 +2,10 @@ package ownership_test
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/segmentlog"
 	"bitlark.example/bitlark/internal/timing"
@@ -14,6 +16,7 @@ type faults struct {
 	faultsEndAt       time.Time
 	metadataDownUntil time.Time
 	partitionEndsAt   time.Time
+	lossEndsAt        time.Time
 	lossProbability   float64
 	// A message takes up to maxDelay, and with probability lossProbability/4 up to 15 s.
 	maxDelay time.Duration
@@ -42,6 +45,9 @@ func (sim *simulation) drawFaultDuration(limit time.Duration) time.Duration {
 func (sim *simulation) injectFaults(duration time.Duration) {
 	sim.faultsEndAt, sim.hasLostData = sim.now.Add(duration), false
 	sim.lossProbability = []float64{0, 0.02, 0.2}[sim.random.IntN(3)]
+	if sim.lossProbability > 0 {
+		sim.lossEndsAt = sim.faultsEndAt
+	}
 	sim.maxDelay = []time.Duration{5, 100, 400}[sim.random.IntN(3)] * time.Millisecond
 	maxGap := []time.Duration{1, 4, 15}[sim.random.IntN(3)] * time.Second
 	sim.logEvent("faults begin: loss %v, delay %v, unlimited disk loss %v", sim.lossProbability, sim.maxDelay, sim.isLossUnlimited)
@@ -70,14 +76,16 @@ func (sim *simulation) interruptTakeover(coordinator *server) {
 	}
 }
 
-// interruptSave sometimes crashes both holders when only the owner has written a segment.
+// interruptSave sometimes crashes both holders when one of them starts or completes a write.
 func (sim *simulation) interruptSave(writer *server) {
-	if writer.member.ID != sim.record.Owner.ID || !sim.now.Before(sim.faultsEndAt) || !sim.drawChance(0.05) {
+	holderIDs := []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID}
+	if !slices.Contains(holderIDs, writer.member.ID) || !sim.now.Before(sim.faultsEndAt) || !sim.drawChance(0.02) {
 		return
 	}
 	sim.logEvent("crash of both holders during a save")
-	for _, holder := range []*server{writer, sim.findServer(sim.record.Backup.ID)} {
-		downtime := min(sim.drawDuration(30*time.Second), sim.faultsEndAt.Sub(sim.now))
+	minDowntime := sim.drawDuration(30 * time.Second)
+	for _, id := range holderIDs {
+		holder, downtime := sim.findServer(id), min(max(minDowntime, sim.drawDuration(30*time.Second)), sim.faultsEndAt.Sub(sim.now))
 		sim.scheduleEvent(0, func() { holder.crashProcess(downtime) })
 	}
 }

@@ -28,22 +28,24 @@ type content struct {
 
 // history checks the promises against everything that clients could have observed.
 type history struct {
-	exposures        []*exposure
-	byNumber         map[uint64]*exposure
-	byUpload         map[string]uint64
-	rejectedUploads  map[string]bool
-	writers          map[content][]cluster.NodeID
-	newestNumber     uint64
-	acknowledgedAt   time.Time             // The last acknowledgement of the newest number.
-	unresolvedRanges []metadata.EpochRange // Those of all swapped records.
-	maxSavedAtError  time.Duration         // The most by which a published SavedAt followed the first exposure.
-	provedAt         time.Time
+	exposures           []*exposure
+	byNumber            map[uint64]*exposure
+	byUpload            map[string]uint64
+	rejectedUploads     map[string]bool
+	writers             map[content][]cluster.NodeID
+	startedWrite        content           // The latest write on any server.
+	acknowledgedNumbers map[string]uint64 // By body.
+	newestNumber        uint64
+	acknowledgedAt      time.Time             // The last acknowledgement of the newest number.
+	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
+	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
+	provedAt            time.Time
 }
 
 func newHistory() history {
 	return history{
 		byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
-		writers: make(map[content][]cluster.NodeID),
+		writers: make(map[content][]cluster.NodeID), acknowledgedNumbers: make(map[string]uint64),
 	}
 }
 
@@ -87,8 +89,18 @@ func (sim *simulation) checkRejection(s *server, upload string) {
 
 func (sim *simulation) checkAcknowledgement(s *server, number uint64, body string) {
 	sim.checkExposure(s, number, body)
+	sim.acknowledgedNumbers[body] = number
 	if number == sim.newestNumber {
 		sim.acknowledgedAt = sim.now
+	}
+}
+
+// checkRanges checks that each closed number of record belongs to one epoch.
+func (sim *simulation) checkRanges(record metadata.StreamRecord) {
+	for index := 1; index < len(record.Ranges); index++ {
+		if record.Ranges[index].First <= record.Ranges[index-1].Last {
+			sim.reportViolation("overlapping ranges: %v", record.Ranges)
+		}
 	}
 }
 
@@ -186,11 +198,12 @@ func (sim *simulation) checkRecovery() {
 	}
 }
 
-// checkCleanup checks that an abandoned stream is retired, and leaves no state or entry behind.
+// checkCleanup checks that an abandoned stream is retired, and leaves no state, assignment or entry behind.
 func (sim *simulation) checkCleanup() {
 	isClean := func() bool {
 		return sim.record.Retired && !slices.ContainsFunc(sim.servers, func(s *server) bool {
-			return len(s.disk) > 0 || s.node.GetSummary().StateCount > 0
+			summary := s.node.GetSummary()
+			return len(s.disk) > 0 || summary.StateCount > 0 || summary.AssignmentCount > 0
 		})
 	}
 	for deadline := sim.now.Add(3 * segment.WindowDuration); sim.violation == nil && !isClean(); sim.runFor(20 * time.Second) {

@@ -39,6 +39,8 @@ type server struct {
 
 	roster      *cluster.Roster
 	lastContact time.Time
+	// assignments holds what the current process has been told of the assigned numbers.
+	assignments []observedAssignment
 
 	pausedUntil, diskFailsUntil, diskHangsUntil, metadataCutUntil time.Time
 	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
@@ -72,6 +74,7 @@ func (s *server) startProcess() {
 		entries = append(entries, s.disk[key])
 	}
 	s.member.BootID++
+	s.assignments = nil
 	s.draining, s.pausedUntil, s.lastContact, s.roster = false, time.Time{}, time.Time{}, cluster.NewRoster(nil)
 	node, err := ownership.NewNode(sim.now, ownership.Options{
 		Self: metadata.Holder{ID: s.member.ID, BootID: s.member.BootID}, Membership: s, Effects: s,
@@ -147,9 +150,15 @@ func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 	if isCut(s, target) || (sim.now.Before(target.receiveCutUntil) && !sim.now.Before(s.receiveCutUntil)) || sim.drawChance(sim.lossProbability) {
 		return
 	}
+	isFromOwner := s.node != nil && s.node.GetRecord(streamName).Epoch == message.GetAssignment().GetSegment().GetEpoch()
 	for isSent := false; !isSent || sim.drawChance(sim.lossProbability); isSent = true {
 		sim.scheduleEvent(sim.drawDelay(), func() {
-			target.scheduleCall(0, func(node *ownership.Node) { node.HandleMessage(sim.now, s.member.ID, message, payload) })
+			target.scheduleCall(0, func(node *ownership.Node) {
+				if assigned := message.GetAssignment(); assigned != nil {
+					target.assignments = append(target.assignments, observedAssignment{ingestpb.DecodeSegment(assigned.Segment), sim.now, isFromOwner})
+				}
+				node.HandleMessage(sim.now, s.member.ID, message, payload)
+			})
 		})
 	}
 }
@@ -169,7 +178,8 @@ func (s *server) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 
 func (s *server) WriteEntry(entry segmentlog.Entry) {
 	sim := s.sim
-	s.residue[entry.Key] = entry
+	s.residue[entry.Key], sim.startedWrite = entry, content{entry.Number, string(entry.Body)}
+	sim.interruptSave(s)
 	s.scheduleCall(max(s.diskHangsUntil.Sub(sim.now), 0)+sim.drawDelay(), func(node *ownership.Node) {
 		if sim.now.Before(s.diskFailsUntil) {
 			node.HandleWriteResult(sim.now, entry.Key, errInjected)
@@ -226,6 +236,7 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 		if swapped = record.Revision == sim.record.Revision; swapped {
 			record.Revision++
 			sim.record = record
+			sim.checkRanges(record)
 			if last := len(record.Ranges) - 1; last >= 0 && record.Ranges[last].Unresolved {
 				sim.unresolvedRanges = append(sim.unresolvedRanges, record.Ranges[last])
 			}

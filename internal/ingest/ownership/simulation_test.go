@@ -63,9 +63,10 @@ type simulation struct {
 	// stepWallClock, if not nil, changes the wall clock reading of each event.
 	stepWallClock func(time.Time) time.Time
 
-	servers []*server
-	roster  *cluster.Roster
-	record  metadata.StreamRecord
+	servers      []*server
+	broadcasters []*broadcaster
+	roster       *cluster.Roster
+	record       metadata.StreamRecord
 	faults
 	history
 
@@ -153,6 +154,7 @@ func runSchedule(seed uint64, stepWallClock func(time.Time) time.Time) *simulati
 	sim.isLossUnlimited, sim.stepWallClock = shape.IntN(3) == 0, stepWallClock
 	for index := range 1 + shape.IntN(2) {
 		sim.startBroadcaster(index, true)
+		sim.broadcasters[index].isPersistent = seed%2 == 0
 	}
 	sim.startReader()
 	for range 1 + shape.IntN(2) {

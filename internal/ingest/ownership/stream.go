@@ -62,7 +62,8 @@ type epochState struct {
 	// tail is the newest saved segment.
 	tail metadata.SegmentRecord
 	// pending is the only segment that is being saved.
-	pending *unsavedSegment
+	pending   *unsavedSegment
+	observers observerCache
 
 	// silentSince starts the partner's timeout. A grace period moves it into the future.
 	silentSince      time.Time
@@ -73,7 +74,7 @@ type epochState struct {
 	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
 	partnerVerifiedAt time.Time
 
-	resolution         *resolution // Nil until a witness of an unresolved range reports.
+	resolution         *resolution // Nil until a witness or a retried upload extends the known tail of an unresolved range.
 	nextWitnessQueryAt time.Time
 
 	rebalanceAt time.Time // Zero until it is drawn.

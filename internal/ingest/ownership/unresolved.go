@@ -8,9 +8,11 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// resolution is the tail report of one witness of an unresolved range.
+// resolution is the tail report of one witness of an unresolved range, or a retried upload that
+// matches an assignment of the range.
 type resolution struct {
-	epoch   uint64
+	epoch uint64
+	// witness is empty for a retried upload.
 	witness cluster.NodeID
 	// tail is nil unless the witness stores an entry of the range.
 	tail *unsavedSegment
@@ -24,6 +26,7 @@ func (s *stream) buildUnresolvedRange(first uint64) metadata.EpochRange {
 	}
 	return metadata.EpochRange{
 		Epoch: s.record.Epoch, First: first, Last: s.record.Ceiling, Unresolved: true, BroadcastID: s.record.BroadcastID,
+		Owner: s.record.Owner.ID, Backup: s.record.Backup.ID,
 		Witnesses: slices.DeleteFunc([]metadata.Holder{s.record.Owner, s.record.Backup}, hasReported),
 	}
 }
@@ -38,15 +41,21 @@ func (s *stream) findUnresolvedRange(isMatch func(metadata.EpochRange) bool) (me
 	return metadata.EpochRange{}, false
 }
 
-// queryWitnesses asks for the tails of the unresolved ranges. A witness may still be running,
-// and no seal has stopped it, so the query also makes it read the record.
+// findInterruptedRange returns the unresolved range of the window in which broadcastID has uploaded.
+func (s *stream) findInterruptedRange(broadcastID string) (metadata.EpochRange, bool) {
+	return s.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.BroadcastID == broadcastID })
+}
+
+// queryWitnesses asks for the tails and assignments of the unresolved ranges. A witness may still
+// be running, and no seal has stopped it, so the query also makes it read the record.
 func (s *stream) queryWitnesses() {
 	if s.role != roleOwner || s.resolution != nil || s.node.now.Before(s.nextWitnessQueryAt) {
 		return
 	}
 	s.nextWitnessQueryAt = s.node.now.Add(tailQueryInterval)
 	for _, r := range s.record.Ranges {
-		if r.Last > s.window.expiredThrough {
+		if r.Unresolved && r.Last > s.window.expiredThrough {
+			s.queryObservers(r)
 			for _, witness := range r.Witnesses {
 				s.sendTailQuery(witness, r.Epoch, 0)
 			}
@@ -67,7 +76,22 @@ func (s *stream) handleWitnessReport(from cluster.NodeID, epoch uint64, report *
 	}
 }
 
-// applyTo closes the numbers up to the witness's tail, so that the holders repair them. After the
+// resolveByUpload reports whether request is the upload to which the epoch of an unresolved range
+// has assigned a number. The assignment and the body then equal a witness's tail, and request waits
+// until a new epoch has saved them.
+func (s *stream) resolveByUpload(request *Request) bool {
+	r, found := s.findInterruptedRange(request.BroadcastID)
+	assigned := s.getAssignment(r.Epoch)
+	if !found || assigned.Number < r.First || !isSameUpload(assigned, request) {
+		return false
+	}
+	if s.resolution == nil {
+		s.resolution = &resolution{epoch: r.Epoch, tail: s.newRecoveredSegment(assigned, request.Body)}
+	}
+	return true
+}
+
+// applyTo closes the numbers up to r.tail, so that the holders repair them. After the
 // last witness, the other numbers of the range are known to be unused.
 func (r *resolution) applyTo(record *metadata.StreamRecord) {
 	var ranges []metadata.EpochRange

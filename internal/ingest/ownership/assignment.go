@@ -1,0 +1,114 @@
+package ownership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+const (
+	// An owner has one observer in each of observerRegionCount regions: its own and the nearest.
+	observerRegionCount = 4
+	// A query covers more regions and servers, because others may have returned since the assignment.
+	queriedRegionCount      = 6
+	queriedServersPerRegion = 3
+	// maxAssignments bounds Node.assignments. While it is full, further epochs are not recorded.
+	maxAssignments = 65_536
+	// assignmentLifetime covers a jump that is late by a whole window, and its unresolved range.
+	assignmentLifetime = 2 * retention
+)
+
+type assignmentKey struct {
+	stream string
+	epoch  uint64
+}
+
+// assignment is the newest number of one epoch that an observer knows, with the upload that it
+// was assigned to. That upload may be unsaved, but the number can have no other content, and all
+// lower numbers of the epoch are saved.
+type assignment struct {
+	metadata.SegmentRecord
+	expiresAt time.Time
+}
+
+// observerCache holds the result of listObservers for roster and the holders of one epoch.
+type observerCache struct {
+	roster *cluster.Roster
+	ids    []cluster.NodeID
+}
+
+// listObservers returns serversPerRegion running servers in each of the regionCount regions nearest
+// to ownerID. A change of the roster keeps the relative order of the other servers.
+func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, regionCount, serversPerRegion int) []cluster.NodeID {
+	owner, _ := roster.GetMember(ownerID)
+	backup, _ := roster.GetMember(backupID)
+	getPenalty := func(member cluster.Member) int {
+		if host := getHost(member); member.Draining || host == getHost(owner) || host == getHost(backup) {
+			return 1
+		}
+		return 0
+	}
+	var ids []cluster.NodeID
+	for _, region := range append([]string{owner.Region}, roster.ListNearestRegions(owner.Region)...) {
+		members := slices.DeleteFunc(cluster.RankMembers(string(ownerID), roster.ListMembers(cluster.RoleServer, region)),
+			func(member cluster.Member) bool { return !member.Live || member.ID == ownerID || member.ID == backupID })
+		slices.SortStableFunc(members, func(a, b cluster.Member) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+		for _, member := range members[:min(len(members), serversPerRegion)] {
+			ids = append(ids, member.ID)
+		}
+		if regionCount -= min(len(members), 1); regionCount == 0 {
+			break
+		}
+	}
+	return ids
+}
+
+// announceAssignment sends record to the observers. No save waits for them.
+func (s *stream) announceAssignment(record metadata.SegmentRecord) {
+	if roster := s.node.membership.GetRoster(); roster != s.observers.roster {
+		s.observers = observerCache{roster, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)}
+	}
+	for _, id := range s.observers.ids {
+		s.node.sendAssignment(id, s.name, record)
+	}
+}
+
+func (n *Node) sendAssignment(to cluster.NodeID, stream string, record metadata.SegmentRecord) {
+	assigned := &ingestpb.Assignment{Segment: ingestpb.EncodeSegment(record)}
+	n.sendMessage(to, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_Assignment{Assignment: assigned}}, nil)
+}
+
+// handleAssignment records the announcement of an owner, or an observer's answer to a query.
+func (n *Node) handleAssignment(stream string, record metadata.SegmentRecord) {
+	key := assignmentKey{stream, record.Epoch}
+	if known, found := n.assignments[key]; record.Number > known.Number && (found || len(n.assignments) < maxAssignments) {
+		n.assignments[key] = assignment{record, n.now.Add(assignmentLifetime)}
+	}
+}
+
+// queryObservers asks for the newest assignment of the epoch of the unresolved range r.
+func (s *stream) queryObservers(r metadata.EpochRange) {
+	for _, id := range listObservers(s.node.membership.GetRoster(), r.Owner, r.Backup, queriedRegionCount, queriedServersPerRegion) {
+		s.sendMessage(id, &ingestpb.Message{Kind: &ingestpb.Message_AssignmentQuery{AssignmentQuery: &ingestpb.AssignmentQuery{Epoch: r.Epoch}}}, nil)
+	}
+}
+
+func (n *Node) handleAssignmentQuery(from cluster.NodeID, stream string, query *ingestpb.AssignmentQuery) {
+	if known, found := n.assignments[assignmentKey{stream, query.Epoch}]; found {
+		n.sendAssignment(from, stream, known.SegmentRecord)
+	}
+}
+
+// getAssignment returns the newest known assignment of epoch, or the zero record.
+func (s *stream) getAssignment(epoch uint64) metadata.SegmentRecord {
+	return s.node.assignments[assignmentKey{s.name, epoch}].SegmentRecord
+}
+
+func (n *Node) expireAssignments() {
+	maps.DeleteFunc(n.assignments, func(_ assignmentKey, known assignment) bool { return n.now.After(known.expiresAt) })
+}

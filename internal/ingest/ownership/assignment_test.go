@@ -1,0 +1,80 @@
+package ownership_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// observedAssignment is an Assignment message that a simulated process has received.
+type observedAssignment struct {
+	metadata.SegmentRecord
+	receivedAt  time.Time
+	isFromOwner bool
+}
+
+// canLearnAssignment reports whether owner has, or could have asked for, an assignment that shows
+// that request may have a number.
+func (sim *simulation) canLearnAssignment(owner *server, request ownership.Request) bool {
+	since := sim.now.Add(-5 * time.Second)
+	isConnected := func(s *server) bool {
+		faultEnds := []time.Time{sim.lossEndsAt, sim.metadataDownUntil, s.pausedUntil, s.sendCutUntil, s.receiveCutUntil, s.metadataCutUntil}
+		return s.node != nil && !slices.ContainsFunc(faultEnds, since.Before)
+	}
+	for _, s := range sim.servers {
+		for _, assigned := range s.assignments {
+			coversRequest := assigned.BroadcastID == request.BroadcastID && (assigned.Digest == request.Digest || assigned.Index > request.Index)
+			if coversRequest && (s == owner || (assigned.isFromOwner && assigned.receivedAt.Before(since) && isConnected(s) && isConnected(owner))) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// crashRegions crashes every server in the regions of the given servers, with intact disks.
+func (sim *simulation) crashRegions(downtime time.Duration, servers ...*server) {
+	sim.hasLostData = true
+	for _, s := range sim.servers {
+		if slices.ContainsFunc(servers, func(other *server) bool { return other.member.Region == s.member.Region }) {
+			s.crashProcess(downtime)
+		}
+	}
+}
+
+func TestUploadInFlightKeepsItsNumberWhenTwoRegionsFail(t *testing.T) {
+	// The simulated publisher asks random servers, and waits 2 s for each crashed one.
+	const downtime = 2 * time.Minute
+	isWrittenBy := func(count int) func(*simulation, content) bool {
+		return func(sim *simulation, upload content) bool { return len(sim.writers[upload]) >= count }
+	}
+	for name, isReached := range map[string]func(*simulation, content) bool{
+		"before the owner's write": isWrittenBy(0), "after the owner's write": isWrittenBy(1), "after the backup's write": isWrittenBy(2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarios(t, func(sim *simulation, owner, backup *server) {
+				sim.broadcasters[0].isPersistent = true
+				previous := sim.startedWrite
+				sim.runUntil(5*time.Second, func() bool { return sim.startedWrite.number > previous.number })
+				upload, broadcastID := sim.startedWrite, sim.record.BroadcastID
+				if !isReached(sim, upload) {
+					sim.runUntil(5*time.Second, func() bool { return isReached(sim, upload) })
+				}
+				sim.crashRegions(downtime, owner, backup)
+				returnAt := sim.now.Add(downtime)
+
+				isLive := func() bool { return sim.record.BroadcastID != "" && sim.record.BroadcastID != broadcastID }
+				if !sim.runUntil(downtime-time.Second, isLive) {
+					sim.reportViolation("record = %+v, expected a new broadcast before the holders return", sim.record)
+				}
+				if actual := sim.acknowledgedNumbers[upload.body]; actual != upload.number {
+					sim.reportViolation("upload %s is acknowledged with number %d, expected %d", upload.body, actual, upload.number)
+				}
+				sim.runFor(returnAt.Sub(sim.now))
+			})
+		})
+	}
+}
