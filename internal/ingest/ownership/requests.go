@@ -42,6 +42,11 @@ type Request struct {
 	Respond func(Outcome)
 }
 
+// isOriginOf reports whether a request with the same ID has created saved.
+func (r *Request) isOriginOf(saved metadata.SegmentRecord) bool {
+	return r.ID != 0 && r.ID == saved.RequestID
+}
+
 // Outcome is the answer to a Request.
 type Outcome struct {
 	// Record is the newest record that the server knows.
@@ -78,14 +83,20 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 		position = len(s.requests)
 	}
 	s.requests = slices.Insert(s.requests, position, &queuedRequest{Request: request})
-	if !request.End && request.BroadcastID == s.record.BroadcastID {
-		s.lastUploadAt = now
-	}
 	n.endEvent(s)
+}
+
+// observeUpload records request if it is an upload of the current broadcast. A node's repetition of
+// a saved request does not count, because it may arrive after the acknowledgement.
+func (s *stream) observeUpload(request *Request) {
+	if !request.End && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
+		s.lastUploadAt, s.idleSince = s.node.now, s.node.now
+	}
 }
 
 func (s *stream) advanceRequests() {
 	s.requests = slices.DeleteFunc(s.requests, func(request *queuedRequest) bool {
+		s.observeUpload(&request.Request)
 		expired := s.node.now.After(request.Deadline) || s.isCutOff()
 		if expired {
 			request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has no working pair of servers yet", s.name)})
@@ -133,6 +144,9 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	}
 	if problem := s.checkUpload(&request.Request); problem != nil {
 		if problem.Status == http.StatusServiceUnavailable {
+			if problem.RetryAfter > 0 && s.node.now.Add(problem.RetryAfter).Before(request.Deadline) {
+				return nil // The answer becomes definite before the deadline.
+			}
 			s.prioritizeRepair(&request.Request)
 		}
 		return &Outcome{Problem: problem}
@@ -167,7 +181,7 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 		s.retainSegment(saved.Number)
 	}
 	return &Outcome{
-		Number: saved.Number, Created: isAssigned || (request.ID != 0 && request.ID == saved.RequestID),
+		Number: saved.Number, Created: isAssigned || request.isOriginOf(saved),
 		PacedTime: s.pacing.getPacedTime(saved.Number),
 	}
 }
@@ -181,13 +195,8 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 	case hasEnded(s.record, request.BroadcastID):
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
-		duration := DefaultDuration
-		if s.tail.BroadcastID == s.record.BroadcastID {
-			duration = s.tail.Duration
-		}
-		if wait := s.lastUploadAt.Add(2 * duration).Sub(now); s.record.BroadcastID != "" && wait > 0 {
-			return api.NewProblem(http.StatusConflict, api.ProblemStreamBusy,
-				"another broadcast has uploaded to stream %q within %v", s.name, 2*duration).WithRetryAfter(wait)
+		if problem := s.checkReplacement(); problem != nil {
+			return problem
 		}
 	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index:
 		if s.mayBeMissing(request) {
@@ -205,6 +214,24 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 			"the window of stream %q has reached its limit of %d segments", s.name, maxWindowEntries).WithRetryAfter(time.Second)
 	}
 	return nil
+}
+
+// checkReplacement returns the reason why the current broadcast must not be replaced yet, or nil.
+// Only an upload that has arrived justifies 409. One that may be waiting for this server gives 503.
+func (s *stream) checkReplacement() *api.Problem {
+	now, busyTime := s.node.now, 2*DefaultDuration
+	if s.tail.BroadcastID == s.record.BroadcastID {
+		busyTime = 2 * s.tail.Duration
+	}
+	wait := s.idleSince.Add(busyTime).Sub(now)
+	switch {
+	case s.record.BroadcastID == "" || wait <= 0:
+		return nil
+	case now.Sub(s.lastUploadAt) < busyTime:
+		return api.NewProblem(http.StatusConflict, api.ProblemStreamBusy,
+			"another broadcast has uploaded to stream %q within %v", s.name, busyTime).WithRetryAfter(wait)
+	}
+	return newUnavailable("another broadcast of stream %q may resume within %v", s.name, wait).WithRetryAfter(wait)
 }
 
 // mayBeMissing reports whether request may be saved under a number that this server still lacks.
@@ -251,7 +278,7 @@ func (s *stream) findBroadcastChange() *Request {
 		return nil
 	}
 	if len(s.requests) == 0 {
-		if s.record.Live && s.node.now.Sub(s.lastUploadAt) >= broadcastTimeout {
+		if s.record.Live && s.node.now.Sub(s.idleSince) >= broadcastTimeout {
 			return &Request{End: true}
 		}
 		return nil

@@ -86,7 +86,7 @@ func (s *stream) handleAppend(record metadata.SegmentRecord, body []byte) {
 	case record.Number <= s.tail.Number:
 		s.sendAppendAck()
 	case s.isOpen() && s.pending == nil && record.Number == s.getNextNumber():
-		s.pending, s.lastUploadAt = received, now
+		s.pending, s.lastUploadAt, s.idleSince = received, received.replicatingAt, now
 		stored := newEntry(now, record, true)
 		stored.savedAt = received.replicatingAt
 		s.storeEntry(stored, body)

@@ -37,7 +37,10 @@ type stream struct {
 
 	requests       []*queuedRequest
 	stalledUploads stalledUploads
-	lastUploadAt   time.Time
+	// lastUploadAt is the last time at which a holder had an unanswered upload of the current broadcast.
+	lastUploadAt time.Time
+	// idleSince is the same, plus the time in which this server could not have received an upload.
+	idleSince time.Time
 	// paidUntil is the time at which the declared bitrate has paid for all accepted bytes.
 	paidUntil time.Time
 	pacing    savePacing
@@ -143,7 +146,7 @@ func (s *stream) sendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 // discountStall moves the timeouts that measure the silence of other servers.
 func (s *stream) discountStall(stall time.Duration) {
 	s.silentSince = s.silentSince.Add(stall)
-	s.lastUploadAt = timing.GetEarlier(s.lastUploadAt.Add(stall), s.node.now)
+	s.idleSince = timing.GetEarlier(s.idleSince.Add(stall), s.node.now)
 	if s.pending != nil && s.pending.replicating {
 		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
 	}
@@ -192,9 +195,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 
 	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
-		s.lastUploadAt, s.paidUntil = now, now
+		s.idleSince, s.paidUntil = now, now
 	}
-	s.lastUploadAt = timing.GetLater(s.lastUploadAt, now.Add(resumeGrace-broadcastTimeout))
+	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
 
 	if s.role == roleNone {
 		if previousRole != roleNone {
