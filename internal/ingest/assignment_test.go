@@ -82,3 +82,17 @@ func TestRestoredSegmentHasAWholeWindow(t *testing.T) {
 		server.expectSegment(t, 4)
 	})
 }
+
+func TestTailThatAWitnessRestoresHasAWholeWindowFromItsFirstProof(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		formerOwner, formerBackup, server := c.stopHoldersUntilJump()
+		for _, witness := range []*testServer{formerOwner, formerBackup} {
+			time.Sleep(time.Minute)
+			c.startServer(witness.index, witness.disk.SimulateRestart())
+		}
+		time.Sleep(segment.WindowDuration + 5*time.Second)
+		server.expectSegment(t, 4)
+	})
+}

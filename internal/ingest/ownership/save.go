@@ -149,11 +149,8 @@ func (s *stream) proveByRecord(validAt time.Time) {
 
 // publishProof states that s.tail was the newest segment at validAt.
 func (s *stream) publishProof(validAt time.Time) {
-	// After a jump the newest saved number is unknown until the range is resolved or a later one is saved.
-	if ranges := s.record.Ranges; len(ranges) > 0 {
-		if last := ranges[len(ranges)-1]; last.Unresolved && s.tail.Number < last.Last {
-			return
-		}
+	if mayHaveNewerSegment(s.record, s.tail.Number) {
+		return
 	}
 	s.node.effects.PublishProof(s.record.GetLocation(),
 		segment.Proof{NewestNumber: s.tail.Number, Ended: !s.record.Live, ValidAt: validAt})

@@ -188,6 +188,10 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	for _, e := range s.window.entries {
 		s.reconcileEntry(e)
 	}
+	// The first proof after a jump may cause the first delivery of the tail.
+	if number := record.Tail.Number; mayHaveNewerSegment(previous, number) && !mayHaveNewerSegment(record, number) {
+		s.window.postponeExpiry(number, now.Add(retention))
+	}
 	s.repair.outdated = true
 	s.access.recheckAt = time.Time{}
 	if record.Epoch > s.closingEpoch {

@@ -31,6 +31,12 @@ func (s *stream) buildUnresolvedRange(first uint64) metadata.EpochRange {
 	}
 }
 
+// mayHaveNewerSegment reports whether an unresolved range of record has numbers above tailNumber.
+// The newest saved number is then unknown.
+func mayHaveNewerSegment(record metadata.StreamRecord, tailNumber uint64) bool {
+	return slices.ContainsFunc(record.Ranges, func(r metadata.EpochRange) bool { return r.Unresolved && r.Last > tailNumber })
+}
+
 // findUnresolvedRange returns the first unresolved range of the window that isMatch accepts.
 func (s *stream) findUnresolvedRange(isMatch func(metadata.EpochRange) bool) (metadata.EpochRange, bool) {
 	for _, r := range s.record.Ranges {

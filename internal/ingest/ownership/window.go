@@ -124,6 +124,11 @@ func (w *window) extendRetention(now time.Time, number uint64) {
 	if e := w.byNumber[number]; e != nil {
 		expiresAt = timing.GetEarlier(expiresAt, e.savedAt.Add(2*retention))
 	}
+	w.postponeExpiry(number, expiresAt)
+}
+
+// postponeExpiry keeps number and all later numbers until expiresAt at least.
+func (w *window) postponeExpiry(number uint64, expiresAt time.Time) {
 	for _, e := range w.byNumber {
 		if e.Number >= number {
 			e.expiresAt = timing.GetLater(e.expiresAt, expiresAt)
