@@ -45,7 +45,7 @@ func (sim *simulation) crashRegions(downtime time.Duration, servers ...*server) 
 	}
 }
 
-func TestUploadInFlightKeepsItsNumberWhenTwoRegionsFail(t *testing.T) {
+func TestUploadInFlightKeepsItsNumberAfterAJump(t *testing.T) {
 	// The simulated publisher asks random servers, and waits 2 s for each crashed one.
 	const downtime = 2 * time.Minute
 	isWrittenBy := func(count int) func(*simulation, content) bool {
@@ -77,4 +77,31 @@ func TestUploadInFlightKeepsItsNumberWhenTwoRegionsFail(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOutdatedAssignmentReopensNoClosedNumberAfterAJump(t *testing.T) {
+	runScenarios(t, func(sim *simulation, owner, backup *server) {
+		bystanders := slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool { return s == owner || s == backup })
+		sim.stopped = true
+		sim.runFor(time.Second)
+		publisher := sim.broadcasters[0]
+		outdatedIndex := sim.newestNumber - 1
+		for _, s := range bystanders {
+			s.receiveCutUntil = sim.now.Add(3 * time.Second)
+		}
+		for offset := range uint64(3) {
+			publisher.submitUpload(owner, outdatedIndex+1+offset, 0, func(ownership.Outcome) {})
+			sim.runFor(time.Second)
+		}
+		sim.hasLostData, owner.linkBusyUntil = true, sim.now.Add(40*time.Second) // The owner reports its tail, but repairs nothing.
+		owner.crashProcess(20 * time.Second)
+		backup.crashProcess(40 * time.Second)
+		bystanders[0].node.InspectStream(sim.now, streamName)
+		sim.runFor(30 * time.Second)
+
+		publisher.submitUpload(sim.findServer(sim.record.Owner.ID), outdatedIndex, 0, func(ownership.Outcome) {})
+		sim.runFor(15 * time.Second)
+		sim.stopped = false
+		publisher.scheduleUpload(0)
+	})
 }

@@ -44,7 +44,7 @@ func listMutations() []mutation {
 		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation},
 		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
 		{"restore only the assigned bytes", "interruption.go", " && record.Digest == request.Digest", "", "two contents"},
-		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges|no progress"},
+		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges"},
 		{"no 409 for an assigned upload", "unresolved.go", "s.queryObservers(r)", "", "false rejection"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
@@ -70,8 +70,9 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 	}
 }
 
-// simulateMutant runs TestFaultSchedules with source in place of file, and returns its output. A mutant
-// may also break other rules, so the run continues until a report matches violation.
+// simulateMutant runs TestFaultSchedules and the scenarios of a jump with source in place of file, and
+// returns the output. A mutant may also break other rules, so the run continues until a report
+// matches violation.
 func simulateMutant(t *testing.T, file, source, violation string) []byte {
 	directory := t.TempDir()
 	mutantPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
@@ -84,7 +85,7 @@ func simulateMutant(t *testing.T, file, source, violation string) []byte {
 			t.Fatal(err)
 		}
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules", ".",
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules|AfterAJump", ".",
 		"-schedules=5000", "-violation=^("+violation+")")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output

@@ -20,6 +20,8 @@ type faults struct {
 	lossProbability   float64
 	// A message takes up to maxDelay, and with probability lossProbability/4 up to 15 s.
 	maxDelay time.Duration
+	// minDowntime applies to holders that crash during a save.
+	minDowntime time.Duration
 	// isLossUnlimited allows any number of disks to lose data. Saved segments may then be lost,
 	// but every other promise holds. Otherwise one disk loses data between two recoveries.
 	isLossUnlimited bool
@@ -79,13 +81,12 @@ func (sim *simulation) interruptTakeover(coordinator *server) {
 // interruptSave sometimes crashes both holders when one of them starts or completes a write.
 func (sim *simulation) interruptSave(writer *server) {
 	holderIDs := []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID}
-	if !slices.Contains(holderIDs, writer.member.ID) || !sim.now.Before(sim.faultsEndAt) || !sim.drawChance(0.02) {
+	if !slices.Contains(holderIDs, writer.member.ID) || !sim.now.Before(sim.faultsEndAt) || !sim.drawChance(0.0125) {
 		return
 	}
 	sim.logEvent("crash of both holders during a save")
-	minDowntime := sim.drawDuration(30 * time.Second)
 	for _, id := range holderIDs {
-		holder, downtime := sim.findServer(id), min(max(minDowntime, sim.drawDuration(30*time.Second)), sim.faultsEndAt.Sub(sim.now))
+		holder, downtime := sim.findServer(id), min(sim.minDowntime+sim.drawDuration(30*time.Second), sim.faultsEndAt.Sub(sim.now))
 		sim.scheduleEvent(0, func() { holder.crashProcess(downtime) })
 	}
 }

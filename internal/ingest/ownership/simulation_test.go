@@ -152,13 +152,16 @@ func runSchedule(seed uint64, stepWallClock func(time.Time) time.Time) *simulati
 	serverCount := 2 + shape.IntN(5)
 	sim := newSimulation(seed, min(1+shape.IntN(3), serverCount), serverCount)
 	sim.isLossUnlimited, sim.stepWallClock = shape.IntN(3) == 0, stepWallClock
+	if seed%4 == 0 { // Outlasts the jump and the 10 s of retries that precede a 409.
+		sim.minDowntime = 30 * time.Second
+	}
 	for index := range 1 + shape.IntN(2) {
 		sim.startBroadcaster(index, true)
-		sim.broadcasters[index].isPersistent = seed%2 == 0
+		sim.broadcasters[index].isPersistent = sim.minDowntime > 0
 	}
 	sim.startReader()
 	for range 1 + shape.IntN(2) {
-		sim.injectFaults(5*time.Second + sim.drawDuration(35*time.Second))
+		sim.injectFaults(sim.minDowntime + 5*time.Second + sim.drawDuration(35*time.Second))
 		sim.checkRecovery()
 	}
 	if shape.IntN(16) == 0 {
