@@ -62,3 +62,40 @@ reserved 20%, and after 26 s a raid took the rest. The disks were not kept, so t
 | **Keep only new viewers out of the rest, up to 40% more** | Chosen. Repair already gets idle link time, so the queue is unchanged |
 
 A server that is already full when its partner fails still repairs at 20% or less, until viewers leave or move.
+
+## Reserving before the failure
+
+That left two findings of one kind. A full survivor repaired too late, and in seed 702 five fetches got only 503 for over 15 s.
+The trace of seed 702: a raid had filled a new holder, its partner was wiped, and it became the only source of two windows. It had 1 to 3% of its link
+left, and fetches alone asked for about 10%. No segment was lost; the two that expired first were on its disk.
+
+Every reservation above begins with the failure, and no admitted viewer may be dropped then. So none of them can be kept on a full server.
+
+| Option | Result |
+|---|---|
+| Let a late repair precede live deliveries | Not built. It trades promise 1 for promises 3 and 5, on every viewer of that server |
+| Keep only new viewers out in advance | Not built. The lost partner's viewers arrive within milliseconds, before it is suspected, and prefer the emptiest server |
+| Reserve the declared bitrate's full window from the start of a broadcast | Not built. An undeclared stream counts as the cluster's maximum, so short broadcasts would close small servers |
+| **Always reserve, against all viewers, what the stored bytes shared with the largest partner need** | Chosen. It also replaced the two tiers of the previous section |
+
+Four smaller changes came with it. They follow from reading the code, and were not measured apart:
+
+- Fetches got three of four background grants, so a flood of them left repair a quarter of its reservation. They now stop at their own 10% while repair waits.
+- A holder granted a read until its caller's deadline. An overloaded queue grants everything at the last moment, so all of it would time out. It now stops 0.5 s earlier.
+- Each new epoch restarted the 48 s of a running repair.
+- Viewers that a grown reservation pushes out competed with a raid's new viewers, and used the reserve for displaced viewers only during a repair. They always do now.
+
+Measured:
+
+| Run | Before | After |
+|---|---|---|
+| `TestFullServerRepairsInTimeAndKeepsItsViewers`: four full servers, a window of 30% of a link, one run each | 9 of 14 segments missing after 60 s | Two copies after 43 s |
+| `blackbox local --duration 9m --upload-rate-ratio 1.35`, seed 702 with `--faults wipe-holders` | 5 unanswered fetches | 0 |
+| The same, seed 604 | 0 | 0 |
+
+**Cost.** A new viewer's limit of 93% was already binding in the overload workload, where goodput has 1.3 points to spare. So the background
+reservation has a limit of its own, 95%, and its first two points come out of the reserve for displaced viewers. `overload-slow-viewers` at scale 0.0075, with 40% of the
+capacity, streams and viewers and the raid delayed until the windows were full, had a goodput of 85.9% (one run). Small clusters pay more: in the independent check each stream
+takes about 12% of each holder's link. In those two seeds, 16 channel switches to the stream at 121% were refused, against none before.
+
+A server that is already full when it *becomes* a holder still has no room until its viewers move or leave. That matters only if the whole fleet stays full until its new partner fails too.
