@@ -88,12 +88,21 @@ func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Seg
 // WaitForViewers returns once no viewer of stream on an adequate link still waits for segment
 // number, or when ctx ends. The owner may then save the next segment ahead of the bitrate. That needs
 // spare CPU time too: after an outage all streams have a backlog, and all viewers are reconnecting.
-func (s *Service) WaitForViewers(ctx context.Context, stream string, number uint64) {
-	lacksSpareTime := func() bool {
-		return s.options.IsSaturated() ||
-			s.options.Scheduler.GetBusyTime() > maxCatchUpBusyTime && !s.slots.isFilledBy(stream, s.options.Self.CapacityBps)
+// If isFlush is true, it waits only for HLS players, which cannot skip.
+func (s *Service) WaitForViewers(ctx context.Context, stream string, number uint64, isFlush bool) {
+	scheduler, capacityBps := s.options.Scheduler, s.options.Self.CapacityBps
+	mustWait := func() bool {
+		switch {
+		case s.options.IsSaturated():
+			return true
+		case isFlush:
+			return s.slots.hasWaitingPlayer(time.Now(), stream, number, capacityBps)
+		case scheduler.GetBusyTime() > maxCatchUpBusyTime && !s.slots.isFilledBy(stream, capacityBps):
+			return true
+		}
+		return s.slots.hasWaitingViewer(time.Now(), stream, number, scheduler.GetBacklog()) || s.slots.hasWaitingPlayer(time.Now(), stream, number, 0)
 	}
-	for (lacksSpareTime() || s.slots.hasWaitingViewer(time.Now(), stream, number, s.options.Scheduler.GetBacklog())) && timing.SleepFor(ctx, pollInterval) {
+	for mustWait() && timing.SleepFor(ctx, pollInterval) {
 	}
 }
 
@@ -107,31 +116,45 @@ func (t *slotTable) isFilledBy(stream string, capacityBps int64) bool {
 		100*t.budget.GetUnreservedBps() < maxUnreservedPercent*capacityBps
 }
 
-// hasWaitingViewer ignores viewers that are slower than the reserved bitrate or have gone silent.
+// findNewest returns the viewers of stream and its newest segment. It returns no viewers without a
+// segment. The caller holds t.mu.
+func (t *slotTable) findNewest(stream string) (map[*slot]struct{}, *segment.Segment) {
+	if watching := t.audiences[stream]; watching != nil {
+		if newest := getNewest(watching.replica.GetSnapshot()); newest != nil {
+			return watching.slots, newest
+		}
+	}
+	return nil, nil
+}
+
+// hasWaitingViewer ignores HLS players, and viewers that are slower than the reserved bitrate or have gone silent.
 func (t *slotTable) hasWaitingViewer(now time.Time, stream string, number uint64, backlog time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	watching := t.audiences[stream]
-	if watching == nil {
-		return false
-	}
-	newest := getNewest(watching.replica.GetSnapshot())
-	if newest == nil {
-		return false
-	}
-	var playerCount int
-	var playerBps int64
-	for candidate := range watching.slots {
-		if candidate.namesSegments {
-			playerCount, playerBps = playerCount+1, playerBps+candidate.bitrateBps
-		} else if candidate.waitsForSegment(now, number, newest, backlog) {
+	viewers, newest := t.findNewest(stream)
+	for candidate := range viewers {
+		if !candidate.namesSegments && candidate.waitsForSegment(now, number, newest, backlog) {
 			return true
 		}
 	}
-	// HLS players request a segment when they choose to, so they are assumed to have it once their
-	// reservations and the unreserved capacity could have carried it to all of them.
-	playerTime := timing.ComputeTransferTime(playerCount*len(newest.Body), playerBps+t.budget.GetUnreservedBps())
-	return playerCount > 0 && (newest.Number < number || now.Sub(newest.SavedAt) < playerTime)
+	return false
+}
+
+// hasWaitingPlayer reports whether an HLS player may lack segment number. Players request a segment when
+// they choose to, so they are assumed to have it once their reservations and the unreserved capacity,
+// or minRateBps if that is more, could have carried it to all of them.
+func (t *slotTable) hasWaitingPlayer(now time.Time, stream string, number uint64, minRateBps int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	viewers, newest := t.findNewest(stream)
+	playerCount, rateBps := 0, t.budget.GetUnreservedBps()
+	for candidate := range viewers {
+		if candidate.namesSegments {
+			playerCount, rateBps = playerCount+1, rateBps+candidate.bitrateBps
+		}
+	}
+	return playerCount > 0 &&
+		(newest.Number < number || now.Sub(newest.SavedAt) < timing.ComputeTransferTime(playerCount*len(newest.Body), max(rateBps, minRateBps)))
 }
 
 // reportOverload slows the streams above their declared bitrate if their viewers do not fit.

@@ -11,7 +11,7 @@ import (
 // measureWait returns how long server a takes to confirm the delivery of segment number.
 func (f *fixture) measureWait(number uint64) time.Duration {
 	startedAt := time.Now()
-	f.servers["a"].WaitForViewers(f.t.Context(), testStream, number)
+	f.servers["a"].WaitForViewers(f.t.Context(), testStream, number, false)
 	return time.Since(startedAt)
 }
 
@@ -189,7 +189,7 @@ func TestBusyLinkConfirmsNoOtherStream(t *testing.T) {
 		time.Sleep(segmentDuration)
 		f.saveSegment(testStream, testBitrateBps)
 		time.Sleep(maxCatchUpBusyTime + pollInterval)
-		f.servers["a"].WaitForViewers(t.Context(), "other", 1)
+		f.servers["a"].WaitForViewers(t.Context(), "other", 1, false)
 		if actual := f.servers["a"].options.Scheduler.GetBusyTime(); actual != 0 {
 			t.Errorf("live deliveries had waited for %v at the confirmation, expected an empty queue", actual)
 		}

@@ -166,8 +166,10 @@ func (o *fakeOrigin) PublishProof(_ cluster.StreamLocation, proof segment.Proof)
 	o.proof = proof
 }
 
-func (o *fakeOrigin) WaitForDelivery(ctx context.Context, _ cluster.StreamLocation, _ uint64) {
-	timing.SleepFor(ctx, time.Duration(o.confirmationTime.Load()))
+func (o *fakeOrigin) WaitForDelivery(ctx context.Context, _ cluster.StreamLocation, _ uint64, isFlush bool) {
+	if !isFlush {
+		timing.SleepFor(ctx, time.Duration(o.confirmationTime.Load()))
+	}
 }
 
 func (o *fakeOrigin) IsOverloaded(string) bool { return o.isOverloaded.Load() }

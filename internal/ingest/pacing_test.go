@@ -123,6 +123,8 @@ func TestBacklogThatPacingHasCausedIsNotRefused(t *testing.T) {
 		for index := range 34 { // The first 20 wait for viewers, and the other 28 s of media pass at once.
 			if index == 20 {
 				setConfirmationTime(0)
+			} else if index < 20 {
+				time.Sleep(500 * time.Millisecond) // The acknowledgement and the upload cross a network.
 			}
 			if response := c.servers[0].serveRequest(newUpload("a", index, make([]byte, 1000))); response.Code != http.StatusCreated {
 				t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)

@@ -44,8 +44,9 @@ type Locator interface {
 // Origin is the root of each stream's tree of replicas.
 type Origin interface {
 	ownership.Origin
-	// WaitForDelivery returns once viewers have segment number, or after a bounded time.
-	WaitForDelivery(ctx context.Context, location cluster.StreamLocation, number uint64)
+	// WaitForDelivery returns once viewers have segment number, or after a bounded time. If isFlush is
+	// true, they may skip it instead.
+	WaitForDelivery(ctx context.Context, location cluster.StreamLocation, number uint64, isFlush bool)
 }
 
 // Egress schedules the outgoing payload of the server.

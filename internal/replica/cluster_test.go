@@ -89,7 +89,10 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 	network := peer.NewNetwork(c.fabric.NewOptions(id))
 	hub := New(Options{
 		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c,
-		WaitForViewers: func(ctx context.Context, _ string, _ uint64) {
+		WaitForViewers: func(ctx context.Context, _ string, _ uint64, isFlush bool) {
+			if isFlush {
+				return
+			}
 			var delay time.Duration
 			c.updateState(func() { delay = c.viewerDelays[id] })
 			timing.SleepFor(ctx, delay)

@@ -22,19 +22,40 @@ type deliveryQuery struct {
 
 // WaitForDelivery returns once no viewer on an adequate link still waits for segment number, on any
 // server below the origins of location. It also returns when ctx ends, and after deliveryTimeout.
-func (h *Hub) WaitForDelivery(ctx context.Context, location cluster.StreamLocation, number uint64) {
+// If isFlush is true, each server first raises its Snapshot.FlushedNumber to the following number.
+func (h *Hub) WaitForDelivery(ctx context.Context, location cluster.StreamLocation, number uint64, isFlush bool) {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
+	if isFlush {
+		h.recordFlush(location.Stream, number+1)
+	}
 	h.waitForSubtree(ctx, location.Stream, number, location.Backup)
+}
+
+// recordFlush raises Snapshot.FlushedNumber of stream to flushedNumber.
+func (h *Hub) recordFlush(stream string, flushedNumber uint64) {
+	if flushedNumber == 0 {
+		return
+	}
+	h.updateReplica(stream, func(r *Replica) {
+		if flushedNumber > r.flushedNumber {
+			r.flushedNumber = flushedNumber
+			r.publishSnapshot(false)
+		}
+	})
 }
 
 // waitForSubtree waits for the viewers of this server, for its subscribers and for otherRoots.
 func (h *Hub) waitForSubtree(ctx context.Context, stream string, number uint64, otherRoots ...cluster.NodeID) {
 	query := &deliveryQuery{number: number, pendingServers: otherRoots, confirmed: make(chan struct{})}
-	if !h.updateReplica(stream, func(r *Replica) { r.sendDeliveryQuery(query) }) {
+	var isFlush bool
+	if !h.updateReplica(stream, func(r *Replica) {
+		isFlush = number < r.flushedNumber
+		r.sendDeliveryQuery(query)
+	}) {
 		return
 	}
-	h.options.WaitForViewers(ctx, stream, number)
+	h.options.WaitForViewers(ctx, stream, number, isFlush)
 	select {
 	case <-query.confirmed:
 	case <-ctx.Done():
@@ -57,7 +78,7 @@ func (r *Replica) sendDeliveryQuery(query *deliveryQuery) {
 	r.deliveryQueries = append(r.deliveryQueries, query)
 	for _, id := range query.pendingServers {
 		r.hub.getLink(id).sendControl(&replicapb.Control{
-			Stream: r.stream, Kind: &replicapb.Control_DeliveryQueryNumber{DeliveryQueryNumber: query.number}}, true)
+			Stream: r.stream, FlushedNumber: r.flushedNumber, Kind: &replicapb.Control_DeliveryQueryNumber{DeliveryQueryNumber: query.number}}, true)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestDeliveryIsConfirmedByTheWholeTree(t *testing.T) {
 					time.AfterFunc(time.Second, func() { c.killServer(cluster.NodeID(testCase.killedServer)) })
 				}
 				startedAt := time.Now()
-				c.hubs["owner"].WaitForDelivery(t.Context(), c.getLocation(), 2)
+				c.hubs["owner"].WaitForDelivery(t.Context(), c.getLocation(), 2, false)
 				if actual := time.Since(startedAt); actual < testCase.expected || actual > testCase.expected+maxRoundTrips {
 					t.Errorf("confirmation took %v, expected %v and a few round trips", actual, testCase.expected)
 				}
@@ -51,5 +51,21 @@ func TestOverloadReachesTheOwnerThroughTheBackupAndExpires(t *testing.T) {
 		assertEqual(t, "overload after a report", c.hubs["owner"].IsOverloaded(testStream), true)
 		time.Sleep(overloadLifetime)
 		assertEqual(t, "overload without further reports", c.hubs["owner"].IsOverloaded(testStream), false)
+	})
+}
+
+func TestFlushReachesTheWholeTreeAndLaterSubscribers(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.startReplica("a", "backup")
+		leaf := c.startReplica("b", "a")
+		time.Sleep(segmentDuration)
+		c.updateState(func() { c.viewerDelays = map[cluster.NodeID]time.Duration{"b": time.Minute} })
+		startedAt := time.Now()
+		c.hubs["owner"].WaitForDelivery(t.Context(), c.getLocation(), 2, true)
+		assertEqual(t, "confirmation within 1s", time.Since(startedAt) < time.Second, true)
+		assertEqual(t, "FlushedNumber three hops below the owner", leaf.GetSnapshot().FlushedNumber, 3)
+		later := c.startReplica("c", "b")
+		time.Sleep(time.Second)
+		assertEqual(t, "FlushedNumber of a later subscriber", later.GetSnapshot().FlushedNumber, 3)
 	})
 }

@@ -36,6 +36,7 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 
 func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, clockID uint64, now time.Time) {
 	stream := control.Stream
+	h.recordFlush(stream, control.FlushedNumber)
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
 		r := h.lockReplica(stream)

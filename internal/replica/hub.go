@@ -51,8 +51,9 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
-	// WaitForViewers returns once no viewer of this server still waits for segment number.
-	WaitForViewers func(ctx context.Context, stream string, number uint64)
+	// WaitForViewers returns once no viewer of this server still waits for segment number. If
+	// isFlush is true, viewers may skip it instead.
+	WaitForViewers func(ctx context.Context, stream string, number uint64, isFlush bool)
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer
 }

@@ -32,6 +32,9 @@ type Snapshot struct {
 	Ended bool
 	// EndProvenAt is, if Ended, the newest instant at which no later broadcast had saved a segment.
 	EndProvenAt time.Time
+	// FlushedNumber is the highest number that the owner may have saved without waiting for viewers,
+	// after a fault of the stream. Viewers may skip the segments below it.
+	FlushedNumber uint64
 	// Changed is closed on a new newest segment, on a change of Ended, EndProvenAt or Location, and
 	// on a proof that follows none or an outdated one. It is not closed on each proof.
 	Changed <-chan struct{}
@@ -82,6 +85,7 @@ type Replica struct {
 	fetches      map[uint64]*fetch
 
 	deliveryQueries []*deliveryQuery
+	flushedNumber   uint64
 	overloadedAt    time.Time
 }
 
@@ -201,7 +205,7 @@ func (r *Replica) removeFromHub(now time.Time) {
 // publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
 // the end has changed.
 func (r *Replica) publishSnapshot(isChanged bool) {
-	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
+	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded(), FlushedNumber: r.flushedNumber}
 	for index, retained := range r.segments {
 		next.Segments[index] = retained.Segment
 	}

@@ -111,8 +111,11 @@ func (r *Replica) sendStatus(now time.Time, withRoute, urgent bool) {
 }
 
 func (r *Replica) sendStatusTo(target *subscriber, withRoute, urgent bool) {
-	target.link.sendControl(&replicapb.Control{
-		Stream: r.stream, Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}, urgent)
+	control := &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
+	if withRoute { // A new subscriber has missed the queries of a flush.
+		control.FlushedNumber = r.flushedNumber
+	}
+	target.link.sendControl(control, urgent)
 }
 
 // sendHeartbeat tells the subscribers that this replica is running although it has no new proof.

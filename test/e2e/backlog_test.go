@@ -3,49 +3,99 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
 
-func TestBacklogOnFullServersSkipsNothing(t *testing.T) {
-	// Each server carries 8 viewers and a copy, so the backlog needs about 8 s of its link.
-	const capacityMbps, bitrateBps, viewerCount, backlogCount, stream = 4, 400_000, 16, 10, "backlog"
-	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2, ServerCapacityMbps: capacityMbps})
-	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: c.DirectoryURLs, Stream: stream, Key: c.CreateKey(stream), BitrateBps: bitrateBps})
+const (
+	backlogStream     = "backlog"
+	backlogBitrateBps = 400_000
+	// backlogCount segments of 1 s need about 8 s of a full server's link.
+	backlogCount = 10
+)
+
+// fullCluster is two servers that one stream's viewers fill. Each carries 8 viewers and a copy.
+type fullCluster struct {
+	*testcluster.Cluster
+	t         *testing.T
+	publisher *client.Publisher
+	viewers   []*testViewer
+}
+
+func startFullCluster(t *testing.T) *fullCluster {
+	const capacityMbps, viewerCount = 4, 16
+	c := &fullCluster{Cluster: testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2, ServerCapacityMbps: capacityMbps}), t: t}
+	var err error
+	c.publisher, err = client.NewPublisher(client.PublisherOptions{
+		URLs: c.DirectoryURLs, Stream: backlogStream, Key: c.CreateKey(backlogStream), BitrateBps: backlogBitrateBps,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	var viewers []*testViewer
-	publishAndWait := func(segmentCount int) {
-		var number uint64
-		for range segmentCount {
-			body := make([]byte, bitrateBps/8)
-			rand.Read(body)
-			if number, err = publisher.PublishSegment(t.Context(), client.Segment{Body: body, Duration: time.Second}); err != nil {
-				t.Fatal(err)
-			}
-		}
-		for len(viewers) < viewerCount {
-			viewers = append(viewers, startViewer(t, c.DirectoryURLs, stream, ""))
-		}
-		testwait.WaitUntil(t, progressTimeout, func() error {
-			for index, viewer := range viewers {
-				if deliveries := viewer.listEvents(); len(deliveries) == 0 || deliveries[len(deliveries)-1].Number != number {
-					return fmt.Errorf("viewer %d lacks segment %d", index, number)
-				}
-			}
-			return nil
-		})
+	number := c.publishSegments(1)
+	for range viewerCount {
+		c.viewers = append(c.viewers, startViewer(t, c.DirectoryURLs, backlogStream, ""))
 	}
-	publishAndWait(1)
-	publishAndWait(backlogCount)
-	for index, viewer := range viewers {
+	c.waitForViewers(number)
+	return c
+}
+
+// publishSegments uploads segments of 1 s back to back, and returns the last number.
+func (c *fullCluster) publishSegments(segmentCount int) (number uint64) {
+	for range segmentCount {
+		body := make([]byte, backlogBitrateBps/8)
+		rand.Read(body)
+		var err error
+		if number, err = c.publisher.PublishSegment(c.t.Context(), client.Segment{Body: body, Duration: time.Second}); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	return number
+}
+
+func (c *fullCluster) waitForViewers(number uint64) {
+	testwait.WaitUntil(c.t, progressTimeout, func() error {
+		for index, viewer := range c.viewers {
+			if deliveries := viewer.listEvents(); len(deliveries) == 0 || deliveries[len(deliveries)-1].Number != number {
+				return fmt.Errorf("viewer %d lacks segment %d", index, number)
+			}
+		}
+		return nil
+	})
+}
+
+func TestBacklogOnFullServersSkipsNothing(t *testing.T) {
+	c := startFullCluster(t)
+	c.waitForViewers(c.publishSegments(backlogCount))
+	for index, viewer := range c.viewers {
 		if actual := len(viewer.listEvents()); actual != 1+backlogCount {
 			t.Errorf("viewer %d received %d segments, expected %d", index, actual, 1+backlogCount)
 		}
 	}
+}
+
+func TestBacklogAfterAnOutageIsSavedAtOnceOnFullServers(t *testing.T) {
+	const stallTime, outageTime, maxFlushTime = 4 * time.Second, 3600 * time.Millisecond, 3 * time.Second
+	c := startFullCluster(t)
+	backup := c.GetStream(backlogStream).Backup
+	time.Sleep(stallTime) // The broadcaster's backlog grows.
+	// Without the metadata store there is no takeover, so the epoch continues.
+	c.SignalNode(c.ListIDs(cluster.RoleMetadata)[0], syscall.SIGSTOP)
+	c.SignalNode(backup, syscall.SIGSTOP)
+	time.Sleep(outageTime)
+	c.SignalNode(backup, syscall.SIGCONT)
+	startedAt := time.Now()
+	segmentCount := int((stallTime + outageTime) / time.Second)
+	number := c.publishSegments(segmentCount)
+	if actual := time.Since(startedAt); actual > maxFlushTime {
+		t.Errorf("%d uploads took %v, expected at most %v", segmentCount, actual, maxFlushTime)
+	}
+	c.SignalNode(c.ListIDs(cluster.RoleMetadata)[0], syscall.SIGCONT)
+	c.waitForViewers(number)
 }

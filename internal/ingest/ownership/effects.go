@@ -38,7 +38,8 @@ type Effects interface {
 	// follows.
 	SwapRecord(record metadata.StreamRecord)
 	// ConfirmDelivery asks whether viewers have segment number. At most one Node.HandleDelivery follows.
-	ConfirmDelivery(location cluster.StreamLocation, number uint64)
+	// If isFlush is true, viewers may skip that segment instead.
+	ConfirmDelivery(location cluster.StreamLocation, number uint64, isFlush bool)
 	// ReportEpoch reports that this server has swapped record, for logs and metrics.
 	ReportEpoch(record metadata.StreamRecord, reason Reason)
 }

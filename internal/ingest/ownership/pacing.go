@@ -25,7 +25,9 @@ type savePacing struct {
 	// pacedTime is how long the save of pacedNumber waited.
 	pacedNumber uint64
 	pacedTime   time.Duration
-	// rateCredit is the part of all waits for which the rate limit has admitted no bytes yet.
+	// startedAt is when the newest save began.
+	startedAt time.Time
+	// rateCredit is the time between paced saves for which the rate limit has admitted no bytes yet.
 	rateCredit time.Duration
 }
 
@@ -42,15 +44,17 @@ func (s *stream) reserveDelivery(request *Request) bool {
 	now, pacing := s.node.now, &s.pacing
 	if pacing.deliveredAt.Sub(now) <= maxSaveLead {
 		if pacing.queriedNumber == s.tail.Number && !pacing.queriedAt.IsZero() {
-			pacing.pacedNumber, pacing.pacedTime = s.getNextNumber(), timing.GetEarlier(now, pacing.deliveredAt).Sub(pacing.queriedAt)
-			pacing.rateCredit = min(pacing.rateCredit+max(pacing.pacedTime, 0), api.MaxPacedBacklog)
+			waitEndedAt := timing.GetEarlier(now, pacing.deliveredAt)
+			pacing.pacedNumber, pacing.pacedTime = s.getNextNumber(), waitEndedAt.Sub(pacing.queriedAt)
+			pacing.rateCredit = min(pacing.rateCredit+max(waitEndedAt.Sub(pacing.startedAt), 0), api.MaxPacedBacklog)
 		}
+		pacing.startedAt = now
 		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(s.computeDeliveryTime(request))
 		return true
 	}
 	if pacing.queriedNumber != s.tail.Number {
 		pacing.queriedNumber, pacing.queriedAt = s.tail.Number, now
-		s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number)
+		s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number, s.isFlushed(request))
 	}
 	return false
 }

@@ -269,4 +269,4 @@ func (s *server) WithdrawOrigin(string) {}
 
 func (s *server) IsOverloaded(string) bool { return false }
 
-func (s *server) ConfirmDelivery(cluster.StreamLocation, uint64) {}
+func (s *server) ConfirmDelivery(cluster.StreamLocation, uint64, bool) {}

@@ -44,6 +44,7 @@ type stream struct {
 	// paidUntil is the time at which the declared bitrate has paid for all accepted bytes.
 	paidUntil time.Time
 	pacing    savePacing
+	flush     backlogFlush
 
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend  *unsavedSegment
@@ -172,6 +173,8 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	now, record := s.node.now, s.record
 	previousRole, pending := s.role, s.pending
+	// Numbers jump only after a restart or loss of both holders.
+	followsFault := s.sealReason == ReasonFailover || (previousRole == roleNone && record.FirstNumber > record.Tail.Number+1)
 	s.epochState = epochState{tail: record.Tail, silentSince: now.Add(partnerGrace)}
 	switch {
 	case record.Retired:
@@ -202,6 +205,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.idleSince, s.paidUntil = now, now
 	}
 	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
+	if followsFault {
+		s.recordRecovery()
+	}
 
 	if s.role == roleNone {
 		if previousRole != roleNone {

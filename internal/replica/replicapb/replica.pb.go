@@ -108,7 +108,9 @@ type Control struct {
 	//	*Control_DeliveryQueryNumber
 	//	*Control_DeliveredNumber
 	//	*Control_Overload
-	Kind          isControl_Kind `protobuf_oneof:"kind"`
+	Kind isControl_Kind `protobuf_oneof:"kind"`
+	// With a delivery query, or a status that has a route: Snapshot.FlushedNumber of the sender.
+	FlushedNumber uint64 `protobuf:"varint,23,opt,name=flushed_number,json=flushedNumber,proto3" json:"flushed_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *Control) GetOverload() bool {
 		}
 	}
 	return false
+}
+
+func (x *Control) GetFlushedNumber() uint64 {
+	if x != nil {
+		return x.FlushedNumber
+	}
+	return 0
 }
 
 type isControl_Kind interface {
@@ -663,7 +672,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
-	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xf1\x03\n" +
+	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\x98\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -677,7 +686,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumber\x124\n" +
 	"\x15delivery_query_number\x18\x14 \x01(\x04H\x00R\x13deliveryQueryNumber\x12+\n" +
 	"\x10delivered_number\x18\x15 \x01(\x04H\x00R\x0fdeliveredNumber\x12\x1c\n" +
-	"\boverload\x18\x16 \x01(\bH\x00R\boverloadB\x06\n" +
+	"\boverload\x18\x16 \x01(\bH\x00R\boverload\x12%\n" +
+	"\x0eflushed_number\x18\x17 \x01(\x04R\rflushedNumberB\x06\n" +
 	"\x04kind\"d\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
