@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every test with the race detector.
+# Runs every test with the race detector, and then a short independent check.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,3 +17,13 @@ go test -race -list '^Test' ./test/e2e | grep '^Test' |
   awk -v count="$shard_count" '{ names[NR % count] = names[NR % count] "|" $0 }
     END { for (shard in names) print "^(" substr(names[shard], 2) ")$" }' |
   xargs -P "$shard_count" -n 1 go test -race -count 1 -timeout 40m ./test/e2e -run
+
+# The independent check, with a kill and a pause of an owner. This load needs half a core.
+run_directory=$(mktemp -d)
+go build -o "$run_directory/" ./cmd/bitlark ./test/blackbox
+if ! "$run_directory/blackbox" local --binary "$run_directory/bitlark" --output-directory "$run_directory/run" \
+  --seed 2 --duration 70s --viewers 40 --raid-viewers 0 --faults kill-owner,pause-owner; then
+  echo "the history and the logs are in $run_directory/run" >&2
+  exit 1
+fi
+rm -r "$run_directory"
