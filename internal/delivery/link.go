@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
 )
 
 const (
@@ -20,9 +21,10 @@ const (
 	maxSafeTransferTime = 4500 * time.Millisecond
 	// minLinkShare is the lowest share of the declared bitrate that is taken for a link and not a pause.
 	minLinkShare = 0.2
-	// minSignificantTime is the time at the declared bitrate below which a segment is too small to cast
-	// doubt on a link. A link of a twentieth of the bitrate carries it within maxSafeTransferTime.
-	minSignificantTime = maxSafeTransferTime / 20
+	// maxLinkSlowdown is the declared bitrate divided by the rate of the slowest link that is planned for.
+	maxLinkSlowdown = 15
+	// maxTokenLifetime bounds computeTokenLifetime.
+	maxTokenLifetime = 5 * time.Minute
 	// maxAdequateTransferTime and adequateTolerance define an adequate link, with room for the
 	// round trip that a sample includes.
 	maxAdequateTransferTime = 2800 * time.Millisecond
@@ -89,8 +91,15 @@ func isPlausibleLink(size int, transferTime time.Duration, bitrateBps int64) boo
 	return float64(size)*8/transferTime.Seconds() >= minLinkShare*float64(bitrateBps)
 }
 
+// isSignificantSize reports whether the slowest link needs too long for size bytes.
 func isSignificantSize(size int, bitrateBps int64) bool {
-	return timing.ComputeTransferTime(size, bitrateBps) >= minSignificantTime
+	return timing.ComputeTransferTime(size, bitrateBps/maxLinkSlowdown) >= maxSafeTransferTime
+}
+
+// computeTokenLifetime lets a token outlast the transfer of pendingBytes on the slowest link, during
+// which its viewer is not idle and must keep its rank.
+func computeTokenLifetime(pendingBytes int, bitrateBps int64) time.Duration {
+	return min(max(timing.ComputeTransferTime(pendingBytes, bitrateBps/maxLinkSlowdown), token.Lifetime), maxTokenLifetime)
 }
 
 // assumeHalfRateLink returns an estimate with which sample fits while it is fresh.

@@ -10,7 +10,6 @@ import (
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // applyTransferReport handles the report of a viewer whose number is after. The client's measurement
@@ -48,11 +47,12 @@ func (s *Session) boundLink(snapshot *replica.Snapshot, after uint64) linkEstima
 	if index := slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number == after }); index >= 0 {
 		startedAt, size = snapshot.Segments[index].SavedAt, len(snapshot.Segments[index].Body)
 	}
-	claims := s.viewer.claims
-	if issuedAt := claims.ExpiresAt.Add(-token.Lifetime); claims.PendingBytes > 0 && issuedAt.Before(s.receivedAt) {
+	claims, bitrateBps := s.viewer.claims, s.audience.getDeclaredBitrate()
+	issuedAt := claims.ExpiresAt.Add(-computeTokenLifetime(claims.PendingBytes, bitrateBps))
+	if claims.PendingBytes > 0 && issuedAt.Before(s.receivedAt) {
 		startedAt, size = timing.GetLater(startedAt, issuedAt), claims.PendingBytes
 	}
-	return boundLinkEstimate(s.receivedAt.Sub(startedAt), size, s.audience.getDeclaredBitrate())
+	return boundLinkEstimate(s.receivedAt.Sub(startedAt), size, bitrateBps)
 }
 
 // keepEstimateForIdleViewer precedes a 204, after which the viewer's next body must be in time. A
@@ -78,11 +78,13 @@ func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) 
 	// A token can expire during the body that it came with.
 	mayBeServed := s.viewer.kind == placement.ViewerDisplaced || s.viewer.claims.PendingBytes > 0
 	if !followsMove && mayBeServed && s.link.transferTime == 0 && s.lacksSample() {
-		s.link = s.boundLink(snapshot, after)
-		if isOwnToken && s.link.transferTime >= api.SlowTransferTime && s.link.transferTime < maxSafeTransferTime {
-			s.link.kind = sampleSlow // This server may have restarted during the transfer, in which case the bound is a sample.
+		if bound := s.boundLink(snapshot, after); isSignificantSize(bound.sampleSize, s.audience.getDeclaredBitrate()) {
+			// The bound may be the link's true time, so a body that misses it must not be sent.
+			if s.link = bound; bound.kind != sampleAmbiguous && bound.transferTime >= api.SlowTransferTime {
+				s.link.kind = sampleSlow
+			}
+			s.storeEstimate()
 		}
-		s.storeEstimate()
 	}
 	if s.link.kind != sampleAmbiguous {
 		return nil

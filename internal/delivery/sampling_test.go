@@ -115,6 +115,28 @@ func TestVerySlowLinkIsRedirectedOnceAndThenRefused(t *testing.T) {
 	}
 }
 
+func TestViewerKeepsItsRankDuringALongFirstSegment(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegmentOfSize(testStream, testBitrateBps, 2*segmentDuration, 2*segmentSize)
+		link := f.joinViewers("a", 1)[0]
+		time.Sleep(40 * time.Second) // A tenth of the bitrate.
+		f.saveSegment(testStream, testBitrateBps)
+		f.joinViewers("a", 88)
+		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
+		f.expectStatus(f.expectStatus(link, http.StatusTemporaryRedirect).next, http.StatusOK)
+	})
+}
+
+func TestBodyThatMissesTheBoundIsNotSentAfterAWait(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := replaceServer(f.joinViewers("a", 1)[0], "b")
+		time.Sleep(2 * time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(2 * time.Second) // On a link of 4 s the segment would end at age 6 s, and no fresher one comes.
+		f.expectSlowLink(f.expectStatus(link, http.StatusNoContent).next)
+	})
+}
+
 func TestPauseAfterAnInsignificantSegmentGoesUnnoticed(t *testing.T) {
 	for _, pause := range []time.Duration{7 * time.Second, 20 * time.Second, 40 * time.Second} {
 		runScenario(t, func(t *testing.T, f *fixture) {

@@ -169,19 +169,17 @@ func (s *Session) SignToken() string {
 }
 
 func (s *Session) signTokenFor(server cluster.NodeID) string {
-	transferTime, transferBytes := s.link.getTrustedSample()
-	if s.hints.FollowsDeadlines() && transferTime > deliveryBudget {
-		transferTime, transferBytes = 0, 0 // This client reports its link, and tries it again after a refusal.
+	claims := token.Claims{
+		ViewerID: s.viewer.claims.ViewerID, Stream: s.request.Stream, Server: server, ExpiresAt: time.Now().Add(token.Lifetime),
 	}
-	return s.service.options.Signer.SignToken(token.Claims{
-		ViewerID:      s.viewer.claims.ViewerID,
-		Stream:        s.request.Stream,
-		Server:        server,
-		ExpiresAt:     time.Now().Add(token.Lifetime),
-		TransferTime:  transferTime,
-		TransferBytes: transferBytes,
-		PendingBytes:  s.bodySize,
-	})
+	// A client that follows deadlines reports a link that is too slow, and tries it again after a refusal.
+	if transferTime, size := s.link.getTrustedSample(); transferTime != 0 && (!s.hints.FollowsDeadlines() || transferTime <= deliveryBudget) {
+		claims.TransferTime, claims.TransferBytes = transferTime, size
+	} else if s.bodySize > 0 {
+		claims.PendingBytes = s.bodySize
+		claims.ExpiresAt = time.Now().Add(computeTokenLifetime(s.bodySize, s.audience.getDeclaredBitrate()))
+	}
+	return s.service.options.Signer.SignToken(claims)
 }
 
 // WaitUntilCurrent returns a snapshot with a recent freshness proof, which has a segment unless its
