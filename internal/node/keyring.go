@@ -29,7 +29,7 @@ func (k *keyring) loadCredentials(settings config.Node) (err error) {
 	if k.secrets, err = settings.ReadSecrets(); err != nil {
 		return err
 	}
-	if k.signer, err = token.NewSigner(k.secrets.DeriveKeys("viewer token")); err != nil {
+	if k.signer, err = token.NewClusterSigner(k.secrets); err != nil {
 		return err
 	}
 	if len(settings.PrivateStreams) > 0 {

@@ -96,6 +96,11 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 	return signer, nil
 }
 
+// NewClusterSigner returns the Signer that every node of a cluster with secrets uses.
+func NewClusterSigner(secrets credentials.Secrets) (*Signer, error) {
+	return NewSigner(secrets.DeriveKeys("viewer token"))
+}
+
 // SignToken returns the token for claims. It needs no escaping in a URL path or query.
 func (s *Signer) SignToken(claims Claims) string {
 	byteCount := claims.TransferBytes

@@ -117,6 +117,12 @@ func (t *trial) startEdgeRegion(ctx context.Context, manifest devcluster.Manifes
 	}
 	server := buildEdgeCommand(manifest, cluster.RoleServer, "127.0.0.2:7001", "--max-slots-per-address=0",
 		fmt.Sprintf("--capacity-mbps=%v", capacityMbps), "--data-dir="+filepath.Join(t.directory, "edge-server"))
+	t.ServerID = "edge-server"
+	for _, flag := range server {
+		if path, found := strings.CutPrefix(flag, "--secret-file="); found {
+			t.SecretFile = path
+		}
+	}
 	directory := buildEdgeCommand(manifest, cluster.RoleDirectory, "127.0.0.2:7002")
 	measured, other := server, directory
 	if t.Protocol == load.ProtocolLookup {

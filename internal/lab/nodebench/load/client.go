@@ -3,12 +3,14 @@ package load
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/token"
 )
 
 // client is one simulated viewer.
@@ -30,6 +32,7 @@ type cycle struct {
 func (c *client) selectCycle() func() (cycle, error) {
 	switch c.run.spec.Protocol {
 	case ProtocolLive:
+		c.target = c.buildJoinURL()
 		return c.followLink
 	case ProtocolHLS:
 		return c.fetchNewestListed
@@ -39,8 +42,20 @@ func (c *client) selectCycle() func() (cycle, error) {
 			return cycle{}, err
 		}
 	default:
-		return func() (cycle, error) { return c.fetchSegment(c.target) }
+		return func() (cycle, error) { return c.fetchSegment(c.buildJoinURL()) }
 	}
+}
+
+// buildJoinURL returns the target, with the token of another viewer if the server takes tokens.
+func (c *client) buildJoinURL() *url.URL {
+	if c.run.signer == nil {
+		return c.target
+	}
+	joinURL := *c.target
+	joinURL.RawQuery = api.QueryToken + "=" + c.run.signer.SignToken(token.Claims{
+		ViewerID: rand.Uint64() | 1, Stream: FormatStreamName(c.streamIndex), Server: c.run.spec.ServerID, ExpiresAt: time.Now().Add(token.Lifetime),
+	})
+	return &joinURL
 }
 
 func (c *client) fetchSegment(target *url.URL) (cycle, error) {

@@ -11,7 +11,9 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
 )
 
 const maxConcurrentDials = 64
@@ -19,8 +21,9 @@ const maxConcurrentDials = 64
 // run is the state that the clients of one measurement share.
 type run struct {
 	spec           *Spec
-	checksums      []uint32 // By stream index.
-	firstChecksums sync.Map // By path, if the server makes the segments.
+	checksums      []uint32      // By stream index.
+	firstChecksums sync.Map      // By path, if the server makes the segments.
+	signer         *token.Signer // nil without Spec.SecretFile.
 
 	mu        sync.Mutex // Guards the fields below.
 	totals    Result
@@ -33,6 +36,15 @@ func MeasureServer(ctx context.Context, spec Spec) (Result, error) {
 	r := &run{spec: &spec, latencies: hdrhistogram.New(1, time.Minute.Microseconds(), 3)}
 	for index := range spec.StreamCount {
 		r.checksums = append(r.checksums, updateChecksum(0, NewBody(index, max(spec.SegmentBytes, stampSize))[stampSize:]))
+	}
+	if spec.SecretFile != "" {
+		secrets, err := config.ReadSecretFile("secret-file", spec.SecretFile)
+		if err != nil {
+			return Result{}, err
+		}
+		if r.signer, err = token.NewClusterSigner(secrets); err != nil {
+			return Result{}, err
+		}
 	}
 	var running sync.WaitGroup
 	defer running.Wait()

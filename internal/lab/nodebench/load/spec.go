@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 // Protocol is the sequence of requests that one client repeats.
@@ -42,6 +44,10 @@ type Spec struct {
 	Interval time.Duration
 	Warmup   time.Duration
 	Duration time.Duration
+	// SecretFile, unless empty, has the cluster's secret. Each join at ServerID then has the token of
+	// a different displaced viewer, because a saturated server admits no new ones.
+	SecretFile string
+	ServerID   cluster.NodeID
 	// ServerCores and ServerPID are what the measurement charges.
 	ServerCores []int
 	ServerPID   int
