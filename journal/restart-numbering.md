@@ -55,7 +55,7 @@ The new owner cannot tell a retry from a new upload, because indexes may skip an
 | **The typed 503, and 409 for the highest index after 15 s of retries while no other broadcast runs** | Every publisher is live within 30 s. One with a 15 s backlog limit has dropped the uncertain upload by then |
 
 A publisher that ignores the type and repeats one upload for ever leaves only two answers, silence or a 409 that may be wrong. It is
-wrong only if both holders failed between that upload's save and its acknowledgement.
+wrong only if both holders failed between that upload's save and its acknowledgement. [Observers](upload-observers.md) later covered that case.
 
 The 15 s were later cut to 10 s. The independent check found a stream offline for 30.1 s: 1.9 s until its next upload, 1.5 s to suspect both
 holders, 10 s for the jump, 15 s, and 1.3 s to the next retry. With 6 s segments the worst phase gave 34 s, and now 29 s. A 409 at once for an
