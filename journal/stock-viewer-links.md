@@ -61,6 +61,57 @@ truncated to "unmeasured". The token now rounds up.
 | A fast viewer was refused during a drain | Its move target began to drain before it arrived, and reserved the slot that it was leaving. Both servers then forwarded it to each other | A reserved slot is not moved until its viewer has arrived |
 | A link of 0.7 was 0.2 s late when its broadcast stalled (seeded test) | Only a sample of 2.5 s or more could lead to a refusal | Any measured link that is not adequate can |
 
+## Upper bounds instead of cases
+
+The three findings about early headers had each needed a real run, because no transfer of the seeded test ever waited. Half of its schedules now keep the
+egress queues busy, half of its viewers have a rate limiter that saves tokens, and viewers join again and again, so that unmeasured links are common. With the last
+of those three fixes reverted, 600 busy schedules had 481 late segments. With it, two cases remained, both with one cause: **where the server had no sample,
+it planned with a lower bound.**
+
+Simulated, 800 schedules for each row. The last two columns count the viewers on links of 1.2 and 50 times the bitrate, as the price.
+
+| After this change | Late segments | Their gaps | Their refusals |
+|---|---|---|---|
+| None | 11 | 6,252 | 1,089 |
+| A resume without a sample is planned with its bound, not with 0.3 s, and the slot keeps that bound | 1 | 6,312 | 1,040 |
+| Without an earlier sample, the headers' lead counts in full | 0 | 6,324 | 1,038 |
+
+The second change reverses the review above: an adequate link can seem slow for one sample. That needs an unmeasured link and early headers at once, and cost nothing measurable.
+
+**Wrong guess:** that a bound of 2.5 s or more could be kept as a pause. One schedule of 6,000 then had a viewer wait for a fresher segment, which did not come, and
+get the old one at age 7.0 s. Such a bound now counts as a slow link, so that viewer is refused instead. Another schedule of the next 6,000 showed the same on an idle stream,
+where the 4.5 s cap of a pause hid a larger segment. There such a bound is ambiguous, and gets the redirect.
+
+**Not built:** a lower bound (all waits subtracted) and an upper bound (none), in place of the rule for waits between chunks. A first sample has no estimate to choose
+between them. In the three cases of `TestLinkTimeExcludesOnlyTheWaitsThatDelayedTheClient` the true times are 0.1, 1.5 and 6 s. The lower bounds are 0.1, 0.5 and 3 s, and the upper
+ones 3.1, 3.5 and 6 s, so either choice is wrong by 3 s once. The seeded test would not have noticed: its segments are single chunks.
+
+## Links under a fifth of the bitrate
+
+The independent check added links of a tenth, and found 471 late responses in seven runs. Each sample was taken for a pause, so every body was late.
+A client that pauses after its first segment sends the same requests, and must not be refused while it is admitted.
+
+| Option | Result |
+|---|---|
+| Refuse after any long first sample | Not built. It drops an admitted viewer that paused for under 10 s |
+| Redirect to the same server after any long first sample | Not built. A slow link would get that redirect before every body, in place of an honest refusal |
+| Redirect once, then refuse; the slot remembers the redirect | No late segment, but 41 second redirects in 400 schedules: the slot expires, moves or restarts during a long body |
+| **The same, with `remeasure=1` in the viewer's URLs** | Chosen: none of either. The token has no spare field that older nodes would ignore. A client that removes the parameter only gets more redirects |
+
+This rule replaced three: the 503 after a first sample of 5.75 to 10 s, the 307 for a sample that may include a pause of the server, and the 503 after a restart.
+The price: a stock client that pauses for over 5.75 s after *every* segment, on a link that the kernel cannot see, gets one 503 before each body from its third on.
+With pauses of 10 s or more it got none before.
+
+The same links showed that a token could expire during its own body: 4 s of media take 40 s, and the viewer then ranked as new (42 reports in seven runs).
+
+| Option | Result |
+|---|---|
+| Answer `slow-link` instead of `no-capacity` | Not built. It renames the refusal, also for a fast viewer that was idle |
+| 90 s more for every first token | Two tests of the documented 30 s failed |
+| **As long as the body takes at a fifteenth of the bitrate** | Chosen. It is still 30 s for segments of up to 2 s |
+
 ## Limits
 
-A link that turns slow behind a buffer that hides it from the kernel looks like a pause for one body. So does one below a fifth of the declared bitrate.
+A link that turns slow behind a buffer that hides it from the kernel looks like a pause for one body. So does any slow link behind a proxy that takes a whole segment
+which the kernel should have seen. Segments under 0.3 s of the declared bitrate cast no doubt on a link, so that a person can pause between requests for tiny test segments;
+a link under a fifteenth of the bitrate is then taken for a pause.

@@ -41,7 +41,7 @@ type sampleKind uint8
 
 const (
 	// sampleOrdinary is a fast sample, or a slow one that is taken for a pause of the client on a
-	// link that an earlier sample or the kernel has seen. A bound without ambiguity has this kind too.
+	// link that an earlier sample or the kernel has seen. A fast bound has this kind too.
 	sampleOrdinary sampleKind = iota
 	// sampleSlow is a slow sample that is not taken for a pause.
 	sampleSlow
@@ -80,8 +80,12 @@ func newLinkEstimate(now time.Time, transferTime time.Duration, size int) linkEs
 // boundLinkEstimate returns the estimate for a link that has carried size bytes in at most limit.
 func boundLinkEstimate(limit time.Duration, size int, bitrateBps int64) linkEstimate {
 	bound := linkEstimate{transferTime: min(max(limit, defaultTransferTime), maxSafeTransferTime), sampleSize: size}
-	if limit > maxSafeTransferTime && isSignificantSize(size, bitrateBps) {
+	switch {
+	case !isSignificantSize(size, bitrateBps):
+	case limit > maxSafeTransferTime:
 		bound.kind = sampleAmbiguous
+	case limit >= api.SlowTransferTime:
+		bound.kind = sampleSlow // The bound may be the link's true time.
 	}
 	return bound
 }

@@ -62,7 +62,10 @@ func (s *Session) keepEstimateForIdleViewer(after uint64) {
 	case s.link.isSlow():
 		s.link.sampledAt = time.Now()
 	case s.lacksSample() && len(snapshot.Segments) > 0:
-		s.link = s.boundLink(snapshot, after)
+		// A slow bound could have a fast viewer refused when the next segment comes, long after any fault.
+		if s.link = s.boundLink(snapshot, after); s.link.isSlow() {
+			s.link.kind = sampleAmbiguous
+		}
 	default:
 		return
 	}
@@ -79,10 +82,7 @@ func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) 
 	mayBeServed := s.viewer.kind == placement.ViewerDisplaced || s.viewer.claims.PendingBytes > 0
 	if !followsMove && mayBeServed && s.link.transferTime == 0 && s.lacksSample() {
 		if bound := s.boundLink(snapshot, after); isSignificantSize(bound.sampleSize, s.audience.getDeclaredBitrate()) {
-			// The bound may be the link's true time, so a body that misses it must not be sent.
-			if s.link = bound; bound.kind != sampleAmbiguous && bound.transferTime >= api.SlowTransferTime {
-				s.link.kind = sampleSlow
-			}
+			s.link = bound
 			s.storeEstimate()
 		}
 	}

@@ -82,6 +82,7 @@ func TestAmbiguousLinkOutlastsAnIdleBroadcast(t *testing.T) {
 		{"a", time.Second, http.StatusOK},
 		{"b", time.Second, http.StatusOK},
 		{"a", 7 * time.Second, http.StatusTemporaryRedirect},
+		{"b", 4 * time.Second, http.StatusTemporaryRedirect},
 		{"b", 7 * time.Second, http.StatusTemporaryRedirect},
 	} {
 		runScenario(t, func(t *testing.T, f *fixture) {
