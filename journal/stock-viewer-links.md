@@ -99,8 +99,11 @@ A client that pauses after its first segment sends the same requests, and must n
 | **The same, with `remeasure=1` in the viewer's URLs** | Chosen: none of either. The token has no spare field that older nodes would ignore. A client that removes the parameter only gets more redirects |
 
 This rule replaced three: the 503 after a first sample of 5.75 to 10 s, the 307 for a sample that may include a pause of the server, and the 503 after a restart.
-The price: a stock client that pauses for over 5.75 s after *every* segment, on a link that the kernel cannot see, gets one 503 before each body from its third on.
-With pauses of 10 s or more it got none before.
+The price: a stock client that pauses for over 5.75 s after *every* segment, on a link that the kernel cannot see, gets a 307 or a 503 before each body.
+With pauses of 10 s or more it got neither before.
+
+**Wrong guess:** that the parameter could stay across a lookup. A fast viewer that lost its server right after the repeated measurement was then refused when an idle stream
+resumed, 7 times in 3,000 schedules. Directory nodes now remove it.
 
 The same links showed that a token could expire during its own body: 4 s of media take 40 s, and the viewer then ranked as new (42 reports in seven runs).
 
@@ -109,6 +112,9 @@ The same links showed that a token could expire during its own body: 4 s of medi
 | Answer `slow-link` instead of `no-capacity` | Not built. It renames the refusal, also for a fast viewer that was idle |
 | 90 s more for every first token | Two tests of the documented 30 s failed |
 | **As long as the body takes at a fifteenth of the bitrate** | Chosen. It is still 30 s for segments of up to 2 s |
+
+That left one report in seven runs: a viewer lost the body that followed its redirect, and resumed with the token of the body before. The redirect is now given only if
+that token outlasts both. Otherwise the sample is over 10 s, and the refusal drops nobody who is admitted.
 
 ## Limits
 

@@ -44,6 +44,8 @@ const (
 	QueryHops = "hops"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
+	// QueryRemeasure marks a viewer that a server has redirected to itself to measure its link again.
+	QueryRemeasure = "remeasure"
 )
 
 // MaxNameLength is the length limit of a stream name in bytes.

@@ -229,14 +229,18 @@ func TestClientThatPausesAfterEverySegmentIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestAmbiguousFirstPauseIsRedirectedOnce(t *testing.T) {
+func TestAmbiguousFirstPauseEndsServiceOnce(t *testing.T) {
 	for pause := 6500 * time.Millisecond; pause < 13*time.Second; pause += time.Second {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			f.startBroadcast()
 			time.Sleep(1900 * time.Millisecond)
 			link := f.joinViewers("a", 1)[0]
 			time.Sleep(pause)
-			link = f.expectStatus(link, http.StatusTemporaryRedirect).next // No kernel tells whether the link needed that long.
+			if pause < 11*time.Second { // No kernel tells whether the link needed that long.
+				link = f.expectStatus(link, http.StatusTemporaryRedirect).next
+			} else {
+				f.expectSlowLink(link) // The token would not outlast another such transfer.
+			}
 			if gap := f.expectStatus(link, http.StatusOK).Header().Get(api.HeaderGap); !strings.HasPrefix(gap, "2-") {
 				t.Errorf("gap after a pause of %v = %q, expected one that starts at 2", pause, gap)
 			}

@@ -14,9 +14,6 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
-// queryRemeasure is the URL parameter of SessionRequest.isRemeasuring. Only servers set and read it.
-const queryRemeasure = "remeasure"
-
 // liveQuery is the validated URL of a request to api.RouteLive.
 type liveQuery struct {
 	SessionRequest
@@ -36,7 +33,7 @@ func parseLiveQuery(request *http.Request) (liveQuery, error) {
 	}
 	query := liveQuery{SessionRequest: SessionRequest{
 		Stream: stream, Token: values.Get(api.QueryToken), Region: values.Get(api.QueryRegion),
-		isRemeasuring: values.Has(queryRemeasure),
+		isRemeasuring: values.Has(api.QueryRemeasure),
 	}}
 	if signature := values.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		query.signature = signature
@@ -85,7 +82,7 @@ func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
 		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
 	}
 	if q.isRemeasuring {
-		appendParameter(queryRemeasure, "1")
+		appendParameter(api.QueryRemeasure, "1")
 	}
 	if q.Hops > 0 {
 		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))

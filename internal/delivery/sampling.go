@@ -47,12 +47,22 @@ func (s *Session) boundLink(snapshot *replica.Snapshot, after uint64) linkEstima
 	if index := slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number == after }); index >= 0 {
 		startedAt, size = snapshot.Segments[index].SavedAt, len(snapshot.Segments[index].Body)
 	}
-	claims, bitrateBps := s.viewer.claims, s.audience.getDeclaredBitrate()
-	issuedAt := claims.ExpiresAt.Add(-computeTokenLifetime(claims.PendingBytes, bitrateBps))
-	if claims.PendingBytes > 0 && issuedAt.Before(s.receivedAt) {
-		startedAt, size = timing.GetLater(startedAt, issuedAt), claims.PendingBytes
+	if issuedAt := s.getTokenIssueTime(); s.viewer.claims.PendingBytes > 0 && issuedAt.Before(s.receivedAt) {
+		startedAt, size = timing.GetLater(startedAt, issuedAt), s.viewer.claims.PendingBytes
 	}
-	return boundLinkEstimate(s.receivedAt.Sub(startedAt), size, bitrateBps)
+	return boundLinkEstimate(s.receivedAt.Sub(startedAt), size, s.audience.getDeclaredBitrate())
+}
+
+// getTokenIssueTime is too late for the long-lived token of a 204, which names no pending body.
+func (s *Session) getTokenIssueTime() time.Time {
+	return s.viewer.claims.ExpiresAt.Add(-computeTokenLifetime(s.viewer.claims.PendingBytes, s.audience.getDeclaredBitrate()))
+}
+
+// tokenOutlastsNextBody reports whether a viewer that loses its next body, and resumes with the same
+// token, still has its rank. It fails only after slotIdleTimeout, which ends the admission of a
+// viewer that has paused.
+func (s *Session) tokenOutlastsNextBody() bool {
+	return s.viewer.claims.ExpiresAt.Sub(s.receivedAt) > s.receivedAt.Sub(s.getTokenIssueTime())*3/2
 }
 
 // keepEstimateForIdleViewer precedes a 204, after which the viewer's next body must be in time. A
@@ -93,7 +103,7 @@ func (s *Session) checkUnmeasuredLink(snapshot *replica.Snapshot, after uint64) 
 	s.storeEstimate()
 	// This server's own viewer may be admitted, on an adequate link, and long past any fault, so it
 	// is refused only if the repeated measurement is ambiguous too.
-	if isOwnToken && !s.request.isRemeasuring {
+	if isOwnToken && s.tokenOutlastsNextBody() && !s.request.isRemeasuring {
 		s.service.slots.announceSlot(s.attachment)
 		redirect := s.newSlotRedirect(s.service.options.Self, "measure")
 		redirect.remeasures = true

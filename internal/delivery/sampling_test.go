@@ -99,14 +99,18 @@ func TestAmbiguousLinkOutlastsAnIdleBroadcast(t *testing.T) {
 	}
 }
 
-func TestVerySlowLinkIsRedirectedOnceAndThenRefused(t *testing.T) {
-	// The slot expires during the second time, and the token during the third.
+func TestVerySlowLinkIsRefusedAfterAtMostOneRedirect(t *testing.T) {
+	// The slot expires during the second time, and the token during the third. It would not outlast another body of either.
 	for _, transferTime := range []time.Duration{7 * time.Second, 20 * time.Second, 40 * time.Second} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			f.startBroadcast()
 			link := f.joinViewers("a", 1)[0]
 			time.Sleep(transferTime)
-			link = f.expectStatus(link, http.StatusTemporaryRedirect).next
+			if transferTime < slotIdleTimeout {
+				link = f.expectStatus(link, http.StatusTemporaryRedirect).next
+			} else {
+				f.expectSlowLink(link)
+			}
 			for range 3 {
 				link = f.expectStatus(link, http.StatusOK).next
 				time.Sleep(transferTime)
@@ -124,7 +128,8 @@ func TestViewerKeepsItsRankDuringALongFirstSegment(t *testing.T) {
 		f.saveSegment(testStream, testBitrateBps)
 		f.joinViewers("a", 88)
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
-		f.expectStatus(f.expectStatus(link, http.StatusTemporaryRedirect).next, http.StatusOK)
+		f.expectSlowLink(link)
+		f.expectStatus(link, http.StatusOK)
 	})
 }
 

@@ -44,7 +44,7 @@ type SessionRequest struct {
 	Hops int
 
 	// isRemeasuring is true from a redirect that lets a first segment measure the link again, until
-	// the link has a trusted sample. It travels in the URL, so it outlasts the slot and the server.
+	// the link has a trusted sample or a lookup follows. It travels in the URL, so it outlasts the slot and the server.
 	isRemeasuring bool
 }
 
@@ -175,9 +175,9 @@ func (s *Session) signTokenFor(server cluster.NodeID) string {
 	// A client that follows deadlines reports a link that is too slow, and tries it again after a refusal.
 	if transferTime, size := s.link.getTrustedSample(); transferTime != 0 && (!s.hints.FollowsDeadlines() || transferTime <= deliveryBudget) {
 		claims.TransferTime, claims.TransferBytes = transferTime, size
-	} else if s.bodySize > 0 {
+	} else if size := cmp.Or(s.bodySize, s.link.sampleSize); size > 0 { // After a 204, the next body may be as slow.
 		claims.PendingBytes = s.bodySize
-		claims.ExpiresAt = time.Now().Add(computeTokenLifetime(s.bodySize, s.audience.getDeclaredBitrate()))
+		claims.ExpiresAt = time.Now().Add(computeTokenLifetime(size, s.audience.getDeclaredBitrate()))
 	}
 	return s.service.options.Signer.SignToken(claims)
 }

@@ -77,7 +77,7 @@ func drawServer(random *rand.Rand) string { return []string{"a", "b", "c"}[rando
 
 func (v *stockViewer) lookUpServer(link string) string {
 	v.hasSelfRedirect = false
-	return replaceServer(link, drawServer(v.random))
+	return replaceServer(strings.Replace(link, "&"+api.QueryRemeasure+"=1", "", 1), drawServer(v.random))
 }
 
 func (v *stockViewer) watchStream(ctx context.Context) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -26,12 +27,23 @@ func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request
 	isLive := request.Pattern == api.RouteLive
 	if isLive {
 		s.renewRetriedToken(request)
+		removeRemeasureParameter(request.URL)
 	}
 	location, err := s.resolveLookup(request)
 	if err != nil && isLive {
 		s.options.Signer.RenewOnRefusal(writer.Header(), request, err)
 	}
 	s.writeLookup(writer, location, err)
+}
+
+// removeRemeasureParameter lets a viewer that has lost its server be redirected again instead of
+// refused: the outage, and not its link, may be what delayed it.
+func removeRemeasureParameter(target *url.URL) {
+	if strings.Contains(target.RawQuery, api.QueryRemeasure+"=") {
+		query := target.Query()
+		query.Del(api.QueryRemeasure)
+		target.RawQuery = query.Encode()
+	}
 }
 
 func (s *Service) handleHLSLookup(writer http.ResponseWriter, request *http.Request) {
