@@ -27,6 +27,9 @@ func markDiscontinuity(next *segment.Segment) { next.Discontinuity = true }
 func (f *fixture) expectListed(t *testing.T, target string, first, last int) *playlist.Media {
 	t.Helper()
 	response := f.sendGet(target)
+	if location := response.Header().Get("Location"); strings.HasPrefix(location, f.members[0].PublicURL+"/") {
+		response = f.sendGet(location)
+	}
 	var listed playlist.Media
 	if err := listed.Unmarshal(response.Body.Bytes()); err != nil {
 		t.Fatalf("parse %s: %v", response.Body, err)
@@ -138,6 +141,26 @@ func TestMediaSequenceNeverDecreases(t *testing.T) {
 			t.Errorf("Location of a move = %s, expected %s", actual, expected)
 		}
 	})
+}
+
+func TestShortenedPlaylistKeepsItsStartAcrossARestart(t *testing.T) {
+	for name, limitListing := range map[string]func(*fixture){
+		"unreadable window":   func(f *fixture) { f.listErr = errors.New("no holder") },
+		"holder under repair": func(f *fixture) { f.unlistedCount = 19 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, restarted := newFixture(t), newFixture(t)
+			f.saveSegments(20, nil)
+			restarted.saveSegments(21, nil)
+			limitListing(f)
+			response := f.sendGet(f.buildPath(1, playlistFile))
+			if response.Code != http.StatusMovedPermanently {
+				t.Fatalf("status of a playlist that lacks older segments = %d, expected 301", response.Code)
+			}
+			f.expectListed(t, response.Header().Get("Location"), 20, 20)
+			restarted.expectListed(t, response.Header().Get("Location"), 20, 21)
+		})
+	}
 }
 
 func TestRewindPlaylistNeverGainsOlderSegments(t *testing.T) {

@@ -57,11 +57,13 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	if err == nil {
 		// Chromium's own player, which sends Range, fails if a reload just after its start has no
 		// new segment. Players that time their reloads, such as hls.js, do not send it.
-		if resource == resourcePlaylist && request.Header.Get("Range") != "" {
+		needsUnseenSegment := resource == resourcePlaylist && request.Header.Get("Range") != ""
+		if needsUnseenSegment {
 			s.catalog.waitForUnseenSegment(request.Context(), path.stream, claims.ViewerID)
-			defer s.catalog.markSeen(path.stream, claims.ViewerID)
 		}
-		err = s.serveSessionFile(writer, request, path, resource, number)
+		if err = s.serveSessionFile(writer, request, path, resource, number); err == nil && needsUnseenSegment {
+			s.catalog.markSeen(path.stream, claims.ViewerID)
+		}
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
@@ -102,12 +104,17 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(path.stream)
 	}
-	session.SignToken() // Commits a slot that this request has created.
+	signed := session.SignToken() // Commits a slot that this request has created.
 	listed := selection{firstNumber: path.firstNumber, viewerID: path.viewerID}
 	if path.firstNumber != 0 {
 		listed.maxCount = liveSegmentCount
 	}
 	infos := s.catalog.listSegments(ctx, path.stream, snapshot, listed)
+	// Another server, or this one after a restart, may know older segments. Only the URL can tell it
+	// not to list them.
+	if first := infos[0]; len(infos) < listed.maxCount && first.Number > path.firstNumber && first.PreviousNumber == first.Number-1 {
+		return &delivery.Redirect{Target: s.options.Self, Token: signed, Moved: true}
+	}
 	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
 	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, hasEnded))
 	return nil
