@@ -69,6 +69,10 @@ between regions would take about as long. Two local rules act earlier:
 
 Three runs of 200 s with kills and restarts then had no outranked viewer in 171 streaks. The rules were not measured separately.
 
+Neither rule sees a paused server's viewers, which ask only after their timeout of 2.9 s. In one run a raid began as a server was paused, and 153 new viewers filled the
+cluster in 2.5 s; a Go viewer of that server was then refused for 4 s. A directory node knows of the silence after 0.7 s, so it now withholds that server's viewer rate from new
+viewers. In a region of 85 servers that is about 1% of each, which the reserve for displaced viewers already covers. Only a unit test shows the effect: the coincidence was not reproduced.
+
 ## Four full servers in a row
 
 The simulated `faults.yaml` refused 5 displaced viewers with half of the fleet free. All came from the region that is cut off. Its viewers filled a

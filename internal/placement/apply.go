@@ -19,7 +19,7 @@ const (
 func (p *regionPolicy) ApplyReport(wallTime time.Time, report *ServerReport) {
 	now := p.convertTime(wallTime)
 	server := p.ensureServer(report.Server)
-	server.applyLoad(now, report)
+	server.applyLoad(now, report, p.withheldBps)
 	for _, stream := range report.RemovedStreams {
 		p.removeReplica(server, stream)
 	}
@@ -42,7 +42,8 @@ func (p *regionPolicy) RemoveServer(_ time.Time, id cluster.NodeID) {
 	}
 }
 
-func (s *serverState) applyLoad(now instant, report *ServerReport) {
+// applyLoad keeps withheldBps of the server's capacity for displaced viewers from new ones.
+func (s *serverState) applyLoad(now instant, report *ServerReport, withheldBps int64) {
 	if report.Load.AdmittedCount < s.load.AdmittedCount && s.load.ViewerCount > 0 {
 		// The server has restarted, and its former viewers have yet to retry.
 		s.displacedOnlyUntil = s.reportedAt + DisplacedPriorityDuration
@@ -50,7 +51,7 @@ func (s *serverState) applyLoad(now instant, report *ServerReport) {
 	if now < s.displacedOnlyUntil {
 		s.newViewerFreeBps.Store(0)
 	} else {
-		s.newViewerFreeBps.Store(report.Load.NewViewerFreeBps)
+		s.newViewerFreeBps.Store(max(min(report.Load.NewViewerFreeBps, report.Load.DisplacedFreeBps-withheldBps), 0))
 	}
 	s.displacedFreeBps.Store(report.Load.DisplacedFreeBps)
 	s.settlePending(now - s.reportedAt)

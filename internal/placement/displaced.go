@@ -12,6 +12,19 @@ import (
 // meanwhile. journal/displaced-priority.md explains the rules in this file.
 const DisplacedPriorityDuration = 3 * time.Second
 
+// withholdCapacity divides the viewers of newly silent servers among the others, whose next reports
+// then offer that much less to new viewers. A raid could otherwise fill the region in the 2 s before
+// those viewers time out.
+func (r *planningRound) withholdCapacity() {
+	var silentBps int64
+	for _, server := range r.topology.servers {
+		if expiresAt := instant(server.expiresAt.Load()); expiresAt != 0 && expiresAt <= r.now && r.now < expiresAt+DisplacedPriorityDuration {
+			silentBps += server.load.ViewerBps
+		}
+	}
+	r.policy.withheldBps = silentBps / max(int64(r.policy.availableServerCount.Load()), 1)
+}
+
 // chooseEarlyReturn returns the way back to ExcludedServer for a viewer that asks again in a nearly
 // full region, or "". Many viewers compete for the last free slots, whereas its own slot may still
 // exist. Half of the attempts go elsewhere, in case the viewer cannot reach that server. A last

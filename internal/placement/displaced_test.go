@@ -115,3 +115,24 @@ func TestSpilledDisplacedViewerLeavesARegionThatTurnedItAway(t *testing.T) {
 	request.Region = "home"
 	f.checkTarget(request, f.servers[1].id)
 }
+
+func TestCapacityForTheViewersOfASilentServerIsWithheld(t *testing.T) {
+	for _, test := range []struct {
+		freeSlotCount int
+		isWithheld    bool
+	}{{300, true}, {500, false}} {
+		const silentViewerCount = 400 + displacedSlotCount
+		f := newFixture(t, 2, DefaultSettings())
+		f.servers[0].replica = &ReplicaReport{Stream: testStream, ViewerCount: silentViewerCount}
+		f.servers[1].slotCount = test.freeSlotCount
+		f.advanceTime(PlanInterval)
+		f.servers[0].silent = true
+		f.advanceTime(ReportTimeout + 3*PlanInterval)
+		if isRefused := f.lookUp(RouteRequest{}).Target == ""; isRefused != test.isWithheld {
+			t.Errorf("%+v: refusal of a new viewer = %t", test, isRefused)
+		}
+		f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1}, f.servers[1].id)
+		f.advanceTime(DisplacedPriorityDuration)
+		f.checkTarget(RouteRequest{}, f.servers[1].id)
+	}
+}

@@ -221,6 +221,7 @@ func (f *fixture) buildReport(server *fakeServer) *ServerReport {
 			report.Replicas, report.Load.ViewerCount = []ReplicaReport{*replica}, replica.ViewerCount
 		}
 	}
+	report.Load.ViewerBps = int64(report.Load.ViewerCount) * testBitrateBps
 	report.Load.NewViewerFreeBps = int64(server.slotCount-report.Load.ViewerCount) * testBitrateBps
 	report.Load.DisplacedFreeBps = report.Load.NewViewerFreeBps + displacedSlotCount*testBitrateBps
 	return report

@@ -51,6 +51,7 @@ type planningRound struct {
 func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round := planningRound{policy: p, now: p.convertTime(now), topology: p.topology.Load()}
 	round.measureRegion()
+	round.withholdCapacity()
 	round.replaceSilentServers()
 	p.activeMutex.Lock()
 	streams := p.activeStreams
