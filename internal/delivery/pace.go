@@ -17,8 +17,10 @@ const (
 	// maxResumeBacklog is the backlog of the link up to which a displaced viewer gets the segments
 	// that it has missed. Each is a transfer beyond its reservation.
 	maxResumeBacklog = time.Second
-	// maxFlushLag is the lag that paced saves cause too.
-	maxFlushLag = 2 * maxOverlapTime
+	// maxFlushLag is the lag up to which a viewer loads a flushed backlog. It leaves room for the next save.
+	maxFlushLag = 3600 * time.Millisecond
+	// pacedLagTime is how long after a paced save a viewer's lag may be its result.
+	pacedLagTime = 10 * time.Second
 )
 
 // viewerPace compares the deliveries of one slot with its reserved bitrate.
@@ -28,6 +30,8 @@ type viewerPace struct {
 	withinRateAt time.Time
 	// behindSince is the first of the consecutive claims of a segment other than the newest, or zero.
 	behindSince time.Time
+	// pacedAt is when the owner last asked to save ahead of the viewer.
+	pacedAt time.Time
 }
 
 func (p *viewerPace) recordClaim(now time.Time, isBehind bool) {
@@ -50,7 +54,7 @@ func (p *viewerPace) chargeReservation(reservedTime time.Duration) {
 // deadline forces it to. It does if next is older than paced saves explain, and it has just fallen
 // behind or the segments up to newest were saved too closely for the reserved bitrate.
 func (p *viewerPace) maySkipEarly(now time.Time, next, newest *segment.Segment) bool {
-	if now.Sub(next.SavedAt) < busyQueueTime {
+	if now.Sub(next.SavedAt) < busyQueueTime || now.Sub(p.pacedAt) < pacedLagTime {
 		return false
 	}
 	mediaTime := time.Duration(newest.Number-next.Number) * next.Duration

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"bitlark.example/bitlark/internal/segment"
@@ -22,13 +23,11 @@ const (
 	// maxCatchUpBusyTime is how long backlogs may keep the queue non-empty. At the full rate of the link,
 	// whatever queues in the network accumulates on the few connections that carry copies.
 	maxCatchUpBusyTime = time.Second
-	// A server is full if less than maxUnreservedPercent of its link is unreserved.
-	maxUnreservedPercent = 15
-	// minMainStreamPercent of the viewers make a stream one of the main streams of a server.
-	minMainStreamPercent = 25
-	// maxOverlapTime is how long before a viewer has a segment the next may be saved. That keeps a slow
-	// link, and that of a full server, busy, and the viewer under 4 s behind.
-	maxOverlapTime = 1800 * time.Millisecond
+	// A stream is a main stream of a server if its viewers reserve minMainStreamPercent of the link.
+	minMainStreamPercent = 20
+	// maxOverlapTime is how long before a viewer has a segment the next may be saved. With the 2 s that
+	// a full server needs for that one, the viewer stays within resumableBudget.
+	maxOverlapTime = 2700 * time.Millisecond
 )
 
 // linkUtilization is a decaying sum of transfer times, and one of the media time that they carried.
@@ -64,25 +63,39 @@ func (s *slot) recordProgress(now time.Time) {
 	}
 }
 
-// waitsForSegment reports whether the viewer needs more time before the segment after number is
-// saved. backlog is that of the egress queue.
-func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Segment, backlog time.Duration) bool {
-	isMeasuredAdequate := now.Sub(s.adequateAt) < adequateLinkLifetime
-	if s.sentNumber >= number {
-		backlog = 0
-	}
-	switch {
-	case s.highestNumber == 0 || s.receivedNumber >= number:
-		return false
-	case s.highestNumber >= number && isMeasuredAdequate && backlog+s.link.predictTransferTime(len(newest.Body)) <= maxOverlapTime:
-		return false
-	}
+// waitsForSegment reports whether the viewer lacks segment number, has an adequate link and has not gone silent.
+func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Segment) bool {
 	idleLimit := adequateTolerance // A viewer that is receiving nothing asks again at once, or has left.
 	if s.sentNumber > s.receivedNumber {
 		idleLimit += s.computeReservedTime(newest)
 	}
 	isActive := s.sessionCount > 0 || now.Sub(s.idleSince) < idleLimit
-	return isActive && (isMeasuredAdequate || s.isLinkAdequate(newest))
+	return !s.namesSegments && s.highestNumber != 0 && s.receivedNumber < number && isActive &&
+		(s.isMeasuredAdequate(now) || s.isLinkAdequate(newest))
+}
+
+func (s *slot) isMeasuredAdequate(now time.Time) bool {
+	return now.Sub(s.adequateAt) < adequateLinkLifetime
+}
+
+// allowsOverlap reports whether the viewer's link would receive a segment that is saved now, after
+// those up to number, with the margin that planBody needs. backlog is that of the egress queue.
+func (s *slot) allowsOverlap(now time.Time, number uint64, newest *segment.Segment, backlog time.Duration) bool {
+	if !s.isMeasuredAdequate(now) || s.highestNumber+1 < number {
+		return false
+	}
+	var remainingTime time.Duration
+	switch transferTime := s.link.predictTransferTime(len(newest.Body)); {
+	case s.link.pending.Size > 0:
+		remainingTime = max(s.link.predictTransferTime(s.link.pending.Size)-now.Sub(s.link.pending.StartedAt), 0)
+	case s.receivedNumber < s.highestNumber:
+		remainingTime = backlog + transferTime
+	}
+	if s.highestNumber < number {
+		remainingTime += s.link.predictTransferTime(len(newest.Body))
+	}
+	nextTime := s.link.predictTransferTime(max(len(newest.Body), int(float64(s.bitrateBps)/8*newest.Duration.Seconds())))
+	return remainingTime <= min(maxOverlapTime, resumableBudget-nextTime-nextTime/4)
 }
 
 // WaitForViewers returns once no viewer of stream on an adequate link still waits for segment
@@ -91,29 +104,47 @@ func (s *slot) waitsForSegment(now time.Time, number uint64, newest *segment.Seg
 // If isFlush is true, it waits only for HLS players, which cannot skip.
 func (s *Service) WaitForViewers(ctx context.Context, stream string, number uint64, isFlush bool) {
 	scheduler, capacityBps := s.options.Scheduler, s.options.Self.CapacityBps
+	isMainStream := s.slots.isMainStream(stream, capacityBps)
+	if !isFlush {
+		s.slots.recordPacing(time.Now(), stream, isMainStream)
+	}
 	mustWait := func() bool {
 		switch {
 		case s.options.IsSaturated():
 			return true
 		case isFlush:
 			return s.slots.hasWaitingPlayer(time.Now(), stream, number, capacityBps)
-		case scheduler.GetBusyTime() > maxCatchUpBusyTime && !s.slots.isFilledBy(stream, capacityBps):
+		case scheduler.GetBusyTime() > maxCatchUpBusyTime && !isMainStream:
 			return true
 		}
-		return s.slots.hasWaitingViewer(time.Now(), stream, number, scheduler.GetBacklog()) || s.slots.hasWaitingPlayer(time.Now(), stream, number, 0)
+		return s.slots.hasWaitingPlayer(time.Now(), stream, number, 0) || s.slots.hasWaitingViewer(time.Now(), stream, number, scheduler.GetBacklog())
 	}
 	for mustWait() && timing.SleepFor(ctx, pollInterval) {
 	}
 }
 
-// isFilledBy reports whether the server is full and stream is one of its main streams. One segment of
-// such a stream keeps the link busy for about maxCatchUpBusyTime, so it could otherwise never catch up.
-func (t *slotTable) isFilledBy(stream string, capacityBps int64) bool {
+// recordPacing notes that the lag of the viewers of stream may be a result of paced saves. Those of
+// a main stream fill the egress queue, so they delay all viewers.
+func (t *slotTable) recordPacing(now time.Time, stream string, isMainStream bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	viewers, _ := t.findNewest(stream)
+	pacedSlots := maps.Keys(viewers)
+	if isMainStream {
+		pacedSlots = maps.Values(t.slots)
+	}
+	for paced := range pacedSlots {
+		paced.pace.pacedAt = now
+	}
+}
+
+// isMainStream reports whether the overlapping segments of stream alone can keep the link busy for
+// maxCatchUpBusyTime. That limit would then stop it from catching up.
+func (t *slotTable) isMainStream(stream string, capacityBps int64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	watching := t.audiences[stream]
-	return watching != nil && 100*len(watching.slots) >= minMainStreamPercent*len(t.slots) &&
-		100*t.budget.GetUnreservedBps() < maxUnreservedPercent*capacityBps
+	return watching != nil && 100*int64(len(watching.slots))*watching.getDeclaredBitrate() >= minMainStreamPercent*capacityBps
 }
 
 // findNewest returns the viewers of stream and its newest segment. It returns no viewers without a
@@ -127,17 +158,26 @@ func (t *slotTable) findNewest(stream string) (map[*slot]struct{}, *segment.Segm
 	return nil, nil
 }
 
-// hasWaitingViewer ignores HLS players, and viewers that are slower than the reserved bitrate or have gone silent.
+// hasWaitingViewer reports whether a viewer of stream needs more than maxOverlapTime for the segments up to
+// number, on its own link or on that of this server. backlog is that of the egress queue.
 func (t *slotTable) hasWaitingViewer(now time.Time, stream string, number uint64, backlog time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	viewers, newest := t.findNewest(stream)
+	isWaiting, unclaimedBytes, rateBps := false, 0, t.budget.GetUnreservedBps()
 	for candidate := range viewers {
-		if !candidate.namesSegments && candidate.waitsForSegment(now, number, newest, backlog) {
+		rateBps += candidate.bitrateBps
+		if !candidate.waitsForSegment(now, number, newest) {
+			continue
+		}
+		if isWaiting = true; !candidate.allowsOverlap(now, number, newest, backlog) {
 			return true
 		}
+		if candidate.highestNumber < number {
+			unclaimedBytes += len(newest.Body)
+		}
 	}
-	return false
+	return isWaiting && backlog+timing.ComputeTransferTime(unclaimedBytes, rateBps) > maxOverlapTime-jitterMargin
 }
 
 // hasWaitingPlayer reports whether an HLS player may lack segment number. Players request a segment when

@@ -107,30 +107,66 @@ func TestServerWithoutSpareCPUTimeConfirmsNothing(t *testing.T) {
 	})
 }
 
-func TestFullServerConfirmsBeforeItsQueueIsEmpty(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		var viewers sync.WaitGroup
-		defer viewers.Wait()
-		for _, link := range f.joinViewers("a", 88) {
-			viewers.Go(func() {
-				for range 4 {
-					link = f.sendRequest(http.MethodGet, link).next
+// drainBacklog saves each segment once server a has confirmed the previous one, while viewerCount viewers
+// need transferTime for each. It returns the highest lag of a viewer.
+func (f *fixture) drainBacklog(viewerCount int, transferTime time.Duration) (maxLag time.Duration) {
+	const firstPacedNumber, lastNumber = 4, 20
+	var viewers sync.WaitGroup
+	receivedAt := make([][lastNumber + 1]time.Time, viewerCount)
+	for index, link := range f.joinViewers("a", viewerCount) {
+		viewers.Go(func() {
+			for number := uint64(1); number < lastNumber; {
+				time.Sleep(transferTime)
+				result := f.sendRequest(http.MethodGet, link)
+				for result.Code == http.StatusNoContent {
+					result = f.sendRequest(http.MethodGet, result.next)
+				}
+				if number++; result.number != number {
+					f.t.Errorf("viewer %d got status %d with segment %d, expected segment %d", index, result.Code, result.number, number)
+					return
+				}
+				link, receivedAt[index][number] = result.next, time.Now().Add(transferTime)
+			}
+		})
+	}
+	var savedAt [lastNumber + 1]time.Time
+	for number := uint64(2); number <= lastNumber; number++ {
+		if number < firstPacedNumber {
+			time.Sleep(segmentDuration)
+		} else {
+			f.measureWait(number - 1)
+		}
+		savedAt[number] = time.Now()
+		f.saveSegment(testStream, testBitrateBps)
+	}
+	viewers.Wait()
+	for _, instants := range receivedAt {
+		for number := firstPacedNumber; number <= lastNumber; number++ {
+			maxLag = max(maxLag, instants[number].Sub(savedAt[number]))
+		}
+	}
+	return maxLag
+}
+
+func TestPacedSavesKeepViewersJustWithinTheResumableLag(t *testing.T) {
+	const minLag, maxLag = 4 * time.Second, 4500 * time.Millisecond
+	for _, testCase := range []struct {
+		name         string
+		viewerCount  int
+		transferTime time.Duration
+	}{
+		{"link of 1.25 times the bitrate", 1, 1600 * time.Millisecond},
+		{"link at the bitrate", 1, segmentDuration},
+		{"full server", 88, 0},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				if actual := f.drainBacklog(testCase.viewerCount, testCase.transferTime); actual < minLag || actual > maxLag {
+					t.Errorf("highest lag = %v, expected %v to %v", actual, minLag, maxLag)
 				}
 			})
-		}
-		for range 3 {
-			time.Sleep(segmentDuration)
-			f.saveSegment(testStream, testBitrateBps)
-		}
-		f.measureWait(4)
-		if actual := f.servers["a"].options.Scheduler.GetBacklog(); actual < 1450*time.Millisecond || actual > 1500*time.Millisecond {
-			t.Errorf("egress backlog at the confirmation = %v, expected 1450ms to 1500ms", actual)
-		}
-		time.Sleep(maxCatchUpBusyTime + pollInterval)
-		if actual := f.measureWait(4); actual != 0 {
-			t.Errorf("confirmation on a link that this stream has kept busy took %v, expected 0", actual)
-		}
-	})
+		})
+	}
 }
 
 func TestHLSPlayersDelayConfirmationByTheirOwnShareOfTheLink(t *testing.T) {
@@ -162,7 +198,8 @@ func TestLinkBelowTheRealRateOfAStreamAboveItsBitrateDelaysNoConfirmation(t *tes
 			time.Sleep(transferTime)
 			f.saveSegment(testStream, declaredBps)
 			f.expectSegment(link, 3, "")
-			if actual := f.measureWait(3) > 0; actual != expected {
+			f.saveSegment(testStream, declaredBps)
+			if actual := f.measureWait(4) > 0; actual != expected {
 				t.Errorf("declared %d bit/s: confirmation waited = %v, expected %v", declaredBps, actual, expected)
 			}
 		})

@@ -53,7 +53,7 @@ func TestOnlyALongBacklogAfterAFaultIsFlushed(t *testing.T) {
 						t.Fatalf("upload %d = %d %s, expected 201", liveCount+index, response.Code, response.Body)
 					}
 				}
-				if elapsed := time.Since(startedAt); (elapsed < segmentDuration) != testCase.expectedIsFlushed {
+				if elapsed := time.Since(startedAt); (elapsed <= segmentDuration) != testCase.expectedIsFlushed {
 					t.Errorf("the backlog took %v, expected flushed = %v", elapsed, testCase.expectedIsFlushed)
 				}
 			})

@@ -99,6 +99,21 @@ func TestStreamAboveItsBitratePassesInRealTimeUnlessAServerIsOverloaded(t *testi
 	}
 }
 
+func TestSaveAfterAConfirmedOneGetsNoLead(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 1, 2).servers[0]
+		for index := range 2 {
+			server.serveRequest(newUpload("a", index, make([]byte, 1000)))
+		}
+		server.origin.confirmationTime.Store(int64(time.Minute))
+		startedAt := time.Now()
+		server.serveRequest(newUpload("a", 2, make([]byte, 1000)))
+		if actual, expected := time.Since(startedAt), 2*time.Second; actual < expected {
+			t.Errorf("the unconfirmed save waited %v, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestUploadThatIsCanceledWhileItWaitsIsNotSaved(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		server := startCluster(t, 1, 2).servers[0]

@@ -18,6 +18,9 @@ const maxSaveLead = 500 * time.Millisecond
 type savePacing struct {
 	// deliveredAt is when a viewer that receives the reserved bitrate has every saved segment.
 	deliveredAt time.Time
+	// isAhead is true from a confirmation until a save need not wait. A confirmation leaves viewers
+	// no time for maxSaveLead.
+	isAhead bool
 	// queriedNumber is the newest segment for which ConfirmDelivery has been called.
 	queriedNumber uint64
 	// queriedAt is the time of that call, at which the following save began to wait.
@@ -42,8 +45,9 @@ func (p *savePacing) getPacedTime(number uint64) time.Duration {
 // confirmation that viewers have the tail, which ends the wait early.
 func (s *stream) reserveDelivery(request *Request) bool {
 	now, pacing := s.node.now, &s.pacing
-	if pacing.deliveredAt.Sub(now) <= maxSaveLead {
-		if pacing.queriedNumber == s.tail.Number && !pacing.queriedAt.IsZero() {
+	if lead := pacing.deliveredAt.Sub(now); lead <= 0 || (lead <= maxSaveLead && !pacing.isAhead) {
+		hasWaited := pacing.queriedNumber == s.tail.Number && !pacing.queriedAt.IsZero()
+		if pacing.isAhead = pacing.isAhead && hasWaited; hasWaited {
 			waitEndedAt := timing.GetEarlier(now, pacing.deliveredAt)
 			pacing.pacedNumber, pacing.pacedTime = s.getNextNumber(), waitEndedAt.Sub(pacing.queriedAt)
 			pacing.rateCredit = min(pacing.rateCredit+max(waitEndedAt.Sub(pacing.startedAt), 0), api.MaxPacedBacklog)
@@ -83,7 +87,7 @@ func (n *Node) HandleDelivery(now time.Time, stream string, number uint64) {
 	n.beginEvent(now)
 	s := n.streamsByName[stream]
 	if s != nil && s.pending == nil && s.tail.Number == number {
-		s.pacing.deliveredAt = timing.GetEarlier(s.pacing.deliveredAt, now)
+		s.pacing.deliveredAt, s.pacing.isAhead = timing.GetEarlier(s.pacing.deliveredAt, now), true
 	}
 	n.endEvent(s)
 }
