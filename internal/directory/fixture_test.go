@@ -103,11 +103,12 @@ func (m *fakeMetadata) VerifyKey(_ context.Context, _, key string) error {
 // five viewers, and it echoes forwarded requests.
 type fakeServer struct {
 	*agent.Agent
-	id       cluster.NodeID
-	mutex    sync.Mutex
-	replicas map[string]placement.ReplicaReport
-	freeBps  int64
-	resumed  chan struct{} // Nil unless the server is paused.
+	id           cluster.NodeID
+	mutex        sync.Mutex
+	replicas     map[string]placement.ReplicaReport
+	freeBps      int64
+	refusedCount uint64
+	resumed      chan struct{} // Nil unless the server is paused.
 }
 
 func (s *fakeServer) updateState(update func()) {
@@ -149,7 +150,9 @@ func (s *fakeServer) ListReplicas() (replicas []placement.ReplicaReport) {
 
 func (s *fakeServer) GetLoad() (load placement.ServerLoad) {
 	s.waitWhilePaused()
-	s.updateState(func() { load.NewViewerFreeBps, load.DisplacedFreeBps = s.freeBps, s.freeBps })
+	s.updateState(func() {
+		load.NewViewerFreeBps, load.DisplacedFreeBps, load.RefusedCount = s.freeBps, s.freeBps, s.refusedCount
+	})
 	return load
 }
 

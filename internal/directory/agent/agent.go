@@ -52,6 +52,7 @@ type Agent struct {
 	pool          *wire.Pool
 	order         atomic.Pointer[callOrder]
 	routeCalls    chan *routeCall
+	routed        chan struct{}             // Signaled by each call of RouteViewer.
 	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
 	marks         *priority.Table
 	fallbackCount prometheus.Counter
@@ -69,6 +70,7 @@ func New(options Options) *Agent {
 		options:    options,
 		pool:       wire.NewPool(options.Network),
 		routeCalls: make(chan *routeCall),
+		routed:     make(chan struct{}, 1),
 		marks:      priority.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",

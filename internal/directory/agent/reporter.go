@@ -81,10 +81,24 @@ func (r *reporter) listDirectories(roster *cluster.Roster) []cluster.Member {
 	return directories
 }
 
+// sampleServer reports the first of a series of refusals at once. A nearby viewer could otherwise use
+// all its redirects between two servers that have just filled.
 func (r *reporter) sampleServer(ctx context.Context) {
-	sampledAt := time.Now()
-	for timing.SleepFor(ctx, changePollInterval) {
+	sampledAt, polls := time.Now(), time.NewTicker(changePollInterval)
+	defer polls.Stop()
+	for routed := r.routed; ; {
+		var isPoll bool
+		select {
+		case <-ctx.Done():
+			return
+		case <-polls.C:
+			isPoll = true
+		case <-routed:
+		}
 		load, previous := r.delivery.GetLoad(), r.newestSample.Load().load
+		if routed = nil; isPoll && load.RefusedCount == previous.RefusedCount {
+			routed = r.routed
+		}
 		if r.commandExecuted.Swap(false) || time.Since(sampledAt) >= placement.ReportInterval ||
 			load.AdmittedCount >= previous.AdmittedCount+earlyReportAdmissions ||
 			load.RefusedCount != previous.RefusedCount || load.Draining != previous.Draining {

@@ -35,6 +35,7 @@ type routeCall struct {
 // ID is "" and retryAfter is the hint. A displaced viewer's refusal returns once other nodes have
 // the mark of its region. Concurrent calls share one message. It needs Run.
 func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
+	notify.SendSignal(a.routed)
 	call := &routeCall{canceled: ctx.Done(), done: make(chan struct{}), request: &directorypb.RouteRequest{
 		Stream:         request.Stream,
 		Region:         cmp.Or(request.Region, a.options.Self.Region),
