@@ -46,3 +46,11 @@ server is full, nobody can move, and the server [slows the broadcaster](save-bac
 
 A slot reserves the declared peak bitrate. A broadcast that declares none reserves the cluster maximum,
 and wastes the difference.
+
+## A refusal on an empty cluster
+
+`blackbox contract` on separate machines twice saw a join refused on nine nearly empty servers of 20 Mbit/s. Its five ffmpeg probes declare no bitrate, so each reserves
+10 Mbit/s of its owner for the copy to the backup. `bitlark status` showed two of the region's three servers at 109%, and the other regions at 0%.
+
+That explains two full servers, not a refusal. A refusal was reported within 50 ms, but a viewer beside the servers followed all three redirects in 5 ms, back and forth
+between the two. With two holders filled just before a join, 9 of 20 trials on one machine ended so. A server now reports the first refusal of a series at once: 0 of 20.

@@ -117,12 +117,11 @@ Not built: reserving more than the bitrate for a stream that has had a backlog. 
   data here; this way every viewer gets the same marked discontinuity. The Go publisher falls up to 60 s behind instead.
 - With 4 s segments, a paced upload takes over 3 s to be acknowledged.
 - Not built: ignoring marginal links for the first seconds after a fault, so that the backlog clears sooner. Their skips would come 2 to 4 s
-  after the saves that cause them, which after a restart is beyond the 10 s allowance.
+  after the saves that cause them, which after a restart is beyond the 10 s allowance. The later [flush](backlog-after-faults.md) makes them skip at their next request.
 
 ## The rate limit after a long wait
 
 In the independent check a stream at 121% of its declared bitrate came out of a cluster restart 14.7 s behind, and full servers then paced it to 18.5 s.
 When that backlog could pass, 21 uploads got 429, because the bucket holds 15 s and had overflowed during the waits. The bucket now keeps up to 45 s of
-the rate that went unused while saves waited, so the mean stays within 125%. The same run's stock publisher passed its own 15 s limit 16 times. That
-remains: at 121% on full servers, either the publisher falls behind or admitted viewers skip. For 20 s after the raid its saves also stayed at real time,
-probably for a viewer on a link of 1.2 times the declared bitrate; that was not traced.
+the rate that went unused while saves waited, so the mean stays within 125%. The same run's stock publisher passed its own 15 s limit 16 times.
+[A later entry](backlog-after-faults.md) traces that, flushes the backlog of a fault, and raises the overlap from 1.8 s to 2.7 s.
