@@ -37,27 +37,17 @@ type reply struct {
 // CheckContract runs every probe against each directory and server of the first region. It returns
 // the number of comparisons, and the failed ones.
 func CheckContract(ctx context.Context, cluster *deployment.Cluster) (int, error) {
-	probes := runProbes(ctx, cluster, 0, probeMalformedUploads, probeTruncatedUploads, probeUploadStatuses, probeRateLimit,
-		probeKeyRotation, probeAdmin, probeMalformedPlayback, probeLive, probeDeadlineHeaders, probeSwitch)
-	// These streams reserve the maximum bitrate. Two of them fill a small server, which may then refuse a join.
-	probes = append(probes, runProbes(ctx, cluster, len(probes), probeFFmpegIngest)...)
-	var failures []error
-	expectationCount := 0
-	for _, p := range probes {
-		failures, expectationCount = append(failures, p.failures...), expectationCount+p.expectationCount
+	probeFunctions := []func(*probe){
+		probeMalformedUploads, probeTruncatedUploads, probeUploadStatuses, probeRateLimit, probeKeyRotation,
+		probeAdmin, probeMalformedPlayback, probeLive, probeDeadlineHeaders, probeSwitch, probeFFmpegIngest,
 	}
-	return expectationCount, errors.Join(failures...)
-}
-
-// runProbes runs the functions concurrently against each node. Their streams are numbered from firstIndex.
-func runProbes(ctx context.Context, cluster *deployment.Cluster, firstIndex int, probeFunctions ...func(*probe)) []*probe {
 	region := cluster.ListNodes(deployment.RoleDirectory)[0].Region
 	nodes := cluster.FilterNodes(func(node deployment.Node) bool { return node.Region == region && node.Role != deployment.RoleMetadata })
 	var probes []*probe
 	var group sync.WaitGroup
 	for _, node := range nodes {
 		for _, runProbe := range probeFunctions {
-			p := &probe{ctx: ctx, cluster: cluster, node: node, stream: fmt.Sprintf("probe-%d-%d", time.Now().Unix(), firstIndex+len(probes))}
+			p := &probe{ctx: ctx, cluster: cluster, node: node, stream: fmt.Sprintf("probe-%d-%d", time.Now().Unix(), len(probes))}
 			probes = append(probes, p)
 			group.Go(func() {
 				if p.key = p.rotateKey(p.stream); p.key != "" {
@@ -67,7 +57,12 @@ func runProbes(ctx context.Context, cluster *deployment.Cluster, firstIndex int,
 		}
 	}
 	group.Wait()
-	return probes
+	var failures []error
+	expectationCount := 0
+	for _, p := range probes {
+		failures, expectationCount = append(failures, p.failures...), expectationCount+p.expectationCount
+	}
+	return expectationCount, errors.Join(failures...)
 }
 
 func (p *probe) checkCondition(isSatisfied bool, format string, arguments ...any) {
