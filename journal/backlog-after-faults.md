@@ -77,7 +77,8 @@ Most earlier runs had no drop either, so these show more about safety than about
 | Both | 2006, 2012 | Stalls, 6 and 5 min, 23 kills, pauses and drains | 2.7 s; 4.4 s |
 | Both | 2010 | Stalls at 99% of the declared bitrate, 5 min, 9 such faults | 6.2 s, and a drop within a fault's allowance; 4.5 s |
 | Both | 2014 | Stalls, 4 min, 330 background viewers, 5 drains | 4.5 s; 4.4 s |
-| Both | 1002, 2016 | Stalls, 9 min; 121%, 8 min; all faults | 3.4 s |
+| Both | 602, 1002, 2016 | Stalls, 9 min each; 121%, 8 min; all faults | 3.4 s |
+| Both | 2018 | Stalls, 6 min, 8 outages | 0.5 s |
 
 The first five runs with a change failed `overload/expired-token-outranked`, one of them without a fault. The later runs, on newer commits, did not. The two with the flush alone had six
 `api/wait-exceeded`; five came in the second after a restart of all 16 processes on the two cores.
