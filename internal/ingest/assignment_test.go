@@ -61,6 +61,22 @@ func TestOnlyAnUploadWithoutANumberGets409AfterAJump(t *testing.T) {
 	})
 }
 
+func TestSilentCompetitorDoesNotKeepAnInterruptedPublisherOffline(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		ceiling := c.metadata.getRecord(testStream).Ceiling
+		_, _, server := c.stopHoldersUntilJump()
+		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+
+		time.Sleep(4 * time.Second) // Twice the segment duration.
+		server.expectInterruptedFor(t, 10*time.Second, 5, makeBody("a", 5))
+		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectSaved(t, "a", 4, http.StatusOK, 5)
+		server.expectSaved(t, "c", 0, http.StatusCreated, ceiling+2)
+	})
+}
+
 func TestRetryOfAnEndedBroadcastNeverGets409WhileItsHoldersAreAway(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)

@@ -57,9 +57,10 @@ func (u *stalledUploads) observeRetry(now time.Time, request *Request) time.Dura
 
 // refuseInterrupted returns 503, except to a publisher that keeps the stream offline because it
 // repeats every 503. After interruptionGrace, in which the observers answer, its highest index gets
-// 409 unless it may have a number. That makes the publisher start a new broadcast.
+// 409 unless it may have a number. That makes the publisher start a new broadcast, which is of no use
+// while another one is uploading.
 func (s *stream) refuseInterrupted(request *Request) *api.Problem {
-	if s.record.BroadcastID == "" && !s.mayHaveNumber(request) && s.stalledUploads.observeRetry(s.node.now, request) >= interruptionGrace {
+	if s.checkReplacement() == nil && !s.mayHaveNumber(request) && s.stalledUploads.observeRetry(s.node.now, request) >= interruptionGrace {
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded,
 			"broadcast %q has ended, and no server has reported a number for index %d within %v", request.BroadcastID, request.Index, interruptionGrace)
 	}
