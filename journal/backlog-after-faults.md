@@ -99,3 +99,12 @@ between its real and its declared bitrate.
 The credit counted each wait, and each upload used up its own cost. The round trip between an acknowledgement and the next upload counted for nothing, although the bucket was full and
 overflowed in it. With 0.5 s there, a stream at its declared bitrate gained no credit, and got 429 when its backlog could pass. The credit now counts the whole time between paced saves.
 It is still lost in a planned handover, where a backlog of over 15 s can then get 429.
+
+## A drain during a backlog
+
+The longer lag used up a margin that had hidden another gap. A new owner did not pace its first save. In seed 1063 of the independent check, the owner was drained in the
+middle of a backlog, two saves came 0.36 s apart, and a viewer on a 1.2x link skipped two segments. A drain is no fault, so that broke promise 3.
+
+Asking for a confirmation would not do: replicas that still pull from the former holder are not in the new owner's tree, so it would come too early. The first save after a
+planned change of holders now waits until the previous segment has had its time at the bitrate. A stream in real time does not notice. In the regression test the saves
+are 2 s apart, where they were 0.2 s apart.

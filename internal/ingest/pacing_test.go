@@ -50,6 +50,30 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 	}
 }
 
+func TestHandoverDoesNotLetABacklogPass(t *testing.T) {
+	const bitrateBps, fullSize, expected = 2000, 500, 2 * time.Second // A full segment lasts 2 s.
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		uploadSegment := func(server *testServer, index int) {
+			request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, fullSize))
+			request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
+			if response := server.serveRequest(request); response.Code != http.StatusCreated {
+				t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
+			}
+		}
+		uploadSegment(c.servers[0], 0)
+		savedAt := time.Now()
+		owner, backup := c.getHolders()
+		if err := owner.DrainStreams(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		uploadSegment(backup, 1)
+		if actual := time.Since(savedAt); (actual - expected).Abs() > 200*time.Millisecond {
+			t.Errorf("time between the saves = %v, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestRepairRateIsReservedBeforeDuringAndAfterAFailure(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)

@@ -21,9 +21,11 @@ type savePacing struct {
 	// isAhead is true from a confirmation until a save need not wait. A confirmation leaves viewers
 	// no time for maxSaveLead.
 	isAhead bool
-	// queriedNumber is the newest segment for which ConfirmDelivery has been called.
+	// handoverNumber is the tail at the last call of continuePacing. It gets no confirmation.
+	handoverNumber uint64
+	// queriedNumber is the newest segment for which a save has waited.
 	queriedNumber uint64
-	// queriedAt is the time of that call, at which the following save began to wait.
+	// queriedAt is when that wait began.
 	queriedAt time.Time
 	// pacedTime is how long the save of pacedNumber waited.
 	pacedNumber uint64
@@ -53,12 +55,14 @@ func (s *stream) reserveDelivery(request *Request) bool {
 			pacing.rateCredit = min(pacing.rateCredit+max(waitEndedAt.Sub(pacing.startedAt), 0), api.MaxPacedBacklog)
 		}
 		pacing.startedAt = now
-		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(s.computeDeliveryTime(request))
+		pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, now).Add(s.computeDeliveryTime(len(request.Body), request.Duration))
 		return true
 	}
 	if pacing.queriedNumber != s.tail.Number {
 		pacing.queriedNumber, pacing.queriedAt = s.tail.Number, now
-		s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number, s.isFlushed(request))
+		if isFlush := s.isFlushed(request); isFlush || s.tail.Number != pacing.handoverNumber {
+			s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number, isFlush)
+		}
 	}
 	return false
 }
@@ -72,14 +76,26 @@ func (s *stream) dropCanceled(request *Request) *Outcome {
 	return &Outcome{Problem: newUnavailable("upload %d of stream %q was canceled while it waited for viewers", request.Index, s.name)}
 }
 
-// computeDeliveryTime returns how long request takes at the rate that servers reserve. That follows
+// continuePacing makes the first save after a planned change of holders wait for the tail at the
+// reserved bitrate. Viewers may be far behind, and replicas that pull from a former holder would be
+// missing from a confirmation.
+func (s *stream) continuePacing() {
+	pacing, savedAt := &s.pacing, s.node.now
+	if tail := s.window.byNumber[s.tail.Number]; tail != nil {
+		savedAt = tail.savedAt
+	}
+	pacing.deliveredAt = timing.GetLater(pacing.deliveredAt, savedAt.Add(s.computeDeliveryTime(s.tail.Size, s.tail.Duration)))
+	pacing.isAhead, pacing.startedAt, pacing.handoverNumber = true, savedAt, s.tail.Number
+}
+
+// computeDeliveryTime returns how long a segment takes at the rate that servers reserve. That follows
 // a stream above its declared bitrate, so such a stream passes in real time unless a server has no room.
-func (s *stream) computeDeliveryTime(request *Request) time.Duration {
-	declaredTime := timing.ComputeTransferTime(len(request.Body), s.record.BitrateBps)
-	if declaredTime <= request.Duration || s.node.effects.IsOverloaded(s.name) {
+func (s *stream) computeDeliveryTime(size int, duration time.Duration) time.Duration {
+	declaredTime := timing.ComputeTransferTime(size, s.record.BitrateBps)
+	if declaredTime <= duration || s.node.effects.IsOverloaded(s.name) {
 		return declaredTime
 	}
-	return max(request.Duration, time.Duration(float64(declaredTime)/rateTolerance))
+	return max(duration, time.Duration(float64(declaredTime)/rateTolerance))
 }
 
 // HandleDelivery records that no viewer on an adequate link still waits for segment number.

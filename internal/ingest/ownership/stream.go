@@ -207,6 +207,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
 	if followsFault {
 		s.recordRecovery()
+	} else if s.role == roleOwner && record.Live && record.BroadcastID == s.tail.BroadcastID &&
+		(record.Owner != previous.Owner || record.Backup != previous.Backup) {
+		s.continuePacing()
 	}
 
 	if s.role == roleNone {
