@@ -23,7 +23,7 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 			firstPending = call
 		}
 		if call.Number > 0 || call.Canceled {
-			from := firstPending.StartedAt
+			from := v.findStallEnd(firstPending)
 			if lastSuccess != nil {
 				from = max(from, lastSuccess.FinishedAt)
 			}
@@ -41,6 +41,22 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 			v.checkCondition(call.Error == "", "api/upload-dropped", call, "index %d, and no server is failing", call.Index)
 		}
 	}
+}
+
+// findStallEnd returns the end of the time in which the load itself withheld the segment of a stock publisher's
+// call, and no node was failing. Without such a stall it returns the start of the call.
+func (v *validator) findStallEnd(call *history.Exchange) time.Duration {
+	firstAttempt := v.uploads[streamDigest{call.Stream, call.Digest}]
+	if call.UsesGoClient || firstAttempt == nil {
+		return call.StartedAt
+	}
+	stallEnd := firstAttempt.StartedAt
+	for _, fault := range v.Faults {
+		if fault.EndTime.Sub(v.StartTime)+recoveryTime >= call.StartedAt {
+			stallEnd = min(stallEnd, fault.StartTime.Sub(v.StartTime))
+		}
+	}
+	return max(call.StartedAt, stallEnd)
 }
 
 // validateLossMarkers checks that uploads have consecutive indexes only if the encoder's segments do.

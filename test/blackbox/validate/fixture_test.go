@@ -114,6 +114,17 @@ func (f *fixture) addIdleEncoder(savedAt float64) {
 	f.addCall(0, 21, 140.1, savedAt).IdleTime = 100 * time.Second
 }
 
+// addStalledCall adds a segment that is complete at 42 s, first sent at 54 s and dropped. Both holders fail
+// at faultStart, and the next save is at savedAt. It returns the call of that segment.
+func (f *fixture) addStalledCall(faultStart, savedAt float64) *history.Exchange {
+	call, attempt := f.addCall(21, 0, 42, 57), f.addUpload("publish-21", 503, 21, 54.05)
+	call.Digest = attempt.Digest
+	f.addUpload("publish-2001", 201, 2001, savedAt)
+	f.addCall(22, 2001, savedAt-0.1, savedAt)
+	f.addFault(history.ScopeHolders, "server-1", faultStart, 90)
+	return call
+}
+
 // addGoExchange adds an exchange or a call of a viewer that uses the client package.
 func (f *fixture) addGoExchange(kind history.Kind, status int, number uint64, finishedAt float64) *history.Exchange {
 	e := f.addExchange(kind, "go-viewer", status, number, finishedAt)

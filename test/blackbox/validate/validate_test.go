@@ -135,6 +135,9 @@ func listPlantedViolations() []plantedViolation {
 			f.addFault(history.ScopeHolders, "server-1", 41, 90)
 		}},
 		{"api/publisher-stuck", func(f *fixture) { f.addIdleEncoder(170.1) }},
+		{"api/publisher-stuck", func(f *fixture) { f.addStalledCall(43, 73.1) }},
+		{"api/publisher-stuck", func(f *fixture) { f.addStalledCall(56, 84.1) }},
+		{"api/publisher-stuck", func(f *fixture) { f.addStalledCall(53, 74).UsesGoClient = true }},
 		{"api/publisher-stuck", func(f *fixture) {
 			f.addCall(20, 0, 42, 57)
 			f.addUpload("publish-21", 201, 21, 74)
@@ -229,6 +232,7 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"410 after the last one":               func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
 		"recognized retry":                     func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
 		"rejected bytes in the next broadcast": func(f *fixture) { f.addRejectedUpload() },
+		"stall before a fault":                 func(f *fixture) { f.addStalledCall(53, 82.9) },
 		"stopped encoder":                      func(f *fixture) { f.addIdleEncoder(169.9) },
 		"resume in time after a refusal":       func(f *fixture) { f.addRefusedResume(9.9) },
 		"refused resume without capacity":      func(f *fixture) { f.addRefusedResume(10.1); f.addAudience(2) },
