@@ -330,14 +330,14 @@ Only `api/wait-exceeded` concerned the Go client. On 47d0ca9 the checks applied 
 |---|---|---|---|
 | 27 | 56ece99, 301 | During the one-way cut of a region, a fetch spent 14 of its 15 s at four nodes of that region. The fifth node was full, and refused it | Since 3562a48 an isolated region refuses sooner. It did not recur, but the draw of four such nodes is rare |
 | 28 | 756d07a, 509 | A stock viewer on a measured link of 0.8 times the bitrate was 6.49 s late at a healthy server. Its segment fitted when it asked, but the response waited 1.2 s in the egress queue behind backlogs, and was sent unchanged | 47d0ca9 corrects the estimate of that link, which early headers had lowered. It did not recur, but it had occurred in only 1 of 22 runs |
-| 29 | 1e7ee44, 404 | A restart of the cluster left a stock publisher at 121% 14.7 s behind. Saves were paced at about real time for 50 s, the last 20 s with only 27 viewers, so it gave up 16 uploads outside the fault. All were saved, because the load leaves its requests open | Open; documented |
+| 29 | 1e7ee44, 404 | A restart of the cluster left a stock publisher at 121% 14.7 s behind. Saves were paced at about real time for 50 s, the last 20 s with only 27 viewers, so it gave up 16 uploads outside the fault. All were saved, because the load leaves its requests open | [Traced and fixed](backlog-after-faults.md) |
 | 30 | 1e7ee44, 404 | That publisher got 429 when its backlog drained | Fixed in 756d07a |
-| 31 | 756d07a, 502 | A stock publisher that was still 4.5 s behind after two faults stalled for 12 s during a raid, and dropped one segment unsent | Open; documented |
-| 32 | 1e7ee44, contract | One join in the opening burst got 503 `no-capacity`, as two had on cbb5f45. The 18 comparisons follow from it. A guess: the concurrent ffmpeg probes each reserve 10 Mbit/s | Not explained. New joins may be refused, so it breaks no promise |
-| 33 | 47d0ca9, 604 | **Acknowledged segments were probably lost.** The two holders of a stream lost their disks 60.0 s apart, and a raid at 121% filled the cluster for the last 35 s or so of that time. Of that epoch's 61 segments, 27 were fetched after the second loss, and 9 of those got only 503. Seven were retried at several nodes for over 15 s, up to 220 s after the loss. The disks were not kept, so an unfinished repair is the likely cause, not a proven one | It breaks promise 1. Since c9a83a2 repair [outranks new viewers](background-bandwidth.md); a full fleet can still cause it |
-| 34 | 47d0ca9, 602 | As 31: a stock publisher about 6 s behind stalled for 12 s | Open; documented |
-| 35 | 47d0ca9, 601 | A `stale-replica` refusal took 111 ms with `Bitlark-Wait: 0`, where the check allows 100 ms. Timers were up to 60 ms late | Not explained |
-| 36 | 47d0ca9, contract | A new broadcast got 409 `stream-busy` 1.1 s after the acknowledgement of one with 0.5 s segments. The second comparison follows from it | Not explained |
+| 31 | 756d07a, 502 | A stock publisher that was still 4.5 s behind after two faults stalled for 12 s during a raid, and dropped one segment unsent | As 29 |
+| 32 | 1e7ee44, contract | One join in the opening burst got 503 `no-capacity`, as two had on cbb5f45. The 18 comparisons follow from it. A guess: the concurrent ffmpeg probes each reserve 10 Mbit/s | The guess was right; see 46 |
+| 33 | 47d0ca9, 604 | **Acknowledged segments were probably lost.** The two holders of a stream lost their disks 60.0 s apart, and a raid at 121% filled the cluster for the last 35 s or so of that time. Of that epoch's 61 segments, 27 were fetched after the second loss, and 9 of those got only 503. Seven were retried at several nodes for over 15 s, up to 220 s after the loss. The disks were not kept, so an unfinished repair is the likely cause, not a proven one | It breaks promise 1. Since c9a83a2 repair [outranks new viewers](background-bandwidth.md); since 8691979 its bandwidth is reserved in advance |
+| 34 | 47d0ca9, 602 | As 31: a stock publisher about 6 s behind stalled for 12 s | As 29 |
+| 35 | 47d0ca9, 601 | A `stale-replica` refusal took 111 ms with `Bitlark-Wait: 0`, where the check allows 100 ms. Timers were up to 60 ms late | See 45 |
+| 36 | 47d0ca9, contract | A new broadcast got 409 `stream-busy` 1.1 s after the acknowledgement of one with 0.5 s segments. The second comparison follows from it | [Fixed](busy-streams.md). A stall of the owner is the likely cause |
 
 `target/false-slow-link` is the price of finding 22: after an outage, a fast stock viewer whose link is not measured gets one refusal.
 
@@ -349,5 +349,87 @@ machines from the previous round's times. Seed 604 had a raid for 38 of the 60 s
 
 | # | Seed | Finding | Outcome |
 |---|---|---|---|
-| 37 | 702 | After a second wipe, five fetches got 503 for over 15 s during a raid. Three of those segments were served later, and two expired first | Open, not traced |
-| 38 | 305, separate machines | With six hosts down for 40 s, the retry of a saved upload got 409 three times | Known violation 3. The former wait of 15 s would also have ended within that outage |
+| 37 | 702 | After a second wipe, five fetches got 503 for over 15 s during a raid. Three of those segments were served later, and two expired first | Not seen since 8691979, which [reserves bandwidth for a repair](background-bandwidth.md) |
+| 38 | 305, separate machines | With six hosts down for 40 s, the retry of a saved upload got 409 three times | See 39. The former wait of 15 s would also have ended within that outage |
+
+## The fourth check
+
+9b3b473 listed eight known violations. While they were being fixed, another model that read only the promises and the user documentation audited the checker,
+and ran it on the newest commit every nine minutes. One check changed (49), and no limit.
+
+### What the audit found missing
+
+| Promise | Gap | Added |
+|---|---|---|
+| A retried upload gets its number | The loss of both holders hit a save in flight only by chance, once in the whole third check (38) | `lose-holders-in-save`. Pausing the holders in turn stops a save after the owner's or the backup's sync. The third case withholds the acknowledgement |
+| The same | A 409 for a saved upload went unnoticed if no client saw that save in the run's last five minutes | A stock publisher repeats each rejected upload after 60 s |
+| A segment survives a disk loss right after its acknowledgement | Wipes came at random times | `wipe-after-save` |
+| Freshness "for every viewer" | No link was below 0.3 times the bitrate | Links of 0.1 times the bitrate |
+
+The new scenarios and links change what a seed draws, so seeds from 1008 are not comparable with earlier ones.
+
+### The rounds before the last fixes
+
+Measured. Each seed ran once, as `blackbox local --duration 9m` on two cores. Each round had runs with all scenarios (alone, with `--upload-stall 12s` and with
+`--upload-rate-ratio 1.35`), without faults, and with only the wipes of both holders at that rate; from e32cd3f also one with only losses of holders. Seeds 1043, 1052 and 1066 had four cores,
+and only `restart-cluster` and `kill-replica`.
+
+| | 9b3b473 | 8691979 | e32cd3f | 2a99de4 | b3fb522 | b0ec5f5 | 2e2742e | fb5a452 |
+|---|---|---|---|---|---|---|---|---|
+| First seed | 1001 | 1008 | 1015 | 1029 | 1036 | 1043 | 1051 | 1059 |
+| Runs without a violation | 6 of 7 | 0 of 7 | 0 of 7 | 4 of 7 | 4 of 7 | 7 of 8 | 5 of 8 | 7 of 8 |
+| Exchanges, millions | 1.00 | 0.97 | 0.97 | 0.98 | 1.02 | 1.19 | 1.22 | 1.21 |
+| `freshness/late`, `slow-resume-late` | | 471 | | | | | | |
+| `overload/expired-token-outranked` | | 46 | 42 | 1 | 5 | | | |
+| `order/skipped` | | | | | | | | 1 |
+| `hls/playlist-regressed` | | | | 1 | | | | |
+| `api/upload-dropped` | 2 | | | | | | | |
+| `api/publisher-stuck` | | | | | | 1 | | |
+| `api/wait-exceeded` | 1 | 1 | | 21 | 2 | | 2 | |
+| `api/headers-late` | | | | | | | 5 | |
+
+Seeds 1022 to 1028 were stopped after 85 s for a newer commit. One had finding 41 twice, and one `api/wait-exceeded` at the instant of the stop. Seeds 1067 to 1070 had no violation
+on b8d6420, on three or four cores each (0.58 million exchanges). Eight runs on bc30908, seeds 1102 to 1115, were stopped after 4 to 6 minutes because that commit lacked
+the fix of 44. One had finding 48.
+
+On separate machines, set up as in [the third check](#the-rounds), 9c7a03e had no violation in 169,297 exchanges with seed 1302. Its `blackbox contract` had finding 46.
+
+### Findings
+
+| # | Commit, seed | Finding | Outcome |
+|---|---|---|---|
+| 39 | 9b3b473 | In `lose-holders-in-save` the retry of a saved upload got 409, 29 times in two runs of 200 s. That includes an upload that only the owner had synced: it was rejected, and saved when the owner returned | Fixed by [observers](upload-observers.md), unless they all fail too |
+| 40 | 8691979, all | Stock viewers on links of 0.1 times the bitrate were up to 36 s late. This was a known violation that no run had shown | [Fixed](stock-viewer-links.md) |
+| 41 | 8691979 to b3fb522 | On such a link a 4 s segment takes up to 40 s, so the token expired during its own body. The viewer was then refused for capacity while new ones were admitted | Fixed in two steps. A longer lifetime left the viewers whose second body was cut off |
+| 42 | 2a99de4, 1031 | A server that was back 0.2 s after a kill listed 71-85 for an HLS session to which it had listed 72-84 | Fixed in 19892f0 |
+| 43 | b0ec5f5, 1044 | After the loss of both holders a competing broadcast saved one segment and went silent. The stock publisher then got only 503 until the holders returned, and was off the air for 42 s | Fixed in b8d6420 |
+| 44 | fb5a452, 1063 | A drain moved a stream in the middle of a paced backlog. The new owner's first save did not wait for viewers, and one on a link of 1.2 times the bitrate skipped two segments | Fixed in a74e246 |
+| 45 | Several | 26 of the 27 `api/wait-exceeded` came within 1 s of a restart of all 16 processes on two cores, and were up to 0.3 s over the wait. Directory lookups, which take 1 ms, then took up to 0.45 s | A shortage of CPU time in the test bed: 1043, 1052 and 1066 restarted the cluster 37 times on four cores, without one |
+| 46 | 9c7a03e, contract | A join was refused for capacity, as in 32. The ffmpeg probes declare no bitrate, and reserved 11, 22 and 22 Mbit/s of the first region's three servers | Fixed in 2e2742e: the join had used its redirects between two full servers |
+| 47 | 2e2742e, 1053 and 1054 | Five responses took 2.6 to 2.9 s, and one exceeded its wait by 0.35 s. Two independent clusters had them within the same 6 s, and lookups then took up to 0.9 s | Probably the host, whose load average was 45 on 32 cores. Not proven |
+| 48 | bc30908, 1112 | The first run with both `--upload-stall 12s` and `--upload-rate-ratio 1.2`. The stock publisher dropped 7 uploads with no server failing | Open, and documented as a limit of pacing. Viewers on links of 1.2 times the bitrate needed 1.79 s for each 2 s segment. That is 35 s of every 40, and each stall idles their link for at least 6 s, so the backlog must grow. This does not show that each of the 7 was forced |
+| 49 | a74e246, 1134 | `api/publisher-stuck`, 32.5 s. For the first 11.6 s the load's own stall withheld the upload and no node was failing. The stream was live 20.9 s after the loss of its holders | An error of the check. Since d9b626a it counts from a stock publisher's first request or the start of the fault, whichever is earlier. A non-author reviewed and accepted that. Finding 43 still fails it |
+| 50 | a74e246, 1303 | Two servers whose clocks had just been stepped 7 minutes forward took tokens of 12 to 23 s for expired, and refused three requests without a `Link` | Open. Tokens expire by the wall clock, as documented. Both viewers had already been refused as slow, so neither was outranked; a displaced viewer could be |
+
+**A wrong turn.** Finding 46 was first taken for an error of the probes, and bd27019 ran the ffmpeg probes after the others. Six other servers had room, however,
+so the product could serve that join. 5e26e18 restored the concurrent probes.
+
+### The final round, on a74e246
+
+Measured, with new seeds. [The performance page](../docs/performance.md#independent-check) has the totals.
+
+| Seeds | Test bed | Options | Failed |
+|---|---|---|---|
+| 1303 | Separate machines, as in [the third check](#the-rounds) | | `api/token-not-renewed`, 3 times (50) |
+| 1135, 1141 | 4 cores | | |
+| 1134, 1144 | 4 cores | `--upload-stall 12s` | 1134: `api/publisher-stuck`, before its correction (49) |
+| 1142 | 4 cores | `--upload-rate-ratio 1.35` | |
+| 1122, 1124, 1126, 1128, 1130, 1132 | 2 or 3 cores | `--upload-stall 12s` with `drain`; 1126 and 1130 also with `terminate`, and 1126 with `rolling-restart` | |
+| 1145 | 2 cores | `lose-holders-in-save`, `lose-holders`, `wipe-after-save`, `pause-and-kill` | |
+| 1146 | 2 cores | `--upload-rate-ratio 1.35` with `wipe-holders`, `wipe-ended-holders` | |
+| 1147 | 2 cores | No faults | |
+
+The missed targets were `stock-resume-late` 142 times (139 on separate machines), `false-slow-link` 13, `fetch-refused` 6, `switch-refused` 6,
+`over-rate-skipped` 3 and `upload-latency` once. The recorder's timers were at most 55 ms late.
+
+Findings 42 to 44 each occurred in one of about 60 runs, and 15 runs cannot exclude others that are as rare.
