@@ -37,3 +37,14 @@ reaches within the token's 30 s.
 
 Expiry needs a wall clock, which can be stepped. A live slot is the authority: an expired token keeps its
 slot, and loses only its rank elsewhere. This also lets a stock HLS player keep one URL for hours.
+
+## Steps of the wall clock
+
+In the independent check on separate machines, servers whose clocks had just been stepped by 7 minutes took tokens of 12 to 23 s for expired. An expired token still works
+for its own slot, but a displaced viewer would have ranked as new there.
+
+| Option | Result |
+|---|---|
+| Use only the wall time at the start plus monotonic time | Not built. A node that starts before its clock is corrected would stay wrong until its next restart |
+| Agree on a time through heartbeats and summaries | Not built. It also covers a wrong clock at the start, but needs a field in three messages and a rule for partitions |
+| **Keep both readings, and expire a token only by both** | Chosen. After a step, a former viewer can keep its rank for up to that step longer, at most 15 minutes. No promise forbids that |

@@ -68,7 +68,7 @@ type Claims struct {
 type Signer struct {
 	// hasherPools has one pool of *hasher for each secret.
 	hasherPools []*sync.Pool
-	startedAt   time.Time
+	origin      clockOrigin
 }
 
 type hasher struct {
@@ -83,7 +83,7 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 	if len(secrets) == 0 {
 		return nil, errors.New("token signer has 0 secrets, expected at least 1")
 	}
-	signer := &Signer{startedAt: time.Now()}
+	signer := &Signer{origin: newClockOrigin(time.Now())}
 	for index, secret := range secrets {
 		if len(secret) == 0 {
 			return nil, fmt.Errorf("token secret %d is empty", index)
@@ -110,7 +110,7 @@ func (s *Signer) SignToken(claims Claims) string {
 	payload := make([]byte, 0, 160)
 	payload = append(payload, formatVersion)
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
-	payload = binary.BigEndian.AppendUint64(payload, uint64(claims.ExpiresAt.Unix()))
+	payload = binary.BigEndian.AppendUint64(payload, uint64(s.origin.getLaterReading(claims.ExpiresAt).Unix()))
 	payload = binary.BigEndian.AppendUint16(payload, uint16(min((claims.TransferTime+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
 	payload = binary.BigEndian.AppendUint32(payload, uint32(byteCount))
 	payload = append(payload, byte(len(claims.Stream)))
@@ -121,7 +121,7 @@ func (s *Signer) SignToken(claims Claims) string {
 }
 
 // VerifyToken returns the claims of token. With ErrExpired the claims are still returned: they are
-// authentic, and identify a slot that is in use even if a wall clock has been stepped.
+// authentic, and identify a slot that is in use even if a wall clock is wrong.
 func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 	if len(token) > maxTokenLength || strings.ContainsAny(token, "\r\n") {
 		return Claims{}, ErrInvalid
@@ -149,8 +149,8 @@ func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 	} else {
 		claims.TransferBytes = byteCount
 	}
-	followsOutage := now.Sub(s.startedAt) < Lifetime && s.startedAt.Sub(claims.ExpiresAt) < maxOutage
-	if now.After(claims.ExpiresAt) && !followsOutage {
+	followsOutage := now.Sub(s.origin.monotonic) < Lifetime && s.origin.wall.Sub(claims.ExpiresAt) < maxOutage
+	if s.origin.getEarlierReading(now).After(claims.ExpiresAt) && !followsOutage {
 		return claims, ErrExpired
 	}
 	return claims, nil

@@ -56,8 +56,8 @@ func TestNodeThatHasJustStartedAcceptsTokensOfTheOutage(t *testing.T) {
 		outage, uptime time.Duration
 		expectedErr    error
 	}{{time.Minute, time.Second, nil}, {time.Minute, Lifetime, ErrExpired}, {maxOutage + time.Second, time.Second, ErrExpired}} {
-		claims.ExpiresAt = signer.startedAt.Add(-testCase.outage)
-		if _, err := signer.VerifyToken(signer.SignToken(claims), signer.startedAt.Add(testCase.uptime)); !errors.Is(err, testCase.expectedErr) {
+		claims.ExpiresAt = signer.origin.monotonic.Add(-testCase.outage)
+		if _, err := signer.VerifyToken(signer.SignToken(claims), signer.origin.monotonic.Add(testCase.uptime)); !errors.Is(err, testCase.expectedErr) {
 			t.Errorf("expiry %v before the start, uptime %v: error = %v, expected %v", testCase.outage, testCase.uptime, err, testCase.expectedErr)
 		}
 	}
