@@ -108,3 +108,9 @@ middle of a backlog, two saves came 0.36 s apart, and a viewer on a 1.2x link sk
 Asking for a confirmation would not do: replicas that still pull from the former holder are not in the new owner's tree, so it would come too early. The first save after a
 planned change of holders now waits until the previous segment has had its time at the bitrate. A stream in real time does not notice. In the regression test the saves
 are 2 s apart, where they were 0.2 s apart.
+
+## Uploads in real time kept waiting
+
+Removing the lead after a confirmation had a cost that no check saw, because it broke no promise. A save that waits delays the time from which the next may start. So a stream at exactly its
+bitrate waited for a confirmation at every upload, and each confirmation removed the lead again. In the lab, the median acknowledgement rose from 160 to about 330 ms, and p99 without a
+fault from about 300 to 500 ms. It was found in the reports of the fault runs, an hour after the change. The lead now returns once an upload arrives at most 0.5 s early.

@@ -50,6 +50,29 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 	}
 }
 
+func TestUploadsInRealTimeStopWaitingAfterABacklog(t *testing.T) {
+	const bitrateBps, fullSize, backlogCount = 2000, 500, 3 // A full segment lasts 2 s.
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 1, 2).servers[0]
+		server.origin.confirmationTime.Store(int64(150 * time.Millisecond))
+		var uploadedAt time.Time
+		for index := range backlogCount + 5 {
+			if index >= backlogCount {
+				time.Sleep(time.Until(uploadedAt.Add(2 * time.Second)))
+			}
+			uploadedAt = time.Now()
+			request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, fullSize))
+			request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
+			if response := server.serveRequest(request); response.Code != http.StatusCreated {
+				t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
+			}
+			if actual := time.Since(uploadedAt); index > backlogCount && actual > 50*time.Millisecond {
+				t.Errorf("upload %d took %v, expected no wait", index, actual)
+			}
+		}
+	})
+}
+
 func TestHandoverDoesNotLetABacklogPass(t *testing.T) {
 	const bitrateBps, fullSize, expected = 2000, 500, 2 * time.Second // A full segment lasts 2 s.
 	runInBubble(t, func(t *testing.T) {

@@ -18,9 +18,11 @@ const maxSaveLead = 500 * time.Millisecond
 type savePacing struct {
 	// deliveredAt is when a viewer that receives the reserved bitrate has every saved segment.
 	deliveredAt time.Time
-	// isAhead is true from a confirmation until a save need not wait. A confirmation leaves viewers
-	// no time for maxSaveLead.
+	// isAhead is true from a confirmation until the backlog ends. A confirmation leaves viewers no
+	// time for maxSaveLead.
 	isAhead bool
+	// hasBacklog is true if the save that waited last arrived more than maxSaveLead early.
+	hasBacklog bool
 	// handoverNumber is the tail at the last call of continuePacing. It gets no confirmation.
 	handoverNumber uint64
 	// queriedNumber is the newest segment for which a save has waited.
@@ -47,9 +49,10 @@ func (p *savePacing) getPacedTime(number uint64) time.Duration {
 // confirmation that viewers have the tail, which ends the wait early.
 func (s *stream) reserveDelivery(request *Request) bool {
 	now, pacing := s.node.now, &s.pacing
-	if lead := pacing.deliveredAt.Sub(now); lead <= 0 || (lead <= maxSaveLead && !pacing.isAhead) {
+	lead := pacing.deliveredAt.Sub(now)
+	if lead <= 0 || (lead <= maxSaveLead && !pacing.isAhead) {
 		hasWaited := pacing.queriedNumber == s.tail.Number && !pacing.queriedAt.IsZero()
-		if pacing.isAhead = pacing.isAhead && hasWaited; hasWaited {
+		if pacing.isAhead = pacing.isAhead && hasWaited && pacing.hasBacklog; hasWaited {
 			waitEndedAt := timing.GetEarlier(now, pacing.deliveredAt)
 			pacing.pacedNumber, pacing.pacedTime = s.getNextNumber(), waitEndedAt.Sub(pacing.queriedAt)
 			pacing.rateCredit = min(pacing.rateCredit+max(waitEndedAt.Sub(pacing.startedAt), 0), api.MaxPacedBacklog)
@@ -59,7 +62,7 @@ func (s *stream) reserveDelivery(request *Request) bool {
 		return true
 	}
 	if pacing.queriedNumber != s.tail.Number {
-		pacing.queriedNumber, pacing.queriedAt = s.tail.Number, now
+		pacing.queriedNumber, pacing.queriedAt, pacing.hasBacklog = s.tail.Number, now, lead > maxSaveLead
 		if isFlush := s.isFlushed(request); isFlush || s.tail.Number != pacing.handoverNumber {
 			s.node.effects.ConfirmDelivery(s.record.GetLocation(), s.tail.Number, isFlush)
 		}
