@@ -122,3 +122,28 @@ between servers and directory nodes from 1,170 to 530 a second.
 
 `raid-click.yaml`, cut to 20 s, at scale 0.02 with `--warm-up 16s` on 32 cores, alternating, seeds 1 to 3: join p99 was 318, 315 and 341 ms at cc7bf4b, and 310, 305 and 315 ms
 at 47d0ca9. That was run because one full `raid.yaml` had given 314 ms, against 282 on an earlier commit. It shows no regression.
+
+## Fault runs on too few cores
+
+The fault files at scale 0.0075 had passed on 10 cores, which they kept about 72% busy. At a74e246 the first three collapsed there, with 9,999 to 42,184 violations, and the load generator
+was 82 to 396 ms behind its schedule at p99. The cores were 82% busy before the first fault, and the host withheld a mean of 0.7 to 2.6 of its 32 cores.
+
+Two alternating runs each of 20 s without faults separated the causes. A server took 0.54 cores at 9b3b473 and 0.56 at a74e246, with 19 and 31 kB/s of control traffic; the
+[observers](upload-observers.md) are the likely cause. The earlier passing runs had needed 0.50, so the machine had lost about twice as much as the product. On 14 cores all ten files passed.
+The older commit was not run with faults on the slower machine, so this does not show whether it would have collapsed too. One run of `partition-region` at half the density on 6 cores had
+three viewers time out in its warm-up, at about 90% of those cores.
+
+## Throughput after the ordered wakeups
+
+cc7bf4b against 2a99de4, three alternating runs each of `bitlark-lab bench` on an idle 32-vCPU machine. Medians and ranges, in Gbit/s for each busy core:
+
+| Scenario | Before | After |
+|---|---|---|
+| `plain` | 29.3 (28.7-29.8) | 29.1 (27.0-30.8) |
+| `plain-cadence` | 14.9 (14.0-15.4) | 15.0 (14.7-15.1) |
+| `plain-hls` | 25.2 (24.4-27.3) | 23.5 (22.8-27.1) |
+| `plain-tail` | 25.3 (24.5-28.9) | 25.6 (25.5-26.6) |
+| `tls` | 10.8, 10.4, and an error | 10.8, 9.5, and an error |
+| `tls-cadence` | 7.6 (7.3-7.7) | 7.3 (7.3-8.0) |
+
+No difference exceeds the noise. The closed-loop scenarios first failed on both commits, because the CPU limit refuses new viewers on a saturated core, so their joins now carry tokens.
