@@ -405,18 +405,20 @@ On separate machines, set up as in [the third check](#the-rounds), 9c7a03e had n
 | 43 | b0ec5f5, 1044 | After the loss of both holders a competing broadcast saved one segment and went silent. The stock publisher then got only 503 until the holders returned, and was off the air for 42 s | Fixed in b8d6420 |
 | 44 | fb5a452, 1063 | A drain moved a stream in the middle of a paced backlog. The new owner's first save did not wait for viewers, and one on a link of 1.2 times the bitrate skipped two segments | Fixed in a74e246 |
 | 45 | Several | 26 of the 27 `api/wait-exceeded` came within 1 s of a restart of all 16 processes on two cores, and were up to 0.3 s over the wait. Directory lookups, which take 1 ms, then took up to 0.45 s | A shortage of CPU time in the test bed: 1043, 1052 and 1066 restarted the cluster 37 times on four cores, without one |
-| 46 | 9c7a03e, contract | A join was refused for capacity, as in 32. The ffmpeg probes declare no bitrate, and reserved 11, 22 and 22 Mbit/s of the first region's three servers | Fixed in 2e2742e: the join had used its redirects between two full servers |
+| 46 | 9c7a03e, contract | A join was refused for capacity, as in 32. The ffmpeg probes declare no bitrate, and reserved 11, 22 and 22 Mbit/s of the first region's three servers | The join had used its redirects between two full servers, which 2e2742e prevents. One join was still refused in the three later runs on separate machines (07b4810). That breaks no promise |
 | 47 | 2e2742e, 1053 and 1054 | Five responses took 2.6 to 2.9 s, and one exceeded its wait by 0.35 s. Two independent clusters had them within the same 6 s, and lookups then took up to 0.9 s | Probably the host, whose load average was 45 on 32 cores. Not proven |
 | 48 | bc30908, 1112 | The first run with both `--upload-stall 12s` and `--upload-rate-ratio 1.2`. The stock publisher dropped 7 uploads with no server failing | Open, and documented as a limit of pacing. Viewers on links of 1.2 times the bitrate needed 1.79 s for each 2 s segment. That is 35 s of every 40, and each stall idles their link for at least 6 s, so the backlog must grow. This does not show that each of the 7 was forced |
 | 49 | a74e246, 1134 | `api/publisher-stuck`, 32.5 s. For the first 11.6 s the load's own stall withheld the upload and no node was failing. The stream was live 20.9 s after the loss of its holders | An error of the check. Since d9b626a it counts from a stock publisher's first request or the start of the fault, whichever is earlier. A non-author reviewed and accepted that. Finding 43 still fails it |
-| 50 | a74e246, 1303 | Two servers whose clocks had just been stepped 7 minutes forward took tokens of 12 to 23 s for expired, and refused three requests without a `Link` | Open. Tokens expire by the wall clock, as documented. Both viewers had already been refused as slow, so neither was outranked; a displaced viewer could be |
+| 50 | a74e246, 1303 | Two servers whose clocks had just been stepped 7 minutes forward took tokens of 12 to 23 s for expired, and refused three requests without a `Link` | Both viewers had already been refused as slow, so neither was outranked; a displaced viewer could have been. Fixed in eadee0e, and absent from the next two runs with clock steps |
+| 51 | eadee0e, contract | A join right after the acknowledgement of segment 2 got segment 1 | Open, not traced. It is within the 6 s of promise 4, but the API says "the newest" |
+| 52 | 07b4810, 1164 | **A stock viewer on a constant link of 0.3 times the bitrate was 9.9 s late.** Its server failed. Both of its resumes got a body of 11 s without the refusal that an ambiguous link should get first, so it stayed served until the refusal that followed | Open. It breaks promise 4 |
 
 **A wrong turn.** Finding 46 was first taken for an error of the probes, and bd27019 ran the ffmpeg probes after the others. Six other servers had room, however,
 so the product could serve that join. 5e26e18 restored the concurrent probes.
 
-### The final round, on a74e246
+### The round on a74e246
 
-Measured, with new seeds. [The performance page](../docs/performance.md#independent-check) has the totals.
+Measured, with new seeds: 2,087,901 exchanges. `blackbox contract` passed all 2,145 comparisons on separate machines.
 
 | Seeds | Test bed | Options | Failed |
 |---|---|---|---|
@@ -432,4 +434,20 @@ Measured, with new seeds. [The performance page](../docs/performance.md#independ
 The missed targets were `stock-resume-late` 142 times (139 on separate machines), `false-slow-link` 13, `fetch-refused` 6, `switch-refused` 6,
 `over-rate-skipped` 3 and `upload-latency` once. The recorder's timers were at most 55 ms late.
 
-Findings 42 to 44 each occurred in one of about 60 runs, and 15 runs cannot exclude others that are as rare.
+### The rounds after two more fixes
+
+eadee0e fixes finding 50. It ran on separate machines only: seed 1304 had no violation in 162,452 exchanges, and `blackbox contract` failed one comparison (51).
+07b4810 changes the pacing of uploads after a backlog. [The performance page](../docs/performance.md#independent-check) has the totals of its round.
+
+| Seeds | Test bed | Options | Failed |
+|---|---|---|---|
+| 1305 | Separate machines | | Four comparisons of `blackbox contract`, from one refused join (46) |
+| 1161 | 4 cores | | |
+| 1162, 1164 | 4 cores | `--upload-stall 12s` | 1164: `freshness/late`, once (52) |
+| 1166 | 2 cores | `--upload-stall 12s` with `drain`, `terminate` | |
+| 1167, 1168 | 2 cores | As 1145 and 1146 | |
+
+The missed targets were `stock-resume-late` 197 times (193 on separate machines), `bystander-dropped` 90 (all on separate machines), `false-slow-link` 25, `fetch-refused` 23,
+`upload-latency` 4, `switch-refused` 2 and `over-rate-skipped` 2. The recorder's timers were at most 186 ms late.
+
+Findings 42 to 44 and 52 each occurred in one of about 85 runs. Seven runs cannot exclude others that are as rare.
