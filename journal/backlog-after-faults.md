@@ -114,3 +114,11 @@ are 2 s apart, where they were 0.2 s apart.
 Removing the lead after a confirmation had a cost that no check saw, because it broke no promise. A save that waits delays the time from which the next may start. So a stream at exactly its
 bitrate waited for a confirmation at every upload, and each confirmation removed the lead again. In the lab, the median acknowledgement rose from 160 to about 330 ms, and p99 without a
 fault from about 300 to 500 ms. It was found in the reports of the fault runs, an hour after the change. The lead now returns once an upload arrives at most 0.5 s early.
+
+`raid-click` at scale 0.02 for 20 s, on 30 cores, alternately with seeds 1 to 3. All six runs were valid and had no violation:
+
+| | 9b3b473 | 07b4810 |
+|---|---|---|
+| Upload acknowledgement p50, ms | 159, 159, 159 | 159, 159, 159 |
+| Upload acknowledgement p99, ms | 295, 273, 280 | 198, 194, 193 |
+| Raid join p99, ms | 305, 293, 299 | 302, 297, 297 |

@@ -123,3 +123,9 @@ With all of this, 8,000 schedules of 13 links from 0.02 to 50 times the bitrate 
 A link that turns slow behind a buffer that hides it from the kernel looks like a pause for one body. So does any slow link behind a proxy that takes a whole segment
 which the kernel should have seen. Segments under 0.3 s of the declared bitrate cast no doubt on a link, so that a person can pause between requests for tiny test segments;
 a link under a fifteenth of the bitrate is then taken for a pause.
+
+## Open: a resume without a refusal
+
+In seed 1164 of the [independent check](independent-check.md), a viewer whose segments took 11 s got three bodies in a row from three servers, none of which refused it first. The first
+followed a `slow-link` refusal, so it was a first segment. The other two were resumes with that response's token, and made the viewer 9.9 s late. An untested guess: `getTrustedSample` also returns a
+*bound* that `checkUnmeasuredLink` has stored, or a short sample from an aborted body, so the token told later servers that the link was measured.
