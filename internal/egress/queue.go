@@ -166,8 +166,7 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 	}
 	if q.hasBackground() && q.backgroundReadyAt <= now {
 		item := q.getNextItem(q.chooseBackgroundClass(now))
-		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / q.backgroundShare)
-		q.backgroundReadyAt = max(q.backgroundReadyAt, now-backgroundBurst) + cost
+		q.backgroundReadyAt = q.debitShare(now, q.backgroundReadyAt, item.Bytes, q.backgroundShare)
 		return q.grantItem(now, item, 1), true
 	}
 	if q.linkReadyAt > now {
@@ -221,8 +220,7 @@ func (q *Queue[T]) chooseBackgroundClass(now time.Duration) Class {
 		return ClassWindow
 	case q.CountItems(ClassWindow) > 0 && q.windowGrantCount < windowGrantsPerRepair && q.windowReadyAt <= now:
 		q.windowGrantCount++
-		cost := time.Duration(float64(q.computeLinkTime(q.getNextItem(ClassWindow).Bytes)) / maxWindowShare)
-		q.windowReadyAt = max(q.windowReadyAt, now-backgroundBurst) + cost
+		q.windowReadyAt = q.debitShare(now, q.windowReadyAt, q.getNextItem(ClassWindow).Bytes, maxWindowShare)
 		return ClassWindow
 	}
 	q.windowGrantCount = 0
@@ -260,6 +258,12 @@ func (q *Queue[T]) debitLink(now, linkTime time.Duration) {
 		linkTime = time.Duration(float64(linkTime) * pacingShare / burstPacingShare)
 	}
 	q.linkReadyAt = min(q.linkReadyAt+linkTime, now+maxDebt)
+}
+
+// debitShare returns readyAt after bytes are taken from a bucket that fills at share of the link and
+// holds backgroundBurst.
+func (q *Queue[T]) debitShare(now, readyAt time.Duration, bytes int, share float64) time.Duration {
+	return max(readyAt, now-backgroundBurst) + time.Duration(float64(q.computeLinkTime(bytes))/share)
 }
 
 func (q *Queue[T]) computeLinkTime(bytes int) time.Duration {

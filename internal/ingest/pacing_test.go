@@ -12,6 +12,17 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
+// createSegment uploads size bytes to broadcast "a", which declares bitrateBps, and expects 201.
+func (s *testServer) createSegment(t *testing.T, index, size, bitrateBps int) (result api.UploadResult) {
+	t.Helper()
+	request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, size))
+	request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
+	if response := s.serveRequest(request); response.Code != http.StatusCreated || json.Unmarshal(response.Body.Bytes(), &result) != nil {
+		t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
+	}
+	return result
+}
+
 func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 	const segmentCount, bitrateBps, fullSize = 8, 2000, 500 // A full segment lasts 2 s.
 	for _, testCase := range []struct {
@@ -31,12 +42,7 @@ func TestBacklogIsSavedAsFastAsViewersReceiveIt(t *testing.T) {
 				startedAt := time.Now()
 				var pacedTime time.Duration
 				for index := range segmentCount {
-					request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, testCase.size))
-					request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
-					var result api.UploadResult
-					if response := server.serveRequest(request); response.Code != http.StatusCreated || json.Unmarshal(response.Body.Bytes(), &result) != nil {
-						t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
-					}
+					result := server.createSegment(t, index, testCase.size, bitrateBps)
 					pacedTime += time.Duration(result.PacedMilliseconds) * time.Millisecond
 				}
 				if (pacedTime - testCase.expected).Abs() > 200*time.Millisecond {
@@ -61,11 +67,7 @@ func TestUploadsInRealTimeStopWaitingAfterABacklog(t *testing.T) {
 				time.Sleep(time.Until(uploadedAt.Add(2 * time.Second)))
 			}
 			uploadedAt = time.Now()
-			request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, fullSize))
-			request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
-			if response := server.serveRequest(request); response.Code != http.StatusCreated {
-				t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
-			}
+			server.createSegment(t, index, fullSize, bitrateBps)
 			if actual := time.Since(uploadedAt); index > backlogCount && actual > 50*time.Millisecond {
 				t.Errorf("upload %d took %v, expected no wait", index, actual)
 			}
@@ -77,20 +79,13 @@ func TestHandoverDoesNotLetABacklogPass(t *testing.T) {
 	const bitrateBps, fullSize, expected = 2000, 500, 2 * time.Second // A full segment lasts 2 s.
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
-		uploadSegment := func(server *testServer, index int) {
-			request := newUpload("a", index, bytes.Repeat([]byte{byte(index)}, fullSize))
-			request.Header.Set(api.HeaderBitrate, strconv.Itoa(bitrateBps))
-			if response := server.serveRequest(request); response.Code != http.StatusCreated {
-				t.Fatalf("upload %d = %d %s, expected 201", index, response.Code, response.Body)
-			}
-		}
-		uploadSegment(c.servers[0], 0)
+		c.servers[0].createSegment(t, 0, fullSize, bitrateBps)
 		savedAt := time.Now()
 		owner, backup := c.getHolders()
 		if err := owner.DrainStreams(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		uploadSegment(backup, 1)
+		backup.createSegment(t, 1, fullSize, bitrateBps)
 		if actual := time.Since(savedAt); (actual - expected).Abs() > 200*time.Millisecond {
 			t.Errorf("time between the saves = %v, expected %v", actual, expected)
 		}

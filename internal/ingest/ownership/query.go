@@ -114,7 +114,7 @@ func (n *Node) GetSummary() Summary {
 	summary := Summary{StateCount: len(n.streams), AssignmentCount: len(n.assignments)}
 	for _, s := range n.streams {
 		summary.EntryCount += len(s.window.entries)
-		summary.UnrepairedCount += len(s.repair.queue) + len(s.repair.fetches)
+		summary.UnrepairedCount += s.repair.countMissing()
 		if s.role != roleNone && s.hasPartnerFailed() {
 			summary.UnrepairedCount += len(s.window.byNumber)
 		}
