@@ -9,6 +9,7 @@ import (
 )
 
 const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
+	HeaderRaid + ", " + HeaderRaidDelay + ", " +
 	HeaderServer + ", " + HeaderDeadline + ", " + HeaderDigest + ", Link, Location, Retry-After"
 
 // SetPlaybackHeaders sets the CORS headers that every playback response carries.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -197,7 +198,7 @@ func TestChannelSwitchKeepsSlotOnFullServer(t *testing.T) {
 			t.Errorf("switch returned %.8q with headers %v, expected stream equal and a discontinuity", switched.Body, switched.Header())
 		}
 		loads := f.servers["a"].ListStreamLoads()
-		if len(loads) != 2 || loads[testStream] != (StreamLoad{87, 88}) || loads["equal"] != (StreamLoad{1, 1}) {
+		if len(loads) != 2 || loads[testStream] != (placement.StreamLoad{ViewerCount: 87, AdmittedCount: 88}) || loads["equal"] != (placement.StreamLoad{ViewerCount: 1, AdmittedCount: 1}) {
 			t.Errorf("stream loads = %v, expected 87 viewers of chess and 1 of equal", loads)
 		}
 	})

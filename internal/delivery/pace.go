@@ -3,7 +3,7 @@ package delivery
 import (
 	"time"
 
-	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )

@@ -15,10 +15,10 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -59,13 +59,6 @@ type Options struct {
 	GetClientAddress   func(*http.Request) netip.Addr
 	Logger             *slog.Logger
 	Metrics            prometheus.Registerer
-}
-
-// StreamLoad is the audience of one stream on this server.
-type StreamLoad struct {
-	ViewerCount int
-	// AdmittedCount counts arrivals, except planned moves, since the stream last had no viewer.
-	AdmittedCount uint64
 }
 
 // Service serves the live endpoint of one server.
@@ -134,7 +127,7 @@ func (s *Service) GetLoad() placement.ServerLoad {
 }
 
 // ListStreamLoads returns the audience of each stream that has one.
-func (s *Service) ListStreamLoads() map[string]StreamLoad { return s.slots.listStreamLoads() }
+func (s *Service) ListStreamLoads() map[string]placement.StreamLoad { return s.slots.listStreamLoads() }
 
 // DrainViewers stops admission for the rest of the process's life, and returns once every viewer has
 // moved or left. Viewers for which no other server has room stay, and are served.

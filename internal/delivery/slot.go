@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/delivery/replica"
 )
 
 // Deliveries beyond one of each segment are charged to a slot's credit that grows by one second

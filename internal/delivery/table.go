@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"bitlark.example/bitlark/internal/admission"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -257,12 +257,12 @@ func (t *slotTable) getLoad() placement.ServerLoad {
 	return t.budget.GetLoad()
 }
 
-func (t *slotTable) listStreamLoads() map[string]StreamLoad {
+func (t *slotTable) listStreamLoads() map[string]placement.StreamLoad {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	loads := make(map[string]StreamLoad, len(t.audiences))
+	loads := make(map[string]placement.StreamLoad, len(t.audiences))
 	for stream, watching := range t.audiences {
-		loads[stream] = StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
+		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
 	}
 	return loads
 }

@@ -8,9 +8,9 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/timing"
 )
 

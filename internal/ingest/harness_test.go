@@ -23,12 +23,12 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/segmentlog"
-	"bitlark.example/bitlark/internal/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/timing"
 )
 

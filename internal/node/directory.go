@@ -7,8 +7,8 @@ import (
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/directory"
-	"bitlark.example/bitlark/internal/hls/playback"
+	"bitlark.example/bitlark/internal/delivery/playback"
+	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/web"
 )
 

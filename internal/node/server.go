@@ -12,16 +12,16 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery"
-	"bitlark.example/bitlark/internal/directory"
-	"bitlark.example/bitlark/internal/directory/agent"
+	"bitlark.example/bitlark/internal/delivery/playback"
+	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/hls/playback"
-	"bitlark.example/bitlark/internal/hls/upload"
 	"bitlark.example/bitlark/internal/ingest"
-	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/ingest/hlsupload"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
+	"bitlark.example/bitlark/internal/placement/directory"
+	"bitlark.example/bitlark/internal/placement/directory/agent"
 	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/segmentlog"
 )
 
 const bitsPerMegabit = 1e6
@@ -106,7 +106,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.playback.RegisterRoutes(mux)
-	hlsUpload := upload.New(upload.Options{
+	hlsUpload := hlsupload.New(hlsupload.Options{
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)

@@ -69,6 +69,9 @@ type RouteRequest struct {
 	Kind   ViewerKind
 	// ViewerID is 0 for ViewerNew.
 	ViewerID uint64
+	// EntryServer is the server that has received the join and has capacity for it, but lacks the
+	// stream. If it is the target, it hosts the stream. It is "" for any other lookup.
+	EntryServer cluster.NodeID
 	// ExcludedServer is the server that the viewer leaves, or "".
 	ExcludedServer cluster.NodeID
 	// MayReturn is true if the viewer itself asks, and not ExcludedServer on its behalf. The target

@@ -63,3 +63,10 @@ type ServerBudget struct {
 	NewViewerFreeBps int64
 	DisplacedFreeBps int64
 }
+
+// StreamLoad is the audience of one stream on one server.
+type StreamLoad struct {
+	ViewerCount int
+	// AdmittedCount counts arrivals, except planned moves, since the stream last had no viewer.
+	AdmittedCount uint64
+}

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
-	"bitlark.example/bitlark/internal/segmentlog"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 )
 
 // diskHealth tracks failed and slow writes.

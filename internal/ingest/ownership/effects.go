@@ -6,9 +6,9 @@ package ownership
 import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/segmentlog"
 )
 
 // Origin receives the saved segments and freshness proofs of the streams that a server holds.

@@ -11,8 +11,8 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/segmentlog"
 )
 
 // Membership is the non-blocking view of the metadata store.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"bitlark.example/bitlark/internal/admission"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/placement"
 )

@@ -1,0 +1,92 @@
+package playback
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	// initialSegmentCount makes every player start at the same segment. With fewer, Chromium's
+	// player fails and VLC stutters.
+	initialSegmentCount = 3
+	// restartWaitTime is how long a join waits on an ended broadcast. A directory node sends a
+	// viewer here only if it knows of a newer one.
+	restartWaitTime = time.Second
+)
+
+// handleEntry admits a viewer and returns its multivariant playlist.
+func (s *Service) handleEntry(writer http.ResponseWriter, request *http.Request) {
+	api.SetPlaybackHeaders(writer.Header())
+	s.finishRequest(writer, request, resourceEntry, s.serveEntry(writer, request), func(string) string { return request.URL.EscapedPath() })
+}
+
+func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) error {
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return err
+	}
+	query := request.URL.Query()
+	region := query.Get(api.QueryRegion)
+	if _, isKnown := s.options.Roster.GetRoster().GetCoordinates(region); !isKnown {
+		region = ""
+	}
+	path := sessionPath{stream: stream, region: cmp.Or(region, s.options.Self.Region)}
+	if signature := query.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
+		path.signature = signature
+	}
+	viewer := delivery.SessionRequest{Stream: stream, Region: path.region, Hops: parseHops(query)}
+	isRewind := request.Pattern == api.RouteHLSRewind
+	holdUntil := time.Now().Add(entryHoldTime)
+	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
+		snapshot, infos, err := s.waitForStart(request.Context(), session, stream, isRewind, holdUntil)
+		if err != nil {
+			return err
+		}
+		if !isRewind {
+			path.firstNumber = infos[0].Number
+		}
+		path.token = session.SignToken()
+		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, snapshot.Location.BitrateBps))
+		return nil
+	})
+}
+
+// waitForStart returns the newest segments, at least one. It waits for a young broadcast to have
+// initialSegmentCount of them, as long as its segments arrive on time and until holdUntil.
+func (s *Service) waitForStart(ctx context.Context, session Session, stream string, acceptsEnded bool, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
+	restartDeadline := time.Now().Add(restartWaitTime)
+	for {
+		snapshot, err := session.WaitUntilCurrent(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		var infos []segment.Info
+		waitUntil := restartDeadline
+		if len(snapshot.Segments) > 0 && (acceptsEnded || !snapshot.Ended) {
+			infos = s.catalog.listSegments(ctx, stream, snapshot, selection{maxCount: initialSegmentCount})
+			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
+			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
+			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
+				return snapshot, infos, nil
+			}
+		}
+		delay := min(time.Until(waitUntil), time.Until(holdUntil))
+		if delay <= 0 && infos == nil {
+			return nil, nil, api.NewOfflineProblem(stream)
+		} else if delay <= 0 {
+			return snapshot, infos, nil
+		}
+		if err := timing.WaitForChange(ctx, snapshot.Changed, delay); err != nil {
+			return nil, nil, err
+		}
+	}
+}

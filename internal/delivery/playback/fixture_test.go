@@ -1,0 +1,145 @@
+package playback
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// fixture is a Service on the server east-0, whose replica of stream "show" retains one segment.
+// It is also the Service's Session and Window.
+type fixture struct {
+	service *Service
+	mux     *http.ServeMux
+	signer  *token.Signer
+	members []cluster.Member
+
+	mu         sync.Mutex // Guards the fields below.
+	saved      []*segment.Segment
+	changed    chan struct{}
+	hasEnded   bool
+	openErrors []error // Returned by the next calls of openSession.
+	listErr    error
+	listCount  int
+	// unlistedCount is the number of oldest segments that ListWindow omits.
+	unlistedCount int
+}
+
+func newFixture(t testing.TB) *fixture {
+	signer, err := token.NewSigner([][]byte{[]byte("secret")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{mux: http.NewServeMux(), signer: signer, changed: make(chan struct{})}
+	for _, id := range []string{"east-0", "east-1", "east-2", "east-3", "west-0", "east-directory"} {
+		f.members = append(f.members, cluster.Member{ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: id[:4], PublicURL: "http://" + id, Live: true})
+	}
+	f.members[5].Role = cluster.RoleDirectory
+	f.service = New(Options{
+		Self: f.members[0], Window: f, Roster: f, Signer: signer, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	f.service.openSession = f.openSession
+	f.service.RegisterRoutes(f.mux)
+	return f
+}
+
+func (f *fixture) GetRoster() *cluster.Roster { return cluster.NewRoster(f.members) }
+
+// saveSegments appends count segments of 2 s. modifyFirst, unless nil, changes the first.
+func (f *fixture) saveSegments(count int, modifyFirst func(*segment.Segment)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for index := range count {
+		next := &segment.Segment{Info: segment.Info{Duration: 2 * time.Second}, Body: []byte("body")}
+		if len(f.saved) > 0 {
+			*next = *f.saved[len(f.saved)-1]
+		}
+		next.PreviousNumber, next.Number, next.Discontinuity, next.SavedAt = next.Number, next.Number+1, false, time.Now()
+		if index == 0 && modifyFirst != nil {
+			modifyFirst(next)
+		}
+		if next.Discontinuity {
+			next.DiscontinuityCount++
+		}
+		f.saved = append(f.saved, next)
+	}
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+func (f *fixture) sendGet(target string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, target, nil))
+	return recorder
+}
+
+func (f *fixture) buildPath(firstNumber uint64, file string) string {
+	return sessionPath{stream: "show", token: f.SignToken(), firstNumber: firstNumber, region: "east"}.buildPath(file)
+}
+
+func (f *fixture) openSession(*http.Request, delivery.SessionRequest) (Session, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.openErrors) == 0 {
+		return f, nil
+	}
+	err := f.openErrors[0]
+	f.openErrors = f.openErrors[1:]
+	return nil, err
+}
+
+func (f *fixture) SignToken() string {
+	return f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "show", Server: "east-0", ExpiresAt: time.Now().Add(token.Lifetime)})
+}
+
+func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &replica.Snapshot{
+		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: f.saved[len(f.saved)-1:], Ended: f.hasEnded, Changed: f.changed,
+	}, nil
+}
+
+func (f *fixture) FetchSegment(_ context.Context, number uint64) (*segment.Segment, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, saved := range f.saved {
+		if saved.Number == number {
+			return saved, nil
+		}
+	}
+	return nil, segment.ErrExpired
+}
+
+func (f *fixture) WriteSegment(_ context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
+	writer.Header().Set("Repr-Digest", "digest")
+	_, err := writer.Write(requested.Body)
+	return err
+}
+
+func (f *fixture) Close() {}
+
+func (f *fixture) ListWindow(context.Context, string) ([]segment.Info, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.listCount++
+	var infos []segment.Info
+	for _, saved := range f.saved[f.unlistedCount:] {
+		if time.Since(saved.SavedAt) <= segment.WindowDuration {
+			infos = append(infos, saved.Info)
+		}
+	}
+	return infos, f.listErr
+}

@@ -1,0 +1,188 @@
+// Package playback serves streams to stock HLS players, under the admission and freshness rules
+// of package delivery. docs/playback.md describes the URLs.
+package playback
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// Most stock players exit at their first 503, so a refused request is retried on the server
+// until its hold time ends.
+const (
+	entryHoldTime = 8 * time.Second
+	// playlistHoldTime fits between the expiry of a freshness proof and the 6 s promise.
+	playlistHoldTime = 1200 * time.Millisecond
+	segmentHoldTime  = 3 * time.Second
+	// After its viewers have moved, a draining server redirects until no player has asked for
+	// lingerQuietTime, and for at most maxLingerTime, because some players never stop asking.
+	lingerQuietTime = 10 * time.Second
+	maxLingerTime   = 20 * time.Second
+	retryInterval   = 400 * time.Millisecond
+)
+
+// Session is the part of *delivery.Session that playback uses.
+type Session interface {
+	SignToken() string
+	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
+	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
+	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error
+	Close()
+}
+
+// Window lists the saved segments of a stream in ascending order.
+type Window interface {
+	ListWindow(ctx context.Context, stream string) ([]segment.Info, error)
+}
+
+// Options configures a Service.
+type Options struct {
+	Self     cluster.Member
+	Delivery *delivery.Service
+	Window   Window
+	Roster   cluster.RosterSource
+	Signer   *token.Signer
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Service serves HLS on one server.
+type Service struct {
+	options     Options
+	openSession func(*http.Request, delivery.SessionRequest) (Session, error)
+	catalog     *catalog
+	requests    *prometheus.CounterVec
+	// redirectedAt is the time of the latest redirect of a session request, or nil.
+	redirectedAt atomic.Pointer[time.Time]
+}
+
+// New returns a Service. It frees the state of unwatched streams while Run is active.
+func New(options Options) *Service {
+	return &Service{
+		options: options,
+		openSession: func(request *http.Request, viewer delivery.SessionRequest) (Session, error) {
+			return options.Delivery.OpenSession(request, viewer)
+		},
+		catalog: newCatalog(options.Window, options.Logger),
+		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",
+		}, []string{"resource", "outcome"}),
+	}
+}
+
+// RegisterRoutes adds the entry, session and steering routes to mux.
+func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	mux.HandleFunc(api.RouteHLSEntry, s.handleEntry)
+	mux.HandleFunc(api.RouteHLSRewind, s.handleEntry)
+	mux.HandleFunc(api.RouteHLSSession, s.handleSessionFile)
+	RegisterSteering(mux, s.options.Roster, s.options.Signer)
+}
+
+// Run returns after ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	for timing.SleepFor(ctx, indexIdleTimeout/2) {
+		s.catalog.removeIdleState(time.Now())
+	}
+	return nil
+}
+
+// WaitForMovedPlayers returns once the players that this server has redirected have had time to
+// reload their playlists. A move can begin at a segment request, and a player changes its server
+// only when its playlist is redirected.
+func (s *Service) WaitForMovedPlayers(ctx context.Context) error {
+	deadline := time.Now().Add(maxLingerTime)
+	for redirectedAt := s.redirectedAt.Load(); redirectedAt != nil; redirectedAt = s.redirectedAt.Load() {
+		delay := min(lingerQuietTime-time.Since(*redirectedAt), time.Until(deadline))
+		if delay <= 0 || !timing.SleepFor(ctx, delay) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// runSession calls respond with an admitted session. It repeats both steps after a 503 for up to
+// holdTime. respond returns an error only if it has written nothing.
+func (s *Service) runSession(request *http.Request, viewer delivery.SessionRequest, holdTime time.Duration, respond func(Session) error) error {
+	lastAttemptAt := time.Now().Add(holdTime - retryInterval)
+	for {
+		session, err := s.openSession(request, viewer)
+		if err == nil {
+			err = respond(session)
+			session.Close()
+		}
+		if classifyOutcome(err) != outcomeRefused || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
+			return err
+		}
+	}
+}
+
+// Values of the outcome label.
+const (
+	outcomeServed     = "served"
+	outcomeRedirected = "redirected"
+	outcomeRefused    = "refused"
+	outcomeRejected   = "rejected"
+)
+
+func classifyOutcome(err error) string {
+	if err == nil {
+		return outcomeServed
+	}
+	if _, isRedirect := errors.AsType[*delivery.Redirect](err); isRedirect {
+		return outcomeRedirected
+	}
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status != http.StatusServiceUnavailable {
+		return outcomeRejected
+	}
+	return outcomeRefused
+}
+
+// finishRequest sends err, if any, as a redirect or a problem. buildPath returns the path of the
+// same resource for the token of a redirect.
+func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Request, resource string, err error, buildPath func(token string) string) {
+	s.requests.WithLabelValues(resource, classifyOutcome(err)).Inc()
+	redirect, isRedirect := errors.AsType[*delivery.Redirect](err)
+	if !isRedirect {
+		if err != nil {
+			api.WriteError(writer, err)
+		}
+		return
+	}
+	if resource != resourceEntry {
+		s.redirectedAt.Store(new(time.Now()))
+	}
+	writer.Header().Set("Location", buildRedirectURL(redirect, buildPath(redirect.Token), request.URL.Query()))
+	if redirect.Moved && resource == resourcePlaylist {
+		// Only a cacheable 301 makes hls.js, Chromium and GStreamer stay at the target. Each
+		// target URL has a new token, so cached redirects cannot form a loop.
+		writer.Header().Set("Cache-Control", "private, max-age=86400")
+		writer.WriteHeader(http.StatusMovedPermanently)
+		return
+	}
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+func writeDocument(writer http.ResponseWriter, contentType string, document []byte) {
+	header := writer.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(document)))
+	header.Set("Cache-Control", "no-store")
+	_, _ = writer.Write(document) // An error means that the player has left.
+}

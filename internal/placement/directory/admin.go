@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/placement/directory/wire"
+)
+
+const (
+	rotateKeyTimeout       = 5 * time.Second
+	listReplicasTimeout    = 1500 * time.Millisecond
+	listReplicasHedgeDelay = 400 * time.Millisecond
+)
+
+// RequireAdmin returns a handler that calls next only for requests with the admin token.
+func (s *Service) RequireAdmin(next http.Handler) http.Handler {
+	expected := sha256.Sum256([]byte(s.options.AdminToken)) // Digests also hide the token's length.
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		actual := sha256.Sum256([]byte(api.GetBearerToken(request.Header)))
+		if s.options.AdminToken == "" || subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 {
+			api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the admin token is missing or invalid"))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (s *Service) rotateKey(request *http.Request) (api.KeyResult, error) {
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return api.KeyResult{}, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), rotateKeyTimeout)
+	defer cancel()
+	key, err := s.options.Metadata.RotateKey(ctx, stream)
+	return api.KeyResult{Key: key}, err
+}
+
+// getStreamStatus asks every region for its replicas of stream. Without etcd it uses the newest
+// record that this node has seen.
+func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, error) {
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return api.StreamStatus{}, err
+	}
+	location, err := s.confirmLocation(request.Context(), stream)
+	if location == nil {
+		return api.StreamStatus{}, cmp.Or(err, error(api.NewOfflineProblem(stream)))
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), listReplicasTimeout)
+	defer cancel()
+	roster := s.options.Metadata.GetRoster()
+	regions := roster.ListRegions()
+	responses := make([]*directorypb.ListResponse, len(regions))
+	var calls sync.WaitGroup
+	for index, region := range regions {
+		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, roster, region, stream) })
+	}
+	calls.Wait()
+
+	status := api.StreamStatus{Epoch: location.Epoch, Owner: string(location.Owner), Backup: string(location.Backup), Live: location.Live, Replicas: []api.ReplicaStatus{}}
+	for index, response := range responses {
+		if response == nil {
+			status.UnreachableRegions = append(status.UnreachableRegions, regions[index])
+		}
+		for id, message := range response.GetReplicas() {
+			server, replica := cluster.NodeID(id), wire.DecodeReplica(message)
+			if replica.ViewerCount > 0 || server != location.Owner && server != location.Backup {
+				status.Replicas = append(status.Replicas, api.ReplicaStatus{
+					Server: id, Region: regions[index], ViewerCount: replica.ViewerCount,
+					Source: string(replica.Source), Depth: replica.Depth, Current: replica.Current, Draining: replica.Draining,
+				})
+			}
+		}
+	}
+	slices.SortFunc(status.Replicas, func(a, b api.ReplicaStatus) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Server, b.Server))
+	})
+	return status, nil
+}
+
+// listRegionReplicas returns nil if no directory node of region answers.
+func (s *Service) listRegionReplicas(ctx context.Context, roster *cluster.Roster, region, stream string) *directorypb.ListResponse {
+	request := &directorypb.ListRequest{Stream: stream}
+	if region == s.options.Self.Region {
+		if response, err := (&rpcServer{Service: s}).ListReplicas(ctx, request); err == nil {
+			return response
+		}
+	}
+	directories := slices.DeleteFunc(cluster.RankMembers(string(s.options.Self.ID), roster.ListMembers(cluster.RoleDirectory, region)),
+		func(member cluster.Member) bool { return member.ID == s.options.Self.ID })
+	response, _, err := wire.CallHedged(ctx, s.pool, directories, listReplicasHedgeDelay,
+		func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.ListResponse, error) {
+			return client.ListReplicas(ctx, request)
+		})
+	if err != nil {
+		s.options.Logger.Debug("replica list unavailable", "region", region, "error", err)
+	}
+	return response
+}

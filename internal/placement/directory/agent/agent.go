@@ -1,0 +1,147 @@
+// Package agent is a server's side of the directory: it reports load and replicas, executes
+// commands, and asks where streams are and where viewers should go.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/placement/admissionhold"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/placement/directory/wire"
+)
+
+const (
+	// hedgeDelay is the wait for one directory node before the next is asked as well.
+	hedgeDelay = 60 * time.Millisecond
+	// callTimeout bounds one question to all directory nodes.
+	callTimeout = time.Second
+	// fallbackRegionCount is the number of other regions that are asked after the server's own.
+	fallbackRegionCount = 2
+)
+
+// Metadata is the part of metadata.Client that an Agent uses.
+type Metadata interface {
+	cluster.RosterSource
+	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
+}
+
+// Options configures an Agent.
+type Options struct {
+	Self     cluster.Member
+	Network  *peer.Network
+	Metadata Metadata
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Agent connects one server to the directory nodes.
+type Agent struct {
+	options       Options
+	pool          *wire.Pool
+	order         atomic.Pointer[callOrder]
+	routeCalls    chan *routeCall
+	routed        chan struct{}             // Signaled by each call of RouteViewer.
+	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
+	marks         *admissionhold.Table
+	fallbackCount prometheus.Counter
+}
+
+// callOrder is the order in which directory nodes are asked under one roster. It is immutable.
+type callOrder struct {
+	roster      *cluster.Roster
+	directories []cluster.Member
+}
+
+// New returns an Agent. It sends reports while Run is active.
+func New(options Options) *Agent {
+	return &Agent{
+		options:    options,
+		pool:       wire.NewPool(options.Network),
+		routeCalls: make(chan *routeCall),
+		routed:     make(chan struct{}, 1),
+		marks:      admissionhold.NewTable(),
+		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_agent_locate_fallbacks_total",
+			Help: "Streams located in etcd because no directory node answered.",
+		}),
+	}
+}
+
+// LocateStream returns the location of stream and the servers to pull it from, best first. Its
+// error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
+func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
+	request := &directorypb.LocateRequest{Stream: stream, Server: string(a.options.Self.ID)}
+	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.LocateResponse, error) {
+		return client.LocateStream(ctx, request)
+	})
+	if err == nil {
+		if response.Location == nil {
+			return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+		}
+		return wire.DecodeLocation(response.Location), wire.ConvertIDs[cluster.NodeID](response.Sources), nil
+	}
+	a.fallbackCount.Inc()
+	record, readError := a.options.Metadata.GetStream(ctx, stream)
+	if readError != nil {
+		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", stream, errors.Join(err, readError))
+	}
+	if record.Revision == 0 || record.Retired {
+		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+	}
+	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
+}
+
+// IsIsolated reports whether a directory node has recently found the server's region cut off from
+// all others.
+func (a *Agent) IsIsolated() bool {
+	isolatedAt := a.isolatedAt.Load()
+	return isolatedAt != nil && time.Since(*isolatedAt) < heartbeatTimeout
+}
+
+// HasWaitingViewers reports whether a displaced viewer of region has recently found no capacity.
+func (a *Agent) HasWaitingViewers(region string) bool { return a.marks.IsMarked(time.Now(), region) }
+
+// callDirectory asks the directory nodes in order. A node of the server's region that answers
+// moves to the front, so a paused node delays only one call.
+func callDirectory[Response any](ctx context.Context, a *Agent, call func(context.Context, directorypb.DirectoryClient) (*Response, error)) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	order := a.getCallOrder()
+	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, hedgeDelay, call)
+	index := slices.IndexFunc(order.directories, func(member cluster.Member) bool { return member.ID == responder })
+	if index > 0 && order.directories[index].Region == a.options.Self.Region {
+		directories := slices.Clone(order.directories)
+		directories[0], directories[index] = directories[index], directories[0]
+		a.order.CompareAndSwap(order, &callOrder{order.roster, directories})
+	}
+	return response, err
+}
+
+func (a *Agent) getCallOrder() *callOrder {
+	self, roster := a.options.Self, a.options.Metadata.GetRoster()
+	if order := a.order.Load(); order != nil && order.roster == roster {
+		return order
+	}
+	directories := cluster.RankMembers(string(self.ID), roster.ListMembers(cluster.RoleDirectory, self.Region))
+	limit := len(directories) + fallbackRegionCount
+	for _, region := range roster.ListNearestRegions(self.Region) {
+		if members := roster.ListMembers(cluster.RoleDirectory, region); len(members) > 0 && len(directories) < limit {
+			directories = append(directories, cluster.RankMembers(string(self.ID), members)[0])
+		}
+	}
+	order := &callOrder{roster, directories}
+	a.order.Store(order)
+	return order
+}

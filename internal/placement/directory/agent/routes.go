@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	// A server that gives up all of its viewers has at most maxConcurrentBatches calls in flight.
+	maxConcurrentBatches = 4
+	maxBatchSize         = 512
+)
+
+// routeCall is one call of RouteViewer.
+type routeCall struct {
+	request  *directorypb.RouteRequest
+	canceled <-chan struct{}
+	done     chan struct{} // Closed when response or err is set.
+	response *directorypb.RouteResponse
+	err      error
+}
+
+// RouteViewer returns the node to which a viewer should be redirected. For a refusal the target's
+// ID is "" and retryAfter is the hint. A displaced viewer's refusal returns once other nodes have
+// the mark of its region. Concurrent calls share one message. It needs Run.
+func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
+	notify.SendSignal(a.routed)
+	call := &routeCall{canceled: ctx.Done(), done: make(chan struct{}), request: &directorypb.RouteRequest{
+		Stream:         request.Stream,
+		Region:         cmp.Or(request.Region, a.options.Self.Region),
+		Kind:           uint32(request.Kind),
+		ViewerId:       request.ViewerID,
+		ExcludedServer: string(request.ExcludedServer),
+		Refused:        request.IsRefused,
+	}}
+	select {
+	case a.routeCalls <- call:
+	case <-ctx.Done():
+	}
+	select {
+	case <-call.done:
+		err = call.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, err)
+	}
+	timing.SleepFor(ctx, time.Duration(call.response.RefusalDelayNanoseconds))
+	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(call.response.Target))
+	return target, time.Duration(call.response.RetryNanoseconds), nil
+}
+
+// sendRouteBatches sends all waiting calls at once, and never waits for more, until ctx ends.
+func (a *Agent) sendRouteBatches(ctx context.Context) {
+	for {
+		var calls []*routeCall
+		select {
+		case call := <-a.routeCalls:
+			calls = append(calls, call)
+		case <-ctx.Done():
+			return
+		}
+		for hasMore := true; hasMore && len(calls) < maxBatchSize; {
+			select {
+			case call := <-a.routeCalls:
+				calls = append(calls, call)
+			default:
+				hasMore = false
+			}
+		}
+		for len(calls) > 0 {
+			calls = slices.DeleteFunc(a.sendRouteBatch(ctx, calls), func(call *routeCall) bool { return notify.IsClosed(call.canceled) })
+		}
+	}
+}
+
+// sendRouteBatch completes one or more of calls, and returns the others.
+func (a *Agent) sendRouteBatch(ctx context.Context, calls []*routeCall) []*routeCall {
+	request := proto.CloneOf(calls[0].request)
+	for _, call := range calls[1:] {
+		request.Batch = append(request.Batch, call.request)
+	}
+	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
+		return client.RouteViewer(ctx, request)
+	})
+	responses := append([]*directorypb.RouteResponse{response}, response.GetBatch()...)
+	for index, call := range calls {
+		if call.err = err; err == nil {
+			if index == len(responses) {
+				return calls[index:]
+			}
+			call.response = responses[index]
+		}
+		close(call.done)
+	}
+	return nil
+}

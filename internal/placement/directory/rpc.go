@@ -1,0 +1,106 @@
+package directory
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/placement/directory/wire"
+)
+
+const (
+	// locateBarrierTimeout lets LocateStream answer for an ended stream, without etcd, before its
+	// caller gives up.
+	locateBarrierTimeout = 800 * time.Millisecond
+	// routeBarrierTimeout is how long one stream that the watch lacks may delay a batch of routes.
+	routeBarrierTimeout = 150 * time.Millisecond
+)
+
+// rpcServer answers servers and other directory nodes.
+type rpcServer struct {
+	directorypb.UnimplementedDirectoryServer
+	*Service
+}
+
+func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.LocateRequest) (*directorypb.LocateResponse, error) {
+	if err := waitForClose(ctx, r.reported); err != nil {
+		return nil, err
+	}
+	location := r.findLocation(request.Stream)
+	if location == nil || !location.Live { // The watch may have missed a new broadcast.
+		ctx, cancel := context.WithTimeout(ctx, locateBarrierTimeout)
+		defer cancel()
+		var err error
+		if location, err = r.confirmLocation(ctx, request.Stream); location == nil {
+			return &directorypb.LocateResponse{}, err
+		}
+	}
+	sources := r.options.Policy.ChooseSources(time.Now(), r.random, request.Stream, cluster.NodeID(request.Server))
+	return &directorypb.LocateResponse{Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources)}, nil
+}
+
+func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteRequest) (*directorypb.RouteResponse, error) {
+	if err := waitForClose(ctx, r.reported); err != nil {
+		return nil, err
+	}
+	isUnknown := func(request *directorypb.RouteRequest) bool { return r.findLocation(request.Stream) == nil }
+	if isUnknown(request) || slices.ContainsFunc(request.Batch, isUnknown) {
+		ctx, cancel := context.WithTimeout(ctx, routeBarrierTimeout)
+		defer cancel()
+		_ = r.options.Metadata.WaitForStreamWatch(ctx) // The viewers of a stream that stays unknown are refused.
+	}
+	response := r.answerRouteRequest(request)
+	for _, batched := range request.Batch {
+		response.Batch = append(response.Batch, r.answerRouteRequest(batched))
+	}
+	return response, nil
+}
+
+func (r *rpcServer) answerRouteRequest(request *directorypb.RouteRequest) *directorypb.RouteResponse {
+	decision, refusalDelay := r.routeViewer(time.Now(), placement.RouteRequest{
+		Stream:         request.Stream,
+		Region:         r.normalizeRegion(request.Region),
+		Kind:           placement.ViewerKind(request.Kind),
+		ViewerID:       request.ViewerId,
+		ExcludedServer: cluster.NodeID(request.ExcludedServer),
+		IsRefused:      request.Refused,
+	})
+	return &directorypb.RouteResponse{
+		Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter), RefusalDelayNanoseconds: int64(refusalDelay),
+	}
+}
+
+func (r *rpcServer) ListReplicas(ctx context.Context, request *directorypb.ListRequest) (*directorypb.ListResponse, error) {
+	if err := r.checkRegionVisible(ctx); err != nil {
+		return nil, err
+	}
+	response := &directorypb.ListResponse{Replicas: make(map[string]*directorypb.ReplicaReport)}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for server, current := range r.sessions {
+		if replica, found := current.replicas[request.Stream]; found {
+			response.Replicas[string(server)] = wire.EncodeReplica(replica)
+		}
+	}
+	return response, nil
+}
+
+// checkRegionVisible fails on a node that hears no server, so that it never describes its region
+// as empty while another node knows better.
+func (s *Service) checkRegionVisible(ctx context.Context) error {
+	if err := waitForClose(ctx, s.reported); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.countReportingServers(time.Now()) == 0 {
+		return status.Errorf(codes.Unavailable, "directory node %q has no report of a server", s.options.Self.ID)
+	}
+	return nil
+}

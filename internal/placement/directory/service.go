@@ -1,0 +1,231 @@
+// Package directory is the service of a directory node. It feeds a placement.Policy with the
+// reports of its region's servers and the summaries of other regions, redirects viewers, forwards
+// uploads, and serves the admin API. All of its state is soft. docs/placement.md describes it.
+package directory
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/placement/admissionhold"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/placement/directory/wire"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
+)
+
+const (
+	// warmUpTimeout bounds how long a new node delays requests for lack of reports and summaries.
+	warmUpTimeout      = time.Second
+	warmUpPollInterval = 10 * time.Millisecond
+	// summaryWaitTimeout extends that for viewers of other regions. After a restart of the whole
+	// cluster, a region far from etcd's leader is up to 2 s behind, and they would all spill.
+	summaryWaitTimeout = 1200 * time.Millisecond
+)
+
+// Metadata is the part of metadata.Client that a Service uses.
+type Metadata interface {
+	cluster.RosterSource
+	WatchStreams(ctx context.Context, observer metadata.StreamObserver) error
+	WaitForStreamWatch(ctx context.Context) error
+	RotateKey(ctx context.Context, stream string) (string, error)
+	VerifyKey(ctx context.Context, stream, key string) error
+}
+
+// Options configures a Service.
+type Options struct {
+	Self     cluster.Member
+	Network  *peer.Network
+	Metadata Metadata
+	Policy   placement.Policy
+	Signer   *token.Signer
+	// AdminToken authorizes the admin API. With "", every admin request is refused.
+	AdminToken string
+	// ResolveRegion returns the region of a client's address, or "" if it is unknown. It is used
+	// for requests without a region parameter, and may be nil.
+	ResolveRegion func(*http.Request) string
+	// MaxSegmentBytes limits the body of a forwarded upload.
+	MaxSegmentBytes int
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
+}
+
+// Service is one directory node.
+type Service struct {
+	options           Options
+	pool              *wire.Pool
+	forwarder         *forwarder
+	metrics           *metrics
+	random            *rand.Rand    // Safe for concurrent use.
+	reported          chan struct{} // Closed when the node knows its own region.
+	warm              chan struct{} // Closed when it knows the other regions too.
+	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
+	locations         sync.Map      // Stream name to *cluster.StreamLocation.
+	retries           retryLog
+	// ownMarks were set by this node. knownMarks also has those of other nodes.
+	ownMarks, knownMarks *admissionhold.Table
+
+	// mutex serializes the calls of the policy that need it, and guards the fields below and the
+	// state of each session. A lookup takes it only to send a command.
+	mutex            sync.Mutex
+	policyRoster     *cluster.Roster
+	sessions         map[cluster.NodeID]*session
+	summaryTimes     map[string]time.Time // The newest summary's arrival, by region.
+	askedMarkSources map[cluster.NodeID]bool
+}
+
+// runtimeSource is the lock-free random source of the runtime.
+type runtimeSource struct{}
+
+func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
+
+// New returns a Service. Its routes answer while Run is active.
+func New(options Options) *Service {
+	s := &Service{
+		options:           options,
+		pool:              wire.NewPool(options.Network),
+		random:            rand.New(runtimeSource{}),
+		reported:          make(chan struct{}),
+		warm:              make(chan struct{}),
+		summariesReceived: make(chan struct{}),
+		sessions:          make(map[cluster.NodeID]*session),
+		summaryTimes:      make(map[string]time.Time),
+
+		ownMarks: admissionhold.NewTable(), knownMarks: admissionhold.NewTable(), askedMarkSources: make(map[cluster.NodeID]bool),
+	}
+	s.forwarder = newForwarder(s)
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// RegisterRoutes adds the public routes of a directory node to mux.
+func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	mux.HandleFunc(api.RouteLive, s.handleLookup)
+	mux.HandleFunc(api.RouteHLSEntry, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSRewind, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSSession, s.handleLookup)
+	mux.HandleFunc(api.RouteLeave, s.forwarder.handlePlayback)
+	mux.HandleFunc(api.RouteSegment, s.forwarder.handlePlayback)
+	mux.HandleFunc(api.RouteUpload, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteEndBroadcast, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteHLSIngest, s.forwarder.handleUpload)
+	mux.Handle(api.RouteRotateKey, s.RequireAdmin(api.NewJSONHandler(s.rotateKey)))
+	mux.Handle(api.RouteStreamStatus, s.RequireAdmin(api.NewJSONHandler(s.getStreamStatus)))
+}
+
+// Run serves the internal protocol and plans replicas until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.pool.Close()
+	defer s.forwarder.transport.CloseIdleConnections()
+	s.planReplicas()
+	server, listener := s.options.Network.NewGRPCServer(wire.Protocol,
+		grpc.StaticStreamWindowSize(wire.WindowBytes), grpc.StaticConnWindowSize(wire.WindowBytes))
+	directorypb.RegisterDirectoryServer(server, &rpcServer{Service: s})
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := server.Serve(listener); groupContext.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error { return s.options.Metadata.WatchStreams(groupContext, streamObserver{s}) })
+	group.Go(func() error {
+		cluster.RunPerKey(groupContext, s.options.Metadata, s.listSummaryRegions, s.followSummaries)
+		return nil
+	})
+	group.Go(func() error {
+		cluster.RunPerKey(groupContext, s.options.Metadata, s.listMarkSources, s.followMarks)
+		return nil
+	})
+	s.warmUp(groupContext)
+	group.Go(func() error {
+		defer close(s.summariesReceived)
+		s.waitUntil(groupContext, time.Now().Add(summaryWaitTimeout), s.hasAllSummaries)
+		return nil
+	})
+	for timing.SleepFor(groupContext, placement.PlanInterval) {
+		s.planReplicas()
+	}
+	server.Stop()
+	return group.Wait()
+}
+
+// warmUp waits for every live server of the region, and then for a summary of every other region
+// and the marks of every other directory node.
+func (s *Service) warmUp(ctx context.Context) {
+	deadline := time.Now().Add(warmUpTimeout)
+	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool {
+		isMissing := func(member cluster.Member) bool { return member.Live && s.sessions[member.ID] == nil }
+		return len(s.sessions) > 0 && !slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, s.options.Self.Region), isMissing)
+	})
+	s.planReplicas()
+	close(s.reported)
+	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool { return s.hasAllSummaries(roster) && s.hasAllMarks(roster) })
+	close(s.warm)
+}
+
+// hasAllSummaries requires s.mutex.
+func (s *Service) hasAllSummaries(roster *cluster.Roster) bool {
+	return len(s.summaryTimes) >= len(s.listSummaryRegions(roster))
+}
+
+// waitUntil polls checkCondition with s.mutex held, until it is true, deadline passes or ctx ends.
+func (s *Service) waitUntil(ctx context.Context, deadline time.Time, checkCondition func(*cluster.Roster) bool) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for ok := true; ok; ok = timing.SleepFor(ctx, warmUpPollInterval) {
+		s.mutex.Lock()
+		satisfied := checkCondition(s.options.Metadata.GetRoster())
+		s.mutex.Unlock()
+		if satisfied {
+			return
+		}
+	}
+}
+
+// waitForClose returns nil once channel is closed.
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
+	if notify.IsClosed(channel) { // Only a non-blocking receive avoids the channel's lock.
+		return nil
+	}
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the first reports: %w", ctx.Err())
+	}
+}
+
+func (s *Service) planReplicas() {
+	s.mutex.Lock()
+	now := time.Now()
+	s.refreshRoster(now)
+	s.expireSessions(now)
+	commands := s.options.Policy.PlanReplicas(now, s.random)
+	s.mutex.Unlock()
+	s.sendCommands(commands)
+}
+
+// refreshRoster requires s.mutex.
+func (s *Service) refreshRoster(now time.Time) {
+	if roster := s.options.Metadata.GetRoster(); roster != s.policyRoster {
+		s.policyRoster = roster
+		s.options.Policy.SetRoster(now, roster)
+	}
+}

@@ -1,0 +1,160 @@
+package directory
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/placement/directory/wire"
+)
+
+const (
+	// sessionTimeout is the silence after which a server's replicas are forgotten.
+	sessionTimeout = 3 * time.Second
+	// commandQueueSize bounds the commands that wait for one server. Further ones are dropped:
+	// a viewer that arrives starts its replica, and the planner repeats the other commands.
+	commandQueueSize = 1024
+)
+
+// session is the report stream of one server. Service.mutex guards its state.
+type session struct {
+	commands   chan *directorypb.Command
+	reportedAt time.Time
+	load       placement.ServerLoad
+	replicas   map[string]placement.ReplicaReport
+}
+
+func (s *session) isReporting(now time.Time) bool {
+	return now.Sub(s.reportedAt) < placement.ReportTimeout
+}
+
+func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReportsServer) error {
+	current := &session{
+		commands: make(chan *directorypb.Command, commandQueueSize),
+		replicas: make(map[string]placement.ReplicaReport),
+	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	sender.Go(func() {
+		heartbeats := time.NewTicker(wire.HeartbeatInterval)
+		defer heartbeats.Stop()
+		command, marksChanged := r.buildHeartbeat()
+		for stream.Send(command) == nil { // Recv reports the same failure.
+			select {
+			case <-ctx.Done():
+				return
+			case command = <-current.commands:
+			case <-heartbeats.C:
+				command, marksChanged = r.buildHeartbeat()
+			case <-marksChanged:
+				command, marksChanged = r.buildHeartbeat()
+			}
+		}
+	})
+	var server cluster.NodeID
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.sessions[server] == current {
+			r.removeSession(time.Now(), server)
+		}
+	}()
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		server = cluster.NodeID(message.Server)
+		if !r.applyReport(current, wire.DecodeReport(message)) {
+			return status.Errorf(codes.Aborted, "report session of server %q has expired or was replaced", server)
+		}
+	}
+}
+
+// buildHeartbeat also returns a channel that is closed when the heartbeat's marks are outdated.
+func (s *Service) buildHeartbeat() (*directorypb.Command, <-chan struct{}) {
+	now := time.Now()
+	marks, changed := s.knownMarks.ListMarks(now)
+	return &directorypb.Command{Isolated: s.options.Policy.IsIsolated(now), Marks: &directorypb.RegionMarks{RemainingNanoseconds: marks}}, changed
+}
+
+// applyReport returns false if report lists changes to a state that this node has discarded.
+func (s *Service) applyReport(current *session, report *placement.ServerReport) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if report.Complete {
+		s.refreshRoster(now)
+		s.sessions[report.Server] = current
+	} else if s.sessions[report.Server] != current {
+		return false
+	}
+	current.reportedAt, current.load = now, report.Load
+	for _, stream := range report.RemovedStreams {
+		delete(current.replicas, stream)
+	}
+	for _, replica := range report.Replicas {
+		current.replicas[replica.Stream] = replica
+	}
+	s.options.Policy.ApplyReport(now, report)
+	s.metrics.reportCount.Inc()
+	return true
+}
+
+// expireSessions requires s.mutex.
+func (s *Service) expireSessions(now time.Time) {
+	for server, current := range s.sessions {
+		if now.Sub(current.reportedAt) > sessionTimeout {
+			s.options.Logger.Warn("server stopped reporting", "server", server, "timeout", sessionTimeout)
+			s.removeSession(now, server)
+		}
+	}
+}
+
+// removeSession requires s.mutex.
+func (s *Service) removeSession(now time.Time, server cluster.NodeID) {
+	delete(s.sessions, server)
+	s.options.Policy.RemoveServer(now, server)
+}
+
+// countReportingServers requires s.mutex.
+func (s *Service) countReportingServers(now time.Time) int {
+	serverCount := 0
+	for _, current := range s.sessions {
+		if current.isReporting(now) {
+			serverCount++
+		}
+	}
+	return serverCount
+}
+
+func (s *Service) sendCommands(commands []placement.Command) {
+	for _, command := range commands {
+		location := s.findLocation(command.Stream)
+		s.mutex.Lock()
+		target := s.sessions[command.Server]
+		s.mutex.Unlock()
+		if location == nil || target == nil {
+			continue
+		}
+		select {
+		case target.commands <- &directorypb.Command{
+			Kind:            uint32(command.Kind),
+			Location:        wire.EncodeLocation(*location),
+			Sources:         wire.ConvertIDs[string](command.Sources),
+			HoldNanoseconds: int64(command.HoldDuration),
+		}:
+			s.metrics.commandCounts[command.Kind].Inc()
+		default:
+			s.metrics.droppedCommandCount.Inc()
+		}
+	}
+}

@@ -1,0 +1,153 @@
+// Package wire holds what directory nodes and their callers share: the conversion of placement
+// types to and from protobuf, and a pool of clients with failover.
+package wire
+
+import (
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+)
+
+// ConvertIDs converts between node IDs and their protobuf representation.
+func ConvertIDs[To, From ~string](ids []From) []To {
+	converted := make([]To, len(ids))
+	for index, id := range ids {
+		converted[index] = To(id)
+	}
+	return converted
+}
+
+// EncodeLocation is the inverse of DecodeLocation.
+func EncodeLocation(location cluster.StreamLocation) *directorypb.StreamLocation {
+	return &directorypb.StreamLocation{
+		Stream:     location.Stream,
+		Epoch:      location.Epoch,
+		Owner:      string(location.Owner),
+		Backup:     string(location.Backup),
+		BitrateBps: location.BitrateBps,
+		Live:       location.Live,
+	}
+}
+
+// DecodeLocation returns the zero value for a nil message.
+func DecodeLocation(message *directorypb.StreamLocation) cluster.StreamLocation {
+	return cluster.StreamLocation{
+		Stream:     message.GetStream(),
+		Epoch:      message.GetEpoch(),
+		Owner:      cluster.NodeID(message.GetOwner()),
+		Backup:     cluster.NodeID(message.GetBackup()),
+		BitrateBps: message.GetBitrateBps(),
+		Live:       message.GetLive(),
+	}
+}
+
+// EncodeReplica is the inverse of DecodeReplica.
+func EncodeReplica(replica placement.ReplicaReport) *directorypb.ReplicaReport {
+	return &directorypb.ReplicaReport{
+		Stream:          replica.Stream,
+		ViewerCount:     int64(replica.ViewerCount),
+		AdmittedCount:   replica.AdmittedCount,
+		Source:          string(replica.Source),
+		Depth:           int64(replica.Depth),
+		SubscriberCount: int64(replica.SubscriberCount),
+		Current:         replica.Current,
+		Draining:        replica.Draining,
+	}
+}
+
+// DecodeReplica returns the zero value for a nil message.
+func DecodeReplica(message *directorypb.ReplicaReport) placement.ReplicaReport {
+	return placement.ReplicaReport{
+		Stream:          message.GetStream(),
+		ViewerCount:     int(message.GetViewerCount()),
+		AdmittedCount:   message.GetAdmittedCount(),
+		Source:          cluster.NodeID(message.GetSource()),
+		Depth:           int(message.GetDepth()),
+		SubscriberCount: int(message.GetSubscriberCount()),
+		Current:         message.GetCurrent(),
+		Draining:        message.GetDraining(),
+	}
+}
+
+// EncodeReport is the inverse of DecodeReport.
+func EncodeReport(report *placement.ServerReport) *directorypb.ServerReport {
+	message := &directorypb.ServerReport{
+		Server: string(report.Server),
+		Load: &directorypb.ServerLoad{
+			ViewerCount:      int64(report.Load.ViewerCount),
+			ViewerBps:        report.Load.ViewerBps,
+			CopyBps:          report.Load.CopyBps,
+			NewViewerFreeBps: report.Load.NewViewerFreeBps,
+			DisplacedFreeBps: report.Load.DisplacedFreeBps,
+			AdmittedCount:    report.Load.AdmittedCount,
+			RefusedCount:     report.Load.RefusedCount,
+			Draining:         report.Load.Draining,
+		},
+		Complete:       report.Complete,
+		RemovedStreams: report.RemovedStreams,
+	}
+	for _, replica := range report.Replicas {
+		message.Replicas = append(message.Replicas, EncodeReplica(replica))
+	}
+	return message
+}
+
+// DecodeReport returns the report in message.
+func DecodeReport(message *directorypb.ServerReport) *placement.ServerReport {
+	load := message.GetLoad()
+	report := &placement.ServerReport{
+		Server: cluster.NodeID(message.Server),
+		Load: placement.ServerLoad{
+			ViewerCount:      int(load.GetViewerCount()),
+			ViewerBps:        load.GetViewerBps(),
+			CopyBps:          load.GetCopyBps(),
+			NewViewerFreeBps: load.GetNewViewerFreeBps(),
+			DisplacedFreeBps: load.GetDisplacedFreeBps(),
+			AdmittedCount:    load.GetAdmittedCount(),
+			RefusedCount:     load.GetRefusedCount(),
+			Draining:         load.GetDraining(),
+		},
+		Complete:       message.Complete,
+		RemovedStreams: message.RemovedStreams,
+	}
+	for _, replica := range message.Replicas {
+		report.Replicas = append(report.Replicas, DecodeReplica(replica))
+	}
+	return report
+}
+
+// EncodeSummary is the inverse of DecodeSummary. A server without a budget is sent with zeros.
+func EncodeSummary(summary placement.RegionSummary) *directorypb.RegionSummary {
+	message := &directorypb.RegionSummary{
+		Region:           summary.Region,
+		Directory:        string(summary.Directory),
+		NewViewerFreeBps: summary.NewViewerFreeBps,
+		DisplacedFreeBps: summary.DisplacedFreeBps,
+	}
+	for _, id := range summary.Servers {
+		message.Servers = append(message.Servers, &directorypb.RegionSummary_Server{Id: string(id)})
+	}
+	for index, budget := range summary.ServerBudgets {
+		message.Servers[index].NewViewerFreeBps = budget.NewViewerFreeBps
+		message.Servers[index].DisplacedFreeBps = budget.DisplacedFreeBps
+	}
+	return message
+}
+
+// DecodeSummary returns the summary in message.
+func DecodeSummary(message *directorypb.RegionSummary) placement.RegionSummary {
+	summary := placement.RegionSummary{
+		Region:           message.Region,
+		Directory:        cluster.NodeID(message.Directory),
+		NewViewerFreeBps: message.NewViewerFreeBps,
+		DisplacedFreeBps: message.DisplacedFreeBps,
+	}
+	for _, server := range message.Servers {
+		summary.Servers = append(summary.Servers, cluster.NodeID(server.Id))
+		summary.ServerBudgets = append(summary.ServerBudgets, placement.ServerBudget{
+			NewViewerFreeBps: server.NewViewerFreeBps,
+			DisplacedFreeBps: server.DisplacedFreeBps,
+		})
+	}
+	return summary
+}
