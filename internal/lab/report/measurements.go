@@ -16,19 +16,22 @@ const maxCountedRedirects = 15
 type Measurements struct {
 	RaidJoin Histogram
 	// BackgroundJoinInSurge holds the arrivals during a raid or a lookups event.
-	BackgroundJoinInSurge   Histogram
-	BackgroundJoinQuiet     Histogram
-	SpilledJoinAboveFloor   Histogram
-	RaidJoinByRegion        []Histogram
-	RedirectCounts          [maxCountedRedirects + 1]int64
-	JoinCount               int64
-	RefusedJoinCount        int64
-	RefusedRaidJoinCount    int64
-	SlowViewerJoinCount     int64
-	SlowViewerUnservedCount int64
+	BackgroundJoinInSurge      Histogram
+	BackgroundJoinQuiet        Histogram
+	SpilledJoinAboveFloor      Histogram
+	FailedRegionJoinAboveFloor Histogram
+	RaidJoinByRegion           []Histogram
+	RedirectCounts             [maxCountedRedirects + 1]int64
+	JoinCount                  int64
+	RefusedJoinCount           int64
+	RefusedRaidJoinCount       int64
+	SlowViewerJoinCount        int64
+	SlowViewerUnservedCount    int64
 
 	// SavedToDelivered is from a segment's save to its last byte at a viewer, first segments excluded.
 	SavedToDelivered Histogram
+	// EncodedToDelivered is like SavedToDelivered, from the instant at which the encoder had the segment.
+	EncodedToDelivered Histogram
 	// UploadAcknowledgement is from an upload's last byte to its acknowledgement.
 	UploadAcknowledgement Histogram
 	// FailoverAcknowledgement is from the start of the first upload after an owner's failure to
@@ -69,6 +72,9 @@ type Join struct {
 	// SpillFloor is 0 if the viewer was served in its own region. Otherwise it is the lowest
 	// possible Latency at the nearest region with room.
 	SpillFloor time.Duration
+	// FailedRegionFloor is 0 unless every node of the viewer's region was paused or killed at
+	// ArrivedAt. Then it is the lowest possible Latency at the nearest region with room.
+	FailedRegionFloor time.Duration
 	// Region is the viewer's index in Scenario.Regions.
 	Region        int
 	RedirectCount int
@@ -120,6 +126,11 @@ func (m *Measurements) RecordJoin(scenario *workload.Scenario, join Join) {
 	if join.SpillFloor > 0 && join.Latency != workload.Never {
 		m.SpilledJoinAboveFloor.RecordDuration(join.Latency-join.SpillFloor, 1)
 	}
+	if join.FailedRegionFloor > 0 && join.Latency == workload.Never {
+		m.FailedRegionJoinAboveFloor.RecordInfinite()
+	} else if join.FailedRegionFloor > 0 {
+		m.FailedRegionJoinAboveFloor.RecordDuration(join.Latency-join.FailedRegionFloor, 1)
+	}
 }
 
 // RecordLatency adds latency, which may be workload.Never, to each of histograms.
@@ -157,7 +168,7 @@ func (m *Measurements) MergeMeasurements(other *Measurements) {
 func (m *Measurements) listFields() (histograms []*Histogram, counters []*int64) {
 	histograms = []*Histogram{
 		&m.RaidJoin, &m.BackgroundJoinInSurge, &m.BackgroundJoinQuiet, &m.SpilledJoinAboveFloor, &m.SavedToDelivered,
-		&m.UploadAcknowledgement, &m.FailoverAcknowledgement, &m.DisplacedResume, &m.Lookup,
+		&m.UploadAcknowledgement, &m.FailoverAcknowledgement, &m.DisplacedResume, &m.Lookup, &m.EncodedToDelivered, &m.FailedRegionJoinAboveFloor,
 	}
 	counters = []*int64{
 		&m.JoinCount, &m.RefusedJoinCount, &m.RefusedRaidJoinCount, &m.SlowViewerJoinCount, &m.SlowViewerUnservedCount,

@@ -20,6 +20,7 @@ type Run struct {
 	Mode           string            `json:"mode"`
 	Policy         string            `json:"policy"`
 	PolicySettings map[string]string `json:"policy_settings,omitempty"`
+	workload.Access
 	// Scheduler is false if servers send by fair share.
 	Scheduler    bool `json:"scheduler"`
 	SegmentBytes int  `json:"segment_bytes"`
@@ -27,6 +28,8 @@ type Run struct {
 	InvalidReasons  []string `json:"invalid_reasons,omitempty"`
 	CheckedPromises []string `json:"checked_promises"`
 	ViolationCount  int64    `json:"violation_count"`
+	// ExcusedViolationCount is the number of further violations that a fault excuses.
+	ExcusedViolationCount int64 `json:"excused_violation_count"`
 	// ViolationCounts is indexed by promise.
 	ViolationCounts map[string]int64 `json:"violation_counts,omitempty"`
 	WallSeconds     float64          `json:"wall_seconds"`
@@ -45,14 +48,15 @@ type Report struct {
 	Valid         bool  `json:"valid"`
 	DeliveryCount int64 `json:"delivery_count"`
 
-	RaidJoin               Percentiles            `json:"raid_join_ms"`
-	RaidJoinWorstSecondP99 Milliseconds           `json:"raid_join_worst_second_p99_ms"`
-	RaidJoinWorstRegionP99 Milliseconds           `json:"raid_join_worst_region_p99_ms"`
-	RaidJoinByRegion       map[string]Percentiles `json:"raid_join_ms_by_region"`
-	SpilledJoinAboveFloor  Percentiles            `json:"spilled_join_above_floor_ms"`
-	BackgroundJoin         Percentiles            `json:"background_join_ms"`
-	BackgroundJoinInSurge  Percentiles            `json:"background_join_during_surge_ms"`
-	BackgroundJoinQuiet    Percentiles            `json:"background_join_outside_surge_ms"`
+	RaidJoin                   Percentiles            `json:"raid_join_ms"`
+	RaidJoinWorstSecondP99     Milliseconds           `json:"raid_join_worst_second_p99_ms"`
+	RaidJoinWorstRegionP99     Milliseconds           `json:"raid_join_worst_region_p99_ms"`
+	RaidJoinByRegion           map[string]Percentiles `json:"raid_join_ms_by_region"`
+	SpilledJoinAboveFloor      Percentiles            `json:"spilled_join_above_floor_ms"`
+	FailedRegionJoinAboveFloor Percentiles            `json:"failed_region_join_above_floor_ms,omitzero"`
+	BackgroundJoin             Percentiles            `json:"background_join_ms"`
+	BackgroundJoinInSurge      Percentiles            `json:"background_join_during_surge_ms"`
+	BackgroundJoinQuiet        Percentiles            `json:"background_join_outside_surge_ms"`
 
 	// RefusedShare is the share of joins with at least one refusal.
 	RefusedShare                  float64 `json:"refused_share"`
@@ -66,6 +70,7 @@ type Report struct {
 	SlowViewerSkippedSegmentCount int64   `json:"slow_viewer_skipped_segment_count"`
 
 	SavedToDelivered        Percentiles `json:"saved_to_last_byte_ms"`
+	EncodedToDelivered      Percentiles `json:"encoded_to_last_byte_ms,omitzero"`
 	UploadAcknowledgement   Percentiles `json:"upload_acknowledgement_ms,omitzero"`
 	FailoverAcknowledgement Percentiles `json:"failover_acknowledgement_ms,omitzero"`
 	DisplacedResume         Percentiles `json:"displaced_resume_ms,omitzero"`
@@ -132,7 +137,8 @@ func (r *Report) FormatSummary() string {
 		return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v ms (%d samples, %d unserved)", p.P50, p.P99, p.P999, p.Count, p.InfiniteCount)
 	}
 	summary := fmt.Sprintf(`%s: %s, policy %s, scheduler %t, scale %v, seed %d, %.0f s
-  violations        %d of %v
+  clients           %s, entry at %s, initial window %d, HLS share %v
+  violations        %d of %v; %d excused
   raid join         %s; worst second %v, worst region %v
   background join   %s; p99 %v during a surge, %v outside
   spill above floor %s
@@ -141,7 +147,8 @@ func (r *Report) FormatSummary() string {
   viewers           %d dropped, %d moved, %d segments skipped
   traffic           %d deliveries, %.4f copy bytes per byte, peak goodput %.1f%%
   replicas          %.0f on average; raid stream %d at peak, %d at the end, %d reversals
-`, r.Workload, r.Mode, r.Policy, r.Scheduler, r.Scale, r.Seed, r.WallSeconds, r.ViolationCount, r.CheckedPromises,
+`, r.Workload, r.Mode, r.Policy, r.Scheduler, r.Scale, r.Seed, r.WallSeconds,
+		r.Transport, r.Entry, r.InitialWindow, r.HLSShare, r.ViolationCount, r.CheckedPromises, r.ExcusedViolationCount,
 		formatPercentiles(r.RaidJoin), r.RaidJoinWorstSecondP99, r.RaidJoinWorstRegionP99,
 		formatPercentiles(r.BackgroundJoin), r.BackgroundJoinInSurge.P99, r.BackgroundJoinQuiet.P99,
 		formatPercentiles(r.SpilledJoinAboveFloor), formatPercentiles(r.SavedToDelivered),

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// Event is a scaled event with its selectors and region indexes resolved. Raids and leaves need no
-// action of their own, because GenerateViewers includes them.
+// Event is a scaled event with its selectors and region indexes resolved. GenerateViewers includes
+// the arrivals, switches and departures of raids and leaves.
 type Event struct {
 	At   time.Duration
 	Type EventType
@@ -19,8 +19,12 @@ type Event struct {
 	// ViewerCount is the size of a raid.
 	ViewerCount int
 	// Over is the duration of a raid, a leave or lookups.
-	Over     time.Duration
-	Shape    Shape
+	Over  time.Duration
+	Shape Shape
+	// Notice is how long before At the site announces a raid, or 0 if it does not. The
+	// announcement may precede the measured period.
+	Notice time.Duration
+	// Share is the part of the audience that leaves, or of their CPU time that a cpu_limit's nodes keep.
 	Share    float64
 	Graceful bool
 	// Rate is lookups per second, all sent to the directory nodes of LookupRegion.
@@ -85,7 +89,7 @@ func (s *Scenario) resolveEvents(specs []EventSpec) error {
 			Stream: s.selectStream(cmp.Or(spec.To, spec.Stream)), FromStream: s.selectStream(spec.From),
 			Graceful: spec.Graceful == nil || *spec.Graceful, Rate: spec.Rate, LookupRegion: s.regionBySite[0],
 			RestartAfter: spec.RestartAfter, WipeDisk: spec.WipeDisk, For: spec.For, Direction: cmp.Or(spec.Direction, DirectionBoth),
-			RoundTrip: spec.RoundTrip, Gap: spec.Gap, Target: s.resolveTarget(spec.Target),
+			RoundTrip: spec.RoundTrip, Gap: spec.Gap, Notice: spec.Notice, Target: s.resolveTarget(spec.Target),
 		}
 		if spec.Type == EventRaid {
 			event.ViewerCount = max(1, s.scaleCount(spec.ViewerCount))

@@ -60,6 +60,7 @@ const (
 	EventPartition          EventType = "partition"
 	EventLinkDelay          EventType = "link_delay"
 	EventBroadcasterRestart EventType = "broadcaster_restart"
+	EventCPULimit           EventType = "cpu_limit"
 )
 
 // Shape is the distribution of a raid's arrivals over time.
@@ -85,7 +86,7 @@ const (
 // Role selects the nodes of a fault.
 type Role string
 
-// Target roles. The empty Role with a region means every node in that region.
+// Target roles. The empty Role means every node of the target's region or host, or of the fleet.
 const (
 	RoleServer       Role = "server"
 	RoleIngestOwner  Role = "ingest_owner"
@@ -123,6 +124,7 @@ type EventSpec struct {
 	Regions       []int         `yaml:"regions"`
 	RoundTrip     time.Duration `yaml:"rtt"`
 	Gap           time.Duration `yaml:"gap"`
+	Notice        time.Duration `yaml:"notice"`
 }
 
 // Selector names a stream by exactly one of its rank, from 1, and its size.

@@ -109,7 +109,7 @@ func (v *validator) checkBackground(background Background) {
 // listEventKeys returns the required and the optional keys of each event type.
 func listEventKeys() map[EventType][2][]string {
 	return map[EventType][2][]string{
-		EventRaid:               {{"to", "viewers"}, {"over", "shape", "from", "viewer_weights"}},
+		EventRaid:               {{"to", "viewers"}, {"over", "shape", "from", "viewer_weights", "notice"}},
 		EventLeave:              {{"stream", "share"}, {"over", "graceful"}},
 		EventLookups:            {{"stream", "rate", "over"}},
 		EventKill:               {{"target"}, {"restart_after", "wipe_disk"}},
@@ -117,6 +117,7 @@ func listEventKeys() map[EventType][2][]string {
 		EventPartition:          {{"target", "for"}, {"one_way", "direction"}},
 		EventLinkDelay:          {{"regions", "rtt", "for"}},
 		EventBroadcasterRestart: {{"stream", "gap"}},
+		EventCPULimit:           {{"share", "for"}, {"target"}},
 	}
 }
 
@@ -148,6 +149,12 @@ func (v *validator) checkEvent(prefix string, event EventSpec) {
 	}
 	if event.Type == EventRaid && event.Shape != ShapeStep {
 		v.requireKeys(prefix, "over")
+	}
+	if v.keys[prefix+"notice"] {
+		v.requireKeys(prefix, "from")
+	}
+	if event.Type == EventCPULimit && v.keys[prefix+"share"] && event.Share == 0 {
+		v.addError(prefix+"share", "is 0, expected more than 0; a pause event stops nodes")
 	}
 	v.checkSelector(prefix+"to", event.To)
 	v.checkSelector(prefix+"from", event.From)

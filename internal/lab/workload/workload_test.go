@@ -60,6 +60,9 @@ func TestParseErrorsNameTheKey(t *testing.T) {
 		{minimalFile + "events: [{at: 1s, type: raid, to: {rank: 1}, over: 1s}]", `"events[0].viewers" is required`},
 		{minimalFile + "events: [{at: 1s, type: leave, stream: {rank: 11}, share: 1}]", `"events[0].stream.rank"`},
 		{minimalFile + "events: [{at: 1s, type: leave, stream: {rank: 1}, share: 1, gap: 1s}]", `"events[0].gap" does not apply`},
+		{minimalFile + "events: [{at: 9s, type: raid, to: {rank: 1}, viewers: 9, over: 1s, notice: 1s}]", `"events[0].from" is required`},
+		{minimalFile + "events: [{at: 1s, type: cpu_limit, share: 0, for: 1s}]", `"events[0].share" is 0`},
+		{minimalFile + "events: [{at: 1s, type: cpu_limit, share: 0.5}]", `"events[0].for" is required`},
 		{minimalFile + "events: [{at: 61s, type: kill, target: {region: 0}}]", `"events[0].at"`},
 		{minimalFile + "events: [{at: 1s, type: kill, target: {role: ingest_owner}}]", `"events[0].target.of"`},
 		{minimalFile + "events: [{at: 1s, type: link_delay, regions: [0, 3], rtt: 1s, for: 1s}]", `"events[0].regions"`},
@@ -126,6 +129,20 @@ func TestRaidFromRepeatsItsFrontLoadedSwitches(t *testing.T) {
 	}
 	assertNear(t, "switches", switchCount, 3980, 0)
 	assertNear(t, "share in the first time constant", earlyCount/switchCount, 0.644, 0.03)
+}
+
+func TestHLSShareHoldsInEachRangeOfViewers(t *testing.T) {
+	for _, share := range []float64{0, 0.3, 1} {
+		for _, firstIndex := range []int{0, 2_600_000} {
+			hlsCount := 0.0
+			for offset := range 1000 {
+				if (Access{HLSShare: share}).IsHLSViewer(firstIndex + offset) {
+					hlsCount++
+				}
+			}
+			assertNear(t, "HLS viewers of 1,000", hlsCount, 1000*share, 10*share*(1-share))
+		}
+	}
 }
 
 func FuzzParseFile(f *testing.F) {
