@@ -36,8 +36,7 @@ type PublisherOptions struct {
 	// cluster's maximum.
 	BitrateBps int64
 	// MaxBacklog is the age at which an unacknowledged segment is dropped, so that a broadcast
-	// returns to live after an outage. An upload that began earlier gets at least 5 s. Up to
-	// 45 s for which the cluster has held earlier segments back for its viewers do not count.
+	// returns to live after an outage. An upload that began earlier gets at least 5 s.
 	// Default: DefaultMaxBacklog.
 	MaxBacklog time.Duration
 	// Transport must allow concurrent calls. Default: http.DefaultTransport.
@@ -67,8 +66,6 @@ type Publisher struct {
 	broadcastID string
 	nextIndex   uint64
 	hedgeDelay  time.Duration
-	// pacedBacklog is how much earlier the last upload would have ended if none had waited for viewers.
-	pacedBacklog time.Duration
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
 	isClosed      bool
@@ -118,9 +115,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	if segment.CompletedAt.IsZero() {
 		segment.CompletedAt = time.Now()
 	}
-	age := time.Since(segment.CompletedAt)
-	p.pacedBacklog = max(min(p.pacedBacklog, age, api.MaxPacedBacklog), 0)
-	timeout := p.options.MaxBacklog + p.pacedBacklog - age
+	timeout := p.options.MaxBacklog - time.Since(segment.CompletedAt)
 	if timeout > 0 {
 		// In a full queue each segment has only its own duration left. On a slower path every upload
 		// would be canceled with its connection, and the publisher would never catch up.
@@ -142,7 +137,6 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.hedgeDelay = request.adaptHedgeDelay()
-			p.pacedBacklog += time.Duration(result.PacedMilliseconds) * time.Millisecond
 			p.setUploadURLs(result.UploadURLs)
 			return result.Number, nil
 		}

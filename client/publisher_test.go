@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 func acknowledgeUpload(request *http.Request) (*http.Response, error) {
@@ -210,46 +209,5 @@ func TestAdminFailsOverToNextDirectory(t *testing.T) {
 	}
 	if key, err := admin.RotateKey(t.Context(), "chess"); err != nil || key != "POST token" {
 		t.Errorf(`RotateKey = %q, %v; expected "POST token"`, key, err)
-	}
-}
-
-func TestPacingByTheClusterDoesNotCountAgainstMaxBacklog(t *testing.T) {
-	const segmentDuration, stallTime = 2 * time.Second, 12 * time.Second
-	for name, testCase := range map[string]struct {
-		pacedTime     time.Duration
-		isReported    bool
-		expectedIndex int // The first dropped segment.
-	}{
-		"slow owner":                  {1700 * time.Millisecond, false, 20},
-		"pacing that gains 6s":        {1700 * time.Millisecond, true, 160},
-		"pacing that gains the stall": {1300 * time.Millisecond, true, 200},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				result := api.UploadResult{Number: 17}
-				if testCase.isReported {
-					result.PacedMilliseconds = testCase.pacedTime.Milliseconds()
-				}
-				publisher, transport := startPublisher(t, func(request *http.Request) (*http.Response, error) {
-					timing.SleepFor(request.Context(), testCase.pacedTime)
-					return buildResponse(func(writer http.ResponseWriter) { api.WriteUploadResult(writer, result, true) })
-				})
-				transport.nodes["backup"], transport.nodes["d"] = hangRequest, hangRequest
-				startedAt, index := time.Now(), 0
-				for ; index < 200; index++ {
-					completedAt := startedAt.Add(time.Duration(index) * segmentDuration)
-					time.Sleep(time.Until(completedAt))
-					if index%20 == 0 {
-						time.Sleep(stallTime)
-					}
-					if _, err := publisher.PublishSegment(t.Context(), Segment{Body: []byte("body"), CompletedAt: completedAt}); err != nil {
-						break
-					}
-				}
-				if index != testCase.expectedIndex {
-					t.Errorf("%d segments were published before the first drop, expected %d", index, testCase.expectedIndex)
-				}
-			})
-		})
 	}
 }
