@@ -70,6 +70,8 @@ type streamIndex struct {
 type playlistFloor struct {
 	number   uint64
 	listedAt time.Time
+	// targetDuration is that playlist's EXT-X-TARGETDURATION, which must not fall either.
+	targetDuration time.Duration
 }
 
 func newCatalog(window Window, logger *slog.Logger) *catalog {
@@ -125,7 +127,9 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 	listAge := time.Since(index.listedAt)
 	needsListing = mayList && ((hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge))
 	if !needsListing && listed.viewerID != 0 {
-		index.floors[listed.viewerID] = playlistFloor{number: max(listed.firstNumber, infos[0].Number), listedAt: index.usedAt}
+		floor := index.floors[listed.viewerID]
+		floor.number, floor.listedAt = max(listed.firstNumber, infos[0].Number), index.usedAt
+		index.floors[listed.viewerID] = floor
 	}
 	return infos, needsListing
 }
@@ -174,14 +178,14 @@ func (c *catalog) refreshIndex(ctx context.Context, stream string) {
 	}
 }
 
-// getFloor returns the number below which the viewer's playlists must not start, or 0.
-func (c *catalog) getFloor(stream string, viewerID uint64) uint64 {
+// getFloor returns the lower bounds of the viewer's next playlist, or the zero value.
+func (c *catalog) getFloor(stream string, viewerID uint64) playlistFloor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if index := c.indexes[stream]; index != nil {
-		return index.floors[viewerID].number
+		return index.floors[viewerID]
 	}
-	return 0
+	return playlistFloor{}
 }
 
 // markSeen records that the viewer has received a playlist with the newest segment.

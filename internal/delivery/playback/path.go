@@ -32,6 +32,8 @@ type sessionPath struct {
 	region      string
 	// viewerID is that of token. Only parseSessionPath sets it.
 	viewerID uint64
+	// targetDuration is the least EXT-X-TARGETDURATION, from the query of a redirected playlist request.
+	targetDuration time.Duration
 }
 
 func (p sessionPath) buildPath(file string) string {
@@ -56,7 +58,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 		return sessionPath{}, token.Claims{}, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
 	}
-	path.viewerID = claims.ViewerID
+	path.viewerID, path.targetDuration = claims.ViewerID, parseTargetDuration(request.URL)
 	return path, claims, nil
 }
 

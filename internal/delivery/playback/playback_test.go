@@ -137,7 +137,7 @@ func TestMediaSequenceNeverDecreases(t *testing.T) {
 		f.expectListed(t, other.buildPath(playlistFile), 8, 22)
 
 		f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: "T", Moved: true}}
-		if actual, expected := f.sendGet(target).Header().Get("Location"), "http://east-1/hls/show/s/T/20/east/media.m3u8"; actual != expected {
+		if actual, expected := f.sendGet(target).Header().Get("Location"), "http://east-1/hls/show/s/T/20/east/media.m3u8?target_duration=2"; actual != expected {
 			t.Errorf("Location of a move = %s, expected %s", actual, expected)
 		}
 	})

@@ -32,11 +32,7 @@ func formatMultivariantPlaylist(serverURL string, path sessionPath, bitrateBps i
 // formatMediaPlaylist lists infos, which are at least one segment with consecutive numbers. It
 // depends on nothing else, so a player can change servers at any reload. The playlist package of
 // gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
-func formatMediaPlaylist(infos []segment.Info, hasEnded bool) []byte {
-	targetDuration := time.Second
-	for _, info := range infos {
-		targetDuration = max(targetDuration, info.Duration.Round(time.Second))
-	}
+func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, hasEnded bool) []byte {
 	first := infos[0]
 	discontinuitySequence := first.DiscontinuityCount
 	if hasDiscontinuityTag(first) {

@@ -67,8 +67,12 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
+		floor := s.catalog.getFloor(path.stream, claims.ViewerID)
+		if resource == resourcePlaylist {
+			setTargetDuration(request.URL, max(path.targetDuration, floor.targetDuration))
+		}
 		if path.firstNumber != 0 { // The next server may lag, or know older segments than this one has listed.
-			path.firstNumber = max(path.firstNumber, s.catalog.getFloor(path.stream, claims.ViewerID))
+			path.firstNumber = max(path.firstNumber, floor.number)
 		}
 		return path.buildPath(file)
 	})
@@ -116,7 +120,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return &delivery.Redirect{Target: s.options.Self, Token: signed, Moved: true}
 	}
 	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
-	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, hasEnded))
+	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, s.catalog.raiseTargetDuration(path, infos), hasEnded))
 	return nil
 }
 

@@ -1,0 +1,37 @@
+package playback
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+func TestTargetDurationNeverFallsInASession(t *testing.T) {
+	first, moveTarget, backup, other := newFixture(t), newFixture(t), newFixture(t), newFixture(t)
+	saveSegments := func(count int, duration time.Duration) {
+		for _, server := range []*fixture{first, moveTarget, backup, other} {
+			server.saveSegments(count, func(next *segment.Segment) { next.Duration = duration })
+		}
+	}
+	expectTargetDuration := func(step string, server *fixture, target string, firstNumber, lastNumber, expected int) {
+		t.Helper()
+		if actual := server.expectListed(t, target, firstNumber, lastNumber).TargetDuration; actual != expected {
+			t.Errorf("target duration %s = %d, expected %d", step, actual, expected)
+		}
+	}
+	target := first.buildPath(1, playlistFile)
+	saveSegments(3, 2400*time.Millisecond)
+	expectTargetDuration("at the start", first, target, 1, 3, 2)
+	saveSegments(1, 10*time.Second)
+	expectTargetDuration("with a segment of 10 s", first, target, 1, 4, 10)
+	for newest := 5; newest <= 30; newest++ {
+		saveSegments(1, 2*time.Second)
+		expectTargetDuration("after that segment", first, target, max(newest-14, 1), newest, 10)
+	}
+	expectTargetDuration("after a failover", backup, target, 16, 30, 10)
+	first.openErrors = []error{&delivery.Redirect{Target: first.members[1], Token: first.SignToken(), Moved: true}}
+	expectTargetDuration("after a move", moveTarget, first.sendGet(target).Header().Get("Location"), 16, 30, 10)
+	expectTargetDuration("of a later session", other, other.buildPath(28, playlistFile), 28, 30, 2)
+}
