@@ -55,6 +55,9 @@ func (c *DevCommand) printInstructions(manifest devcluster.Manifest) {
 
 Dashboard: %[1]s/dashboard  (sign in with the output of: cat %[2]s)
 `, url, tokenPath, len(manifest.Nodes), c.Options.DataDir)
+	if manifest.CAFile != "" {
+		fmt.Printf("HTTPS:     export BITLARK_CA_FILE=%s  (also for curl --cacert, or a browser)\n", quoteForShell(manifest.CAFile))
+	}
 	if !c.NoDemo {
 		fmt.Printf(`Demo:      %[1]s/watch/%[2]s  (or: ffplay %[1]s/hls/%[2]s/index.m3u8)
 

@@ -26,6 +26,7 @@ func (m Metadata) CheckSettings() error {
 	return errors.Join(
 		checkName("id", m.ID),
 		checkListenAddress("listen", m.Listen),
+		m.PublicTLS.checkFiles("tls-"),
 		checkRequired("data-dir", m.DataDir),
 		checkEtcdURL("client-listen-url", m.ClientListenURL),
 		checkEtcdURL("client-url", m.ClientURL),

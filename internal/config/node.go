@@ -17,6 +17,8 @@ type Common struct {
 	ID         string `help:"Unique name of this node, which it keeps across restarts."`
 	Listen     string `help:"Address of the public HTTP listener." default:":8080"`
 	SecretFile string `help:"File with the cluster secrets, one on each line. The first signs; all verify." type:"path"`
+
+	PublicTLS TLSFiles `embed:"" prefix:"tls-"`
 }
 
 // Node holds the settings of a server or a directory node.
@@ -28,7 +30,6 @@ type Node struct {
 	Longitude float64 `help:"Longitude of the region in degrees."`
 
 	PublicURL      string   `help:"Base URL at which clients reach this node."`
-	PublicTLS      TLSFiles `embed:"" prefix:"tls-"`
 	TrustedProxies []string `help:"Addresses or prefixes of the proxies whose X-Forwarded-For header is trusted."`
 
 	MaxSegmentBytes int `help:"Size limit of one upload." default:"16777216"`

@@ -10,11 +10,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
 	"path/filepath"
 	"time"
 )
@@ -76,27 +74,16 @@ func (s Secrets) WriteClusterCertificate(directory string) (CertificateFiles, er
 	if err != nil {
 		return CertificateFiles{}, err
 	}
-	key, err := x509.MarshalPKCS8PrivateKey(certificates[0].PrivateKey)
-	if err != nil {
-		return CertificateFiles{}, fmt.Errorf("encode cluster key: %w", err)
-	}
-	encodeCertificate := func(certificate tls.Certificate) []byte {
-		return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw})
-	}
-	var authorities []byte
+	var authorities [][]byte
 	for _, certificate := range certificates {
-		authorities = append(authorities, encodeCertificate(certificate)...)
+		authorities = append(authorities, certificate.Leaf.Raw)
 	}
 	files := CertificateFiles{
 		Certificate: filepath.Join(directory, "cluster.crt"),
 		Key:         filepath.Join(directory, "cluster.key"),
 		Authority:   filepath.Join(directory, "cluster-ca.crt"),
 	}
-	return files, errors.Join(
-		os.WriteFile(files.Certificate, encodeCertificate(certificates[0]), 0o600),
-		os.WriteFile(files.Key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600),
-		os.WriteFile(files.Authority, authorities, 0o600),
-	)
+	return files, errors.Join(WriteKeyPair(files.Certificate, files.Key, &certificates[0]), WriteCertificates(files.Authority, authorities))
 }
 
 // deriveCertificates returns one self-signed certificate for each secret. Ed25519 signatures are

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/ports"
 	"bitlark.example/bitlark/internal/subprocess"
 )
@@ -23,7 +24,8 @@ const (
 )
 
 // RunCluster starts the nodes as children of executable, calls useCluster once they accept
-// requests, and stops them when it returns. It does not restart a node that exits.
+// requests, and stops them when it returns. It does not restart a node that exits. With
+// options.TLS, it makes http.DefaultTransport trust the nodes.
 func RunCluster(ctx context.Context, executable string, options Options, useCluster func(Manifest) error) error {
 	if err := options.checkOptions(); err != nil {
 		return err
@@ -50,6 +52,11 @@ func RunCluster(ctx context.Context, executable string, options Options, useClus
 	manifest, err := (&layout{options: options, executable: executable, allocator: &allocator}).buildManifest()
 	if err != nil {
 		return err
+	}
+	if options.TLS {
+		if err := credentials.SetDefaultAuthorities(manifest.CAFile); err != nil {
+			return err
+		}
 	}
 	var processes []*subprocess.Process
 	defer func() { subprocess.StopProcesses(stopTimeout, processes...) }()

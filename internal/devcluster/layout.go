@@ -21,6 +21,7 @@ type Options struct {
 	ServersPerRegion     int      `help:"Number of servers in each region." default:"3"`
 	DirectoriesPerRegion int      `help:"Number of directory nodes in each region." default:"2"`
 	ServerCapacityMbps   float64  `help:"Egress capacity of each server in Mbit/s." default:"25000"`
+	TLS                  bool     `help:"Serve HTTPS on every public port, with a certificate whose authority is ca_file in cluster.json." name:"tls"`
 	ServerFlag           []string `help:"Extra flag for each server, as --server-flag=--name=value." sep:"none"`
 	DirectoryFlag        []string `help:"Extra flag for each directory node." sep:"none"`
 }
@@ -69,14 +70,23 @@ func (l *layout) buildManifest() (Manifest, error) {
 		return Manifest{}, err
 	}
 	manifest := Manifest{AdminToken: adminToken}
+	scheme, commonFlags := "http://", []string{"--secret-file=" + secretPath}
+	if l.options.TLS {
+		files, err := PrepareCertificate(l.options.DataDir)
+		if err != nil {
+			return Manifest{}, err
+		}
+		scheme, manifest.CAFile = "https://", files.Authority
+		commonFlags = append(commonFlags, "--tls-cert-file="+files.Certificate, "--tls-key-file="+files.Key)
+	}
 	addNode := func(role cluster.Role, id, region, address string, flags ...string) {
 		dataDirectory := filepath.Join(l.options.DataDir, id)
-		argv := []string{l.executable, string(role), "--id=" + id, "--listen=" + address, "--secret-file=" + secretPath}
+		argv := append([]string{l.executable, string(role), "--id=" + id, "--listen=" + address}, commonFlags...)
 		if role != cluster.RoleDirectory {
 			argv = append(argv, "--data-dir="+dataDirectory)
 		}
 		manifest.Nodes = append(manifest.Nodes, Node{
-			ID: id, Role: role, Region: region, URL: "http://" + address, DataDir: dataDirectory, Argv: append(argv, flags...),
+			ID: id, Role: role, Region: region, URL: scheme + address, DataDir: dataDirectory, Argv: append(argv, flags...),
 		})
 	}
 
@@ -88,7 +98,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 		peerAddress := l.allocateAddress()
 		addNode(role, fmt.Sprintf("%s-%d-%d", role, regionIndex, index), formatRegion(regionIndex), address, append([]string{
 			"--region=" + formatRegion(regionIndex), fmt.Sprintf("--longitude=%d", regionIndex*regionSpacingDegrees),
-			"--public-url=http://" + address, "--peer-listen=" + peerAddress, "--peer-address=" + peerAddress,
+			"--public-url=" + scheme + address, "--peer-listen=" + peerAddress, "--peer-address=" + peerAddress,
 			"--etcd-endpoints=" + clientURL,
 		}, flags...)...)
 	}
@@ -100,7 +110,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 			if len(manifest.DirectoryURLs) == 0 && l.options.Port != 0 {
 				address = ports.FormatLoopbackAddress(l.options.Port)
 			}
-			manifest.DirectoryURLs = append(manifest.DirectoryURLs, "http://"+address)
+			manifest.DirectoryURLs = append(manifest.DirectoryURLs, scheme+address)
 			addMember(cluster.RoleDirectory, regionIndex, index, address, directoryFlags...)
 		}
 		for index := range l.options.ServersPerRegion {

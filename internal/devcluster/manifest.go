@@ -18,6 +18,8 @@ type Manifest struct {
 	AdminToken    string   `json:"admin_token"`
 	DirectoryURLs []string `json:"directory_urls"`
 	Nodes         []Node   `json:"nodes"`
+	// CAFile is the PEM authority of the nodes' certificate, or "" without Options.TLS.
+	CAFile string `json:"ca_file,omitempty"`
 }
 
 // Node describes one node process.

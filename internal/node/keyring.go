@@ -1,10 +1,11 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"os"
+	"log/slog"
+	"sync"
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
@@ -25,8 +26,26 @@ type keyring struct {
 // CheckCredentials reads the secret and certificate files of settings as a starting node does.
 func CheckCredentials(settings config.Node) error { return new(keyring).loadCredentials(settings) }
 
+// loadCommonCredentials reads the files that every role has.
+func (k *keyring) loadCommonCredentials(settings config.Common) (err error) {
+	if k.secrets, err = settings.ReadSecrets(); err == nil && settings.PublicTLS.CertFile != "" {
+		k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, "")
+	}
+	return err
+}
+
+// reloadCertificates follows the files of the operator's certificates until ctx ends.
+func (k *keyring) reloadCertificates(ctx context.Context, logger *slog.Logger) error {
+	var group sync.WaitGroup
+	for _, certificate := range k.certificates {
+		group.Go(func() { certificate.ReloadFiles(ctx, logger) })
+	}
+	group.Wait()
+	return nil
+}
+
 func (k *keyring) loadCredentials(settings config.Node) (err error) {
-	if k.secrets, err = settings.ReadSecrets(); err != nil {
+	if err = k.loadCommonCredentials(settings.Common); err != nil {
 		return err
 	}
 	if k.signer, err = token.NewClusterSigner(k.secrets); err != nil {
@@ -34,11 +53,6 @@ func (k *keyring) loadCredentials(settings config.Node) (err error) {
 	}
 	if len(settings.PrivateStreams) > 0 {
 		if k.playbackSecrets, err = config.ReadSecretFile("playback-secret-file", settings.PlaybackSecretFile); err != nil {
-			return err
-		}
-	}
-	if settings.PublicTLS.CertFile != "" {
-		if k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, ""); err != nil {
 			return err
 		}
 	}
@@ -67,13 +81,9 @@ func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath
 		k.certificates = append(k.certificates, certificate)
 	}
 	if authorityPath != "" {
-		content, err := os.ReadFile(authorityPath)
+		pool, err := credentials.ReadAuthorities(authorityPath)
 		if err != nil {
 			return nil, fmt.Errorf("%sca-file: %w", keyPrefix, err)
-		}
-		pool := x509.NewCertPool()
-		if !pool.AppendCertsFromPEM(content) {
-			return nil, fmt.Errorf("%sca-file %q has no PEM certificate", keyPrefix, authorityPath)
 		}
 		settings.RootCAs, settings.ClientCAs, settings.ClientAuth = pool, pool, tls.RequireAndVerifyClientCert
 	}

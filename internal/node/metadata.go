@@ -19,15 +19,15 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	environment = environment.applyDefaults(settings.ID)
-	secrets, err := settings.ReadSecrets()
-	if err != nil {
+	var keys keyring
+	if err := keys.loadCommonCredentials(settings.Common); err != nil {
 		return err
 	}
 	listener, err := openListener(ctx, environment, "listen", settings.Listen)
 	if err != nil {
 		return err
 	}
-	etcd, err := etcdserver.StartMember(settings, secrets)
+	etcd, err := etcdserver.StartMember(settings, keys.secrets)
 	if err != nil {
 		return err
 	}
@@ -40,8 +40,9 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return httpserver.Serve(ctx, listener, mux, httpserver.Options{Logger: environment.Logger})
+		return httpserver.Serve(ctx, listener, mux, httpserver.Options{TLSConfig: keys.publicTLS, Logger: environment.Logger})
 	})
+	group.Go(func() error { return keys.reloadCertificates(ctx, environment.Logger) })
 	group.Go(func() error {
 		for {
 			select {

@@ -9,6 +9,9 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/devcluster"
 )
 
 const binaryDirectoryVariable = "BITLARK_TEST_BINARY_DIRECTORY"
@@ -19,7 +22,7 @@ func RunTests(m *testing.M) int {
 	directory, err := os.MkdirTemp("", "bitlark-binaries-")
 	if err == nil {
 		defer os.RemoveAll(directory)
-		err = buildCommands(directory)
+		err = errors.Join(buildCommands(directory), trustCertificate(directory))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -31,6 +34,15 @@ func RunTests(m *testing.M) int {
 // GetBinaryPath returns the path of the command name, which RunTests has built.
 func GetBinaryPath(name string) string {
 	return filepath.Join(os.Getenv(binaryDirectoryVariable), name)
+}
+
+// trustCertificate creates the certificate of every cluster with Options.TLS.
+func trustCertificate(directory string) error {
+	files, err := devcluster.PrepareCertificate(directory)
+	if err != nil {
+		return err
+	}
+	return credentials.SetDefaultAuthorities(files.Authority)
 }
 
 func buildCommands(directory string) error {

@@ -38,6 +38,8 @@ type Options struct {
 	// ServerFlags and DirectoryFlags are extra arguments, each as --name=value.
 	ServerFlags    []string
 	DirectoryFlags []string
+	// TLS serves HTTPS. http.DefaultTransport, its clones and NewCommand trust the certificate.
+	TLS bool
 	// Demo broadcasts real video as the stream "demo".
 	Demo bool
 	// DataDirectory defaults to a temporary directory.
@@ -69,6 +71,12 @@ func Start(t testing.TB, options Options) *Cluster {
 		fmt.Sprint("--directories-per-region=", cmp.Or(options.DirectoriesPerRegion, 1)),
 		fmt.Sprint("--server-capacity-mbps=", cmp.Or(options.ServerCapacityMbps, 25000)),
 		fmt.Sprint("--no-demo=", !options.Demo),
+	}
+	if options.TLS {
+		argv = append(argv, "--tls")
+		certificateDirectory := devcluster.GetCertificateDirectory(c.DataDirectory)
+		c.checkError(os.RemoveAll(certificateDirectory))
+		c.checkError(os.CopyFS(certificateDirectory, os.DirFS(devcluster.GetCertificateDirectory(os.Getenv(binaryDirectoryVariable)))))
 	}
 	for _, flag := range options.ServerFlags {
 		argv = append(argv, "--server-flag="+flag)

@@ -22,6 +22,9 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 		"BITLARK_ADMIN_TOKEN_FILE="+devcluster.GetAdminTokenPath(c.DataDirectory),
 		"BITLARK_ETCD_ENDPOINTS="+c.GetFlag(server, "etcd-endpoints"),
 		"BITLARK_SECRET_FILE="+c.GetFlag(server, "secret-file"))
+	if c.CAFile != "" {
+		command.Env = append(command.Env, "BITLARK_CA_FILE="+c.CAFile)
+	}
 	return command
 }
 

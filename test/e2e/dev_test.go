@@ -41,3 +41,16 @@ func TestDevRunsEveryNodeAndStopsThem(t *testing.T) {
 		t.Error("a later run on the same data-dir has another admin token")
 	}
 }
+
+func TestDevServesHTTPSOnEveryPublicPort(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true, Demo: true})
+	for _, node := range c.Nodes {
+		if response, _ := fetchURL(t, node.URL+"/healthz"); response.TLS == nil || response.StatusCode != http.StatusOK {
+			t.Errorf("%s/healthz = %d, expected 200 over HTTPS", node.URL, response.StatusCode)
+		}
+	}
+	c.RunCommand("status")
+	c.RunCommand("watch", "demo", "--wait", "--count=1")
+	c.RunCommand("raid", "demo", "--viewers=2", "--ramp=0s", "--duration=3s")
+	c.CheckCommandFails("has no PEM certificate", "status", "--ca-file="+c.GetFlag("server-0-0", "secret-file"))
+}
