@@ -44,6 +44,8 @@ type Options struct {
 	Demo bool
 	// DataDirectory defaults to a temporary directory.
 	DataDirectory string
+	// BinaryPath is the bitlark command of all nodes. It defaults to that of the work tree.
+	BinaryPath string
 }
 
 // Cluster is a running cluster. Its methods fail the test on an error.
@@ -65,7 +67,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, DataDirectory: cmp.Or(options.DataDirectory, t.TempDir()), restarted: make(map[string]*subprocess.Process)}
 	argv := []string{
-		GetBinaryPath("bitlark"), "dev", "--port=0", "--data-dir=" + c.DataDirectory,
+		cmp.Or(options.BinaryPath, GetBinaryPath("bitlark")), "dev", "--port=0", "--data-dir=" + c.DataDirectory,
 		fmt.Sprint("--regions=", cmp.Or(options.Regions, 2)),
 		fmt.Sprint("--servers-per-region=", cmp.Or(options.ServersPerRegion, 2)),
 		fmt.Sprint("--directories-per-region=", cmp.Or(options.DirectoriesPerRegion, 1)),

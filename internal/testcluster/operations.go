@@ -56,9 +56,19 @@ func (c *Cluster) GetFlag(id, name string) string {
 	return ""
 }
 
+func (c *Cluster) findNode(id string) *devcluster.Node {
+	return &c.Nodes[slices.IndexFunc(c.Nodes, func(node devcluster.Node) bool { return node.ID == id })]
+}
+
+// SetBinaryPath selects the bitlark command for the next start of node id.
+func (c *Cluster) SetBinaryPath(id, binaryPath string) {
+	node := c.findNode(id)
+	node.Argv = append([]string{binaryPath}, node.Argv[1:]...)
+}
+
 // SetFlags replaces or adds flags, each as --name=value, for the next start of node id.
 func (c *Cluster) SetFlags(id string, flags ...string) {
-	node := &c.Nodes[slices.IndexFunc(c.Nodes, func(node devcluster.Node) bool { return node.ID == id })]
+	node := c.findNode(id)
 	for _, flag := range flags {
 		name, _, _ := strings.Cut(flag, "=")
 		isReplaced := func(argument string) bool { return strings.HasPrefix(argument, name+"=") }
