@@ -137,14 +137,6 @@ func (e effects) SwapRecord(record metadata.StreamRecord) {
 	})
 }
 
-func (e effects) ConfirmDelivery(location cluster.StreamLocation, number uint64, isFlush bool) {
-	s := e.service
-	s.tasks.Go(func() {
-		s.options.Origin.WaitForDelivery(s.lifetime, location, number, isFlush)
-		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleDelivery(now, location.Stream, number) })
-	})
-}
-
 func (e effects) ReportEpoch(record metadata.StreamRecord, reason ownership.Reason) {
 	s := e.service
 	s.metrics.epochs.WithLabelValues(string(reason)).Inc()

@@ -446,3 +446,32 @@ func TestRepairAndFetchesProceedOnASaturatedLink(t *testing.T) {
 		backup.expectWindow(t, 40)
 	})
 }
+
+func TestRepairRateIsReservedBeforeDuringAndAfterAFailure(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].publishSegments(t, 0, 47)
+		var expectedBps int64 // The window has 48 segments, which must be sent in 48 s.
+		for index := range 48 {
+			expectedBps += int64(8 * len(makeBody("a", index)))
+		}
+		expectedBps /= 48
+		expectRate := func(phase string, holder *testServer) {
+			t.Helper()
+			if actual := holder.GetRepairBps(); actual != expectedBps {
+				t.Errorf("GetRepairBps() %s = %d, expected %d", phase, actual, expectedBps)
+			}
+		}
+		time.Sleep(time.Second)
+		owner, backup := c.getHolders()
+		expectRate("of the owner", owner)
+		expectRate("of the backup", backup)
+		owner.stop()
+		time.Sleep(10 * time.Millisecond)
+		expectRate("before the takeover", backup)
+		time.Sleep(10 * time.Second)
+		owner, backup = c.getHolders()
+		expectRate("of the new owner", owner)
+		expectRate("of the new backup", backup)
+	})
+}

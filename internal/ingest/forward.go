@@ -59,10 +59,7 @@ func (s *Service) saveUpload(ctx context.Context, upload Upload) (Result, error)
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{
-		Number: response.Number, Created: response.Created, UploadURLs: s.listUploadURLs(request.Stream, response.Route),
-		PacedTime: time.Duration(response.PacedNanoseconds),
-	}, nil
+	return Result{Number: response.Number, Created: response.Created, UploadURLs: s.listUploadURLs(request.Stream, response.Route)}, nil
 }
 
 // EndBroadcast ends a broadcast. It succeeds without effect if the broadcast is not the current

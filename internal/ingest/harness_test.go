@@ -29,7 +29,6 @@ import (
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -146,9 +145,6 @@ func (m *fakeMetadata) LocateStream(_ context.Context, stream string) (cluster.S
 
 // fakeOrigin keeps the newest segment and proof.
 type fakeOrigin struct {
-	confirmationTime atomic.Int64
-	isOverloaded     atomic.Bool
-
 	mu     sync.Mutex
 	newest segment.Info
 	proof  segment.Proof
@@ -165,14 +161,6 @@ func (o *fakeOrigin) PublishProof(_ cluster.StreamLocation, proof segment.Proof)
 	defer o.mu.Unlock()
 	o.proof = proof
 }
-
-func (o *fakeOrigin) WaitForDelivery(ctx context.Context, _ cluster.StreamLocation, _ uint64, isFlush bool) {
-	if !isFlush {
-		timing.SleepFor(ctx, time.Duration(o.confirmationTime.Load()))
-	}
-}
-
-func (o *fakeOrigin) IsOverloaded(string) bool { return o.isOverloaded.Load() }
 
 func (o *fakeOrigin) WithdrawOrigin(stream string) {
 	o.PublishProof(cluster.StreamLocation{Stream: stream}, segment.Proof{})

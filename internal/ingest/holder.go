@@ -49,7 +49,6 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 		Body:        request.Body,
 		Digest:      sha256.Sum256(request.Body),
 		Deadline:    time.Now().Add(queueTimeout),
-		Canceled:    ctx.Done(),
 		Respond:     func(outcome ownership.Outcome) { outcomes <- outcome },
 	}
 	if err := ctx.Err(); err != nil {
@@ -64,8 +63,6 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 			Problem:    ingestpb.EncodeProblem(outcome.Problem),
 			Number:     outcome.Number,
 			Created:    outcome.Created,
-
-			PacedNanoseconds: int64(outcome.PacedTime),
 		}, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -135,34 +135,6 @@ func TestInvalidUploadChangesNothing(t *testing.T) {
 	})
 }
 
-func TestRateLimitAllowsBacklogAndTolerance(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		server, index := startCluster(t, 1, 2).servers[0], 0
-		// countAccepted uploads until the first refusal, up to limit segments.
-		countAccepted := func(size, limit int, interval time.Duration) int {
-			for count := range limit {
-				if response := server.serveRequest(newUpload("a", index, make([]byte, size))); response.Code != http.StatusCreated {
-					expectProblem(t, response, http.StatusTooManyRequests, api.ProblemRateExceeded)
-					return count
-				}
-				index++
-				time.Sleep(interval)
-			}
-			return limit
-		}
-		if actual := countAccepted(1000, 20, 0); actual < 8 || actual > 11 {
-			t.Fatalf("accepted %d segments at once, expected 16 to 22 s of media", actual)
-		}
-		time.Sleep(20 * time.Second)
-		if actual := countAccepted(1240, 100, 2*time.Second); actual != 100 {
-			t.Fatalf("accepted %d of 100 segments at 24%% above the bitrate, expected all", actual)
-		}
-		if actual := countAccepted(1500, 100, 2*time.Second); actual == 100 {
-			t.Fatal("accepted 100 segments at 50% above the bitrate, expected a refusal")
-		}
-	})
-}
-
 func TestTimeoutExpiryAndRetirement(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)

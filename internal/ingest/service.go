@@ -41,14 +41,6 @@ type Locator interface {
 	IsIsolated() bool
 }
 
-// Origin is the root of each stream's tree of replicas.
-type Origin interface {
-	ownership.Origin
-	// WaitForDelivery returns once viewers have segment number, or after a bounded time. If isFlush is
-	// true, they may skip it instead.
-	WaitForDelivery(ctx context.Context, location cluster.StreamLocation, number uint64, isFlush bool)
-}
-
 // Egress schedules the outgoing payload of the server.
 type Egress interface {
 	ChargeBytes(bytes int)
@@ -62,7 +54,7 @@ type Options struct {
 	Network         *peer.Network
 	Metadata        Metadata
 	Log             *segmentlog.Log
-	Origin          Origin
+	Origin          ownership.Origin
 	Egress          Egress
 	Locator         Locator
 	MaxSegmentBytes int

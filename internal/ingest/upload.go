@@ -34,11 +34,9 @@ type Result struct {
 	Created bool
 	// UploadURLs are base URLs: the owner first, then fallbacks.
 	UploadURLs []string
-	// PacedTime is how long the save waited for the stream's viewers.
-	PacedTime time.Duration
 }
 
 // WriteAcknowledgement sends r as the response to its upload.
 func (r Result) WriteAcknowledgement(writer http.ResponseWriter) {
-	api.WriteUploadResult(writer, api.UploadResult{Number: r.Number, UploadURLs: r.UploadURLs, PacedMilliseconds: r.PacedTime.Milliseconds()}, r.Created)
+	api.WriteUploadResult(writer, api.UploadResult{Number: r.Number, UploadURLs: r.UploadURLs}, r.Created)
 }

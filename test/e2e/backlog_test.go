@@ -70,12 +70,13 @@ func (c *fullCluster) waitForViewers(number uint64) {
 	})
 }
 
-func TestBacklogOnFullServersSkipsNothing(t *testing.T) {
+func TestBacklogOnFullServersIsDeliveredOrMarked(t *testing.T) {
 	c := startFullCluster(t)
 	c.waitForViewers(c.publishSegments(backlogCount))
 	for index, viewer := range c.viewers {
-		if actual := len(viewer.listEvents()); actual != 1+backlogCount {
-			t.Errorf("viewer %d received %d segments, expected %d", index, actual, 1+backlogCount)
+		viewer.checkDeliveries(t, &testBroadcast{Stream: backlogStream})
+		if retries := viewer.Retries.listEvents(); len(retries) > 0 {
+			t.Errorf("viewer %d retried after %v, expected no refusal or failure", index, retries)
 		}
 	}
 }

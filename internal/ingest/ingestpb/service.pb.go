@@ -333,13 +333,12 @@ type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// True if the request must go to route.owner instead.
-	Redirected       bool     `protobuf:"varint,2,opt,name=redirected,proto3" json:"redirected,omitempty"`
-	Problem          *Problem `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
-	Number           uint64   `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	Created          bool     `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
-	PacedNanoseconds int64    `protobuf:"varint,6,opt,name=paced_nanoseconds,json=pacedNanoseconds,proto3" json:"paced_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Redirected    bool     `protobuf:"varint,2,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	Problem       *Problem `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	Number        uint64   `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Created       bool     `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -405,13 +404,6 @@ func (x *SubmitResponse) GetCreated() bool {
 		return x.Created
 	}
 	return false
-}
-
-func (x *SubmitResponse) GetPacedNanoseconds() int64 {
-	if x != nil {
-		return x.PacedNanoseconds
-	}
-	return 0
 }
 
 type DescribeRequest struct {
@@ -710,7 +702,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12*\n" +
-	"\x11retry_after_nanos\x18\x04 \x01(\x03R\x0fretryAfterNanos\"\xef\x01\n" +
+	"\x11retry_after_nanos\x18\x04 \x01(\x03R\x0fretryAfterNanos\"\xc8\x01\n" +
 	"\x0eSubmitResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x1e\n" +
 	"\n" +
@@ -718,8 +710,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreated\x12+\n" +
-	"\x11paced_nanoseconds\x18\x06 \x01(\x03R\x10pacedNanoseconds\"h\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"h\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +

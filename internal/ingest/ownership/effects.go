@@ -17,8 +17,6 @@ type Origin interface {
 	PublishSegment(location cluster.StreamLocation, saved *segment.Segment)
 	PublishProof(location cluster.StreamLocation, proof segment.Proof)
 	WithdrawOrigin(stream string)
-	// IsOverloaded reports whether a server cannot carry more than the declared bitrate of stream.
-	IsOverloaded(stream string) bool
 }
 
 // Effects starts the I/O of a Node. No method blocks or calls the Node before it returns.
@@ -37,9 +35,6 @@ type Effects interface {
 	// SwapRecord starts a compare-and-swap on record.Revision. Exactly one Node.HandleSwapResult
 	// follows.
 	SwapRecord(record metadata.StreamRecord)
-	// ConfirmDelivery asks whether viewers have segment number. At most one Node.HandleDelivery follows.
-	// If isFlush is true, viewers may skip that segment instead.
-	ConfirmDelivery(location cluster.StreamLocation, number uint64, isFlush bool)
 	// ReportEpoch reports that this server has swapped record, for logs and metrics.
 	ReportEpoch(record metadata.StreamRecord, reason Reason)
 }

@@ -143,9 +143,6 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if now.Sub(sentAt) <= confirmationLifetime {
 			s.silentSince = now
 		}
-		if !s.confirmedAt.IsZero() && now.Sub(s.confirmedAt) > confirmationLifetime {
-			s.recordRecovery() // A holder was paused or cut off, and no takeover was possible.
-		}
 		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)

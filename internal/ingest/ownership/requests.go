@@ -8,16 +8,12 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	maxQueuedRequests = 32
 	// maxWindowEntries bounds the index of one stream. It allows about 100 segments a second.
 	maxWindowEntries = 32_000
-	// A broadcast may exceed its declared bitrate by rateTolerance, and send maxBacklog at once.
-	rateTolerance = api.MaxRatePercent / 100.0
-	maxBacklog    = 15 * time.Second
 )
 
 // Request is a validated and authenticated upload, or the end of a broadcast.
@@ -36,8 +32,6 @@ type Request struct {
 	Digest      segment.Digest
 	// Deadline is the time after which the request is answered with an unknown outcome.
 	Deadline time.Time
-	// Canceled, unless nil, is closed once nobody waits for the outcome.
-	Canceled <-chan struct{}
 	// Respond is called exactly once. It must not block or call the Node.
 	Respond func(Outcome)
 }
@@ -57,8 +51,6 @@ type Outcome struct {
 	Number     uint64
 	// Created is true if a request with the same ID saved the segment.
 	Created bool
-	// PacedTime is how long the save waited for viewers. It is 0 once a later save has started.
-	PacedTime time.Duration
 }
 
 type queuedRequest struct {
@@ -152,11 +144,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return &Outcome{Problem: problem}
 	}
 	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() {
-		if !s.reserveDelivery(&request.Request) {
-			return s.dropCanceled(&request.Request)
-		}
-		s.paidUntil = s.chargeUpload(&request.Request)
-		s.pacing.rateCredit = min(s.pacing.rateCredit, max(s.node.now.Sub(s.paidUntil), 0))
+		s.rateLimit = s.chargeUpload(&request.Request)
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()
 	}
@@ -180,10 +168,7 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
 		s.retainSegment(saved.Number)
 	}
-	return &Outcome{
-		Number: saved.Number, Created: isAssigned || request.isOriginOf(saved),
-		PacedTime: s.pacing.getPacedTime(saved.Number),
-	}
+	return &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOf(saved)}
 }
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
@@ -205,7 +190,7 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
 			"index %d of broadcast %q was passed over or has expired; the last index is %d", request.Index, request.BroadcastID, s.tail.Index)
 	}
-	if excess := s.chargeUpload(request).Sub(now) - maxBacklog - request.Duration; excess > 0 {
+	if excess := s.chargeUpload(request).paidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
 			"a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), s.getBitrate(request)).WithRetryAfter(excess)
 	}
@@ -250,25 +235,6 @@ func (s *stream) mayBeMissing(request *Request) bool {
 		}
 	}
 	return !isAboveMissing(s.tail)
-}
-
-// getBitrate returns the bitrate that the first upload of request's broadcast declared.
-func (s *stream) getBitrate(request *Request) int64 {
-	if request.BroadcastID == s.record.BroadcastID {
-		return s.record.BitrateBps
-	}
-	return request.BitrateBps
-}
-
-// chargeUpload returns the value of s.paidUntil that includes request. The rate that a broadcast
-// could not use while it waited for viewers stays available.
-func (s *stream) chargeUpload(request *Request) time.Time {
-	paidUntil := s.node.now
-	if request.BroadcastID == s.record.BroadcastID {
-		paidUntil = timing.GetLater(paidUntil.Add(-s.pacing.rateCredit), s.paidUntil)
-	}
-	seconds := float64(8*len(request.Body)) / (rateTolerance * float64(s.getBitrate(request)))
-	return paidUntil.Add(time.Duration(seconds * float64(time.Second)))
 }
 
 // findBroadcastChange returns the request that starts or ends a broadcast, or nil. The timeout of

@@ -120,7 +120,6 @@ func (s *stream) handleAppendAck(ack *ingestpb.AppendAck) {
 // commitPending exposes the pending segment, which is durable on both holders.
 func (s *stream) commitPending() {
 	saved := s.pending
-	s.flush.recordSave(s.node.now, s.tail, saved.SegmentRecord)
 	s.pending, s.tail = nil, saved.SegmentRecord
 	s.window.markSaved(s.node.now, saved.getKey())
 	s.publishSegment(saved)

@@ -266,7 +266,3 @@ func (s *server) PublishProof(_ cluster.StreamLocation, proof segment.Proof) {
 }
 
 func (s *server) WithdrawOrigin(string) {}
-
-func (s *server) IsOverloaded(string) bool { return false }
-
-func (s *server) ConfirmDelivery(cluster.StreamLocation, uint64, bool) {}

@@ -41,10 +41,7 @@ type stream struct {
 	lastUploadAt time.Time
 	// idleSince is the same, plus the time in which this server could not have received an upload.
 	idleSince time.Time
-	// paidUntil is the time at which the declared bitrate has paid for all accepted bytes.
-	paidUntil time.Time
-	pacing    savePacing
-	flush     backlogFlush
+	rateLimit rateLimit
 
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend  *unsavedSegment
@@ -173,8 +170,6 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	now, record := s.node.now, s.record
 	previousRole, pending := s.role, s.pending
-	// Numbers jump only after a restart or loss of both holders.
-	followsFault := s.sealReason == ReasonFailover || (previousRole == roleNone && record.FirstNumber > record.Tail.Number+1)
 	s.epochState = epochState{tail: record.Tail, silentSince: now.Add(partnerGrace)}
 	switch {
 	case record.Retired:
@@ -202,15 +197,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 
 	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
-		s.idleSince, s.paidUntil = now, now
+		s.idleSince = now
 	}
 	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
-	if followsFault {
-		s.recordRecovery()
-	} else if s.role == roleOwner && record.Live && record.BroadcastID == s.tail.BroadcastID &&
-		(record.Owner != previous.Owner || record.Backup != previous.Backup) {
-		s.continuePacing()
-	}
 
 	if s.role == roleNone {
 		if previousRole != roleNone {
