@@ -35,9 +35,26 @@ type Member struct {
 	CapacityBps int64 `json:"capacity_bps"`
 	// Draining is true while the node hands its work to other nodes.
 	Draining bool `json:"draining"`
+	// CertificateUnusable is true while clients reject the certificate of PublicURL.
+	CertificateUnusable bool `json:"certificate_unusable,omitempty"`
+	// Privacy is zero for a node of a release that does not publish its settings.
+	Privacy PrivacySettings `json:"privacy,omitzero"`
 	// Live is true while the node holds its etcd lease. It lags a failure by the lease TTL and
 	// is frozen while etcd is unreachable, so it is a hint and never a fence.
 	Live bool `json:"-"`
+}
+
+// AcceptsClients reports whether clients may be sent to PublicURL, provided that the node runs.
+func (m Member) AcceptsClients() bool { return !m.Draining && !m.CertificateUnusable }
+
+// PrivacySettings are the private streams that one node process declares for the whole cluster.
+type PrivacySettings struct {
+	// DeclaredAt is the start of the process in Unix microseconds.
+	DeclaredAt int64 `json:"declared_at"`
+	// Patterns are the values of private-streams, separated by spaces.
+	Patterns string `json:"patterns,omitempty"`
+	// SealedSecrets are the playback secrets, encrypted with a key from the cluster secret.
+	SealedSecrets string `json:"sealed_secrets,omitempty"`
 }
 
 // StreamLocation names the two servers that save a stream in one epoch.
