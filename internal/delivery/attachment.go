@@ -6,6 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // attachment links one session to a slot. It keeps the audience's replica alive, even if the
@@ -31,7 +32,6 @@ func (s *slot) attachSession(now time.Time, isReservation bool) attachment {
 		s.moveTarget = "" // That server may be the one that the viewer is about to leave.
 	} else {
 		s.link.observeRequest(now, s.audience.getDeclaredBitrate())
-		s.recordProgress(now)
 	}
 	if now.Sub(s.moveRequestedAt) > reservationLifetime {
 		s.moveTarget = ""
@@ -82,7 +82,6 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 	if claiming.audience != attached.audience || (isOld && !claiming.spendExtraCredit(now, requested.Duration)) {
 		return false, false
 	}
-	claiming.namesSegments = true
 	isFirst = claiming.highestNumber == 0
 	if isOld {
 		claiming.highestNumber = max(claiming.highestNumber, requested.Number)
@@ -95,8 +94,7 @@ func (t *slotTable) claimNamedSegment(now time.Time, attached attachment, reques
 func (t *slotTable) recordTransfer(attached attachment, timeline egress.Timeline, sent *segment.Segment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	attached.slot.sentNumber = sent.Number
-	attached.slot.pace.chargeReservation(min(attached.slot.computeReservedTime(sent), sent.Duration))
+	attached.slot.pace.chargeReservation(min(timing.ComputeTransferTime(len(sent.Body), attached.bitrateBps), sent.Duration))
 	// With a second session, the time of the next request says nothing about this transfer.
 	if attached.slot.sessionCount == 1 {
 		attached.slot.link.pending = timeline

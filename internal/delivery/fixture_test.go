@@ -85,7 +85,6 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 		scheduler := egress.New(egress.Options{CapacityBps: testCapacityBps})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
-			WaitForViewers: func(context.Context, string, uint64, bool) {},
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,

@@ -48,9 +48,6 @@ func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segme
 		if err != nil {
 			return nil, egress.Transfer{}, err
 		}
-		if s.mustSkipFlush(snapshot, after) {
-			queueTime = api.FreshnessBound // No segment but the newest has that much time to spare.
-		}
 		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
 			after: after, queueTime: queueTime, holdUntil: holdUntil, hints: s.hints,
 			isFreshest: snapshot.Ended || getNewest(snapshot) != initialNewest,

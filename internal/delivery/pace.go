@@ -3,7 +3,6 @@ package delivery
 import (
 	"time"
 
-	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -17,10 +16,6 @@ const (
 	// maxResumeBacklog is the backlog of the link up to which a displaced viewer gets the segments
 	// that it has missed. Each is a transfer beyond its reservation.
 	maxResumeBacklog = time.Second
-	// maxFlushLag is the lag up to which a viewer loads a flushed backlog. It leaves room for the next save.
-	maxFlushLag = 3600 * time.Millisecond
-	// pacedLagTime is how long after a paced save a viewer's lag may be its result.
-	pacedLagTime = 10 * time.Second
 )
 
 // viewerPace compares the deliveries of one slot with its reserved bitrate.
@@ -30,8 +25,6 @@ type viewerPace struct {
 	withinRateAt time.Time
 	// behindSince is the first of the consecutive claims of a segment other than the newest, or zero.
 	behindSince time.Time
-	// pacedAt is when the owner last asked to save ahead of the viewer.
-	pacedAt time.Time
 }
 
 func (p *viewerPace) recordClaim(now time.Time, isBehind bool) {
@@ -54,7 +47,7 @@ func (p *viewerPace) chargeReservation(reservedTime time.Duration) {
 // deadline forces it to. It does if next is older than paced saves explain, and it has just fallen
 // behind or the segments up to newest were saved too closely for the reserved bitrate.
 func (p *viewerPace) maySkipEarly(now time.Time, next, newest *segment.Segment) bool {
-	if now.Sub(next.SavedAt) < busyQueueTime || now.Sub(p.pacedAt) < pacedLagTime {
+	if now.Sub(next.SavedAt) < busyQueueTime {
 		return false
 	}
 	mediaTime := time.Duration(newest.Number-next.Number) * next.Duration
@@ -64,27 +57,6 @@ func (p *viewerPace) maySkipEarly(now time.Time, next, newest *segment.Segment) 
 // exceedsReservation reports whether a segment other than the newest may use only spare link time.
 func (s *Session) exceedsReservation(now time.Time) bool {
 	return now.Before(s.pace.withinRateAt) || (!s.hasSlot && s.service.options.Scheduler.GetBacklog() > maxResumeBacklog)
-}
-
-// mustSkipFlush reports whether a viewer whose number is after cannot load a flushed backlog within
-// maxFlushLag, on its own link or at its share of this server's. Otherwise it would skip only at the
-// deadline, and delay the viewers of other streams until then.
-func (s *Session) mustSkipFlush(snapshot *replica.Snapshot, after uint64) bool {
-	newest := getNewest(snapshot)
-	if snapshot.FlushedNumber == 0 || after >= snapshot.FlushedNumber-1 || newest == nil || after >= newest.Number {
-		return false
-	}
-	size := len(newest.Body)
-	segmentTime := max(s.link.predictTransferTime(size), s.service.computeShareTime(size, s.bitrateBps))
-	return time.Since(newest.SavedAt).Seconds()+float64(newest.Number-after)*segmentTime.Seconds() > maxFlushLag.Seconds()
-}
-
-// computeShareTime returns how long size bytes take for a viewer that reserves bitrateBps, if all
-// viewers share the link in proportion to their reservations.
-func (s *Service) computeShareTime(size int, bitrateBps int64) time.Duration {
-	load := s.slots.getLoad()
-	capacityBps := max(s.options.Self.CapacityBps-s.options.GetCopyBps(), 1)
-	return time.Duration(float64(timing.ComputeTransferTime(size, bitrateBps)) * min(float64(load.ViewerBps)/float64(capacityBps), 1))
 }
 
 func (a *audience) hasSegmentAbove(number uint64) bool {

@@ -101,9 +101,6 @@ func (s *Service) Run(ctx context.Context) error {
 			s.options.Scheduler.SetLiveBps(copyBps + s.slots.sumDeclaredBps())
 			s.metrics.expiredSlots.Add(float64(s.slots.expireIdle(time.Now())))
 			s.slots.updateCPULimit(time.Now(), s.options.IsSaturated())
-			if s.options.Scheduler.GetBusyTime() > maxBusyTime {
-				s.slots.reportOverload()
-			}
 			s.requestMoves(ctx)
 		}
 		return nil

@@ -49,15 +49,6 @@ type slot struct {
 
 	// highestNumber is the highest segment of audience.stream whose transfer has been claimed.
 	highestNumber uint64
-	// sentNumber is the last segment that has left the egress queue.
-	sentNumber uint64
-	// receivedNumber is the value of highestNumber at the viewer's latest request.
-	receivedNumber uint64
-	// adequateAt is the latest request before which the link carried the reserved bitrate.
-	adequateAt  time.Time
-	utilization linkUtilization
-	// namesSegments is true for an HLS player.
-	namesSegments bool
 	// extraCreditAt is the time at which the credit for extra deliveries was 0.
 	extraCreditAt time.Time
 	pace          viewerPace

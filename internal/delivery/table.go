@@ -158,7 +158,6 @@ func (t *slotTable) vacateForSwitch(now time.Time, switching *slot, snapshot *re
 	}
 	t.leaveAudience(switching)
 	switching.highestNumber, switching.moveTarget, switching.moveRequestedAt = 0, "", time.Time{}
-	switching.sentNumber = 0
 	switching.link.discardTransfer()
 	if newest := getNewest(snapshot); !switching.spendExtraCredit(now, switchCost) && newest != nil {
 		switching.highestNumber = newest.Number // The viewer starts with the next segment.

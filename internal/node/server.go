@@ -75,9 +75,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	directoryAgent := agent.New(agent.Options{Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
-		WaitForViewers: func(ctx context.Context, stream string, number uint64, isFlush bool) {
-			s.delivery.WaitForViewers(ctx, stream, number, isFlush)
-		},
 		ChargeEgress: scheduler.ChargeBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub

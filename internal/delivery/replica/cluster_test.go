@@ -17,7 +17,6 @@ import (
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -48,7 +47,6 @@ type testCluster struct {
 	// silent stops all saves and proofs, as during a takeover.
 	silent       bool
 	locateErr    error
-	viewerDelays map[cluster.NodeID]time.Duration
 	saved        []*segment.Segment
 	skippedCount uint64 // The numbers that the next segment jumps over.
 }
@@ -89,14 +87,6 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 	network := peer.NewNetwork(c.fabric.NewOptions(id))
 	hub := New(Options{
 		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c,
-		WaitForViewers: func(ctx context.Context, _ string, _ uint64, isFlush bool) {
-			if isFlush {
-				return
-			}
-			var delay time.Duration
-			c.updateState(func() { delay = c.viewerDelays[id] })
-			timing.SleepFor(ctx, delay)
-		},
 		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)

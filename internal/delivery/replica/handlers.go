@@ -36,7 +36,6 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 
 func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, clockID uint64, now time.Time) {
 	stream := control.Stream
-	h.recordFlush(stream, control.FlushedNumber)
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
 		r := h.lockReplica(stream)
@@ -60,12 +59,6 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {
 			h.answerFetch(from, stream, kind.FetchNumber, nil)
 		}
-	case *replicapb.Control_DeliveryQueryNumber:
-		h.updateReplica(stream, func(r *Replica) { r.handleDeliveryQuery(from, kind.DeliveryQueryNumber) })
-	case *replicapb.Control_Overload:
-		h.updateReplica(stream, func(r *Replica) { r.forwardOverload(now) })
-	case *replicapb.Control_DeliveredNumber:
-		h.updateReplica(stream, func(r *Replica) { r.recordDelivery(from, kind.DeliveredNumber) })
 	case *replicapb.Control_FetchFailedNumber:
 		h.updateReplica(stream, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
 	}

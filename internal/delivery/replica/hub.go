@@ -51,11 +51,8 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
-	// WaitForViewers returns once no viewer of this server still waits for segment number. If
-	// isFlush is true, viewers may skip it instead.
-	WaitForViewers func(ctx context.Context, stream string, number uint64, isFlush bool)
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
 // Hub holds the replicas of one server. Only its methods with a context block.

@@ -32,9 +32,6 @@ type Snapshot struct {
 	Ended bool
 	// EndProvenAt is, if Ended, the newest instant at which no later broadcast had saved a segment.
 	EndProvenAt time.Time
-	// FlushedNumber is the highest number that the owner may have saved without waiting for viewers,
-	// after a fault of the stream. Viewers may skip the segments below it.
-	FlushedNumber uint64
 	// Changed is closed on a new newest segment, on a change of Ended, EndProvenAt or Location, and
 	// on a proof that follows none or an outdated one. It is not closed on each proof.
 	Changed <-chan struct{}
@@ -83,10 +80,6 @@ type Replica struct {
 	statusSentAt time.Time
 	copyBps      int64 // This replica's share of Hub.copyBps.
 	fetches      map[uint64]*fetch
-
-	deliveryQueries []*deliveryQuery
-	flushedNumber   uint64
-	overloadedAt    time.Time
 }
 
 func newReplica(hub *Hub, stream string) *Replica {
@@ -128,6 +121,12 @@ func (h *Hub) AcquireReplica(ctx context.Context, stream string) (*Replica, erro
 		return nil, fmt.Errorf("locate stream %q: %w", stream, err)
 	}
 	return r, nil
+}
+
+// HasReplica reports whether stream has a replica here that has started and is not draining.
+func (h *Hub) HasReplica(stream string) bool {
+	value, found := h.replicas.Load(stream)
+	return found && value.(*Replica).isStarted() && !value.(*Replica).IsDraining()
 }
 
 // ReleaseReference ends a reference from AcquireReplica.
@@ -205,7 +204,7 @@ func (r *Replica) removeFromHub(now time.Time) {
 // publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
 // the end has changed.
 func (r *Replica) publishSnapshot(isChanged bool) {
-	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded(), FlushedNumber: r.flushedNumber}
+	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
 	for index, retained := range r.segments {
 		next.Segments[index] = retained.Segment
 	}

@@ -112,9 +112,6 @@ func (r *Replica) sendStatus(now time.Time, withRoute, urgent bool) {
 
 func (r *Replica) sendStatusTo(target *subscriber, withRoute, urgent bool) {
 	control := &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
-	if withRoute { // A new subscriber has missed the queries of a flush.
-		control.FlushedNumber = r.flushedNumber
-	}
 	target.link.sendControl(control, urgent)
 }
 

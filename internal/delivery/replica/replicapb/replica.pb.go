@@ -105,12 +105,7 @@ type Control struct {
 	//	*Control_ProbeReply
 	//	*Control_FetchNumber
 	//	*Control_FetchFailedNumber
-	//	*Control_DeliveryQueryNumber
-	//	*Control_DeliveredNumber
-	//	*Control_Overload
-	Kind isControl_Kind `protobuf_oneof:"kind"`
-	// With a delivery query, or a status that has a route: Snapshot.FlushedNumber of the sender.
-	FlushedNumber uint64 `protobuf:"varint,23,opt,name=flushed_number,json=flushedNumber,proto3" json:"flushed_number,omitempty"`
+	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,40 +226,6 @@ func (x *Control) GetFetchFailedNumber() uint64 {
 	return 0
 }
 
-func (x *Control) GetDeliveryQueryNumber() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*Control_DeliveryQueryNumber); ok {
-			return x.DeliveryQueryNumber
-		}
-	}
-	return 0
-}
-
-func (x *Control) GetDeliveredNumber() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*Control_DeliveredNumber); ok {
-			return x.DeliveredNumber
-		}
-	}
-	return 0
-}
-
-func (x *Control) GetOverload() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*Control_Overload); ok {
-			return x.Overload
-		}
-	}
-	return false
-}
-
-func (x *Control) GetFlushedNumber() uint64 {
-	if x != nil {
-		return x.FlushedNumber
-	}
-	return 0
-}
-
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -306,21 +267,6 @@ type Control_FetchFailedNumber struct {
 	FetchFailedNumber uint64 `protobuf:"varint,9,opt,name=fetch_failed_number,json=fetchFailedNumber,proto3,oneof"`
 }
 
-type Control_DeliveryQueryNumber struct {
-	// Source to subscriber, and owner to backup: asks for a delivered_number once no viewer of the
-	// receiver or of its subscribers still waits for this segment.
-	DeliveryQueryNumber uint64 `protobuf:"varint,20,opt,name=delivery_query_number,json=deliveryQueryNumber,proto3,oneof"`
-}
-
-type Control_DeliveredNumber struct {
-	DeliveredNumber uint64 `protobuf:"varint,21,opt,name=delivered_number,json=deliveredNumber,proto3,oneof"`
-}
-
-type Control_Overload struct {
-	// Subscriber to source, and backup to owner: a link cannot carry more than the declared bitrate.
-	Overload bool `protobuf:"varint,22,opt,name=overload,proto3,oneof"`
-}
-
 func (*Control_SubscribeAfter) isControl_Kind() {}
 
 func (*Control_Unsubscribe) isControl_Kind() {}
@@ -336,12 +282,6 @@ func (*Control_ProbeReply) isControl_Kind() {}
 func (*Control_FetchNumber) isControl_Kind() {}
 
 func (*Control_FetchFailedNumber) isControl_Kind() {}
-
-func (*Control_DeliveryQueryNumber) isControl_Kind() {}
-
-func (*Control_DeliveredNumber) isControl_Kind() {}
-
-func (*Control_Overload) isControl_Kind() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +612,7 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
-	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\x98\x04\n" +
+	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xf6\x02\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -683,12 +623,8 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vprobe_reply\x18\a \x01(\v2\x17.bitlark.replica.StatusH\x00R\n" +
 	"probeReply\x12#\n" +
 	"\ffetch_number\x18\b \x01(\x04H\x00R\vfetchNumber\x120\n" +
-	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumber\x124\n" +
-	"\x15delivery_query_number\x18\x14 \x01(\x04H\x00R\x13deliveryQueryNumber\x12+\n" +
-	"\x10delivered_number\x18\x15 \x01(\x04H\x00R\x0fdeliveredNumber\x12\x1c\n" +
-	"\boverload\x18\x16 \x01(\bH\x00R\boverload\x12%\n" +
-	"\x0eflushed_number\x18\x17 \x01(\x04R\rflushedNumberB\x06\n" +
-	"\x04kind\"d\n" +
+	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumberB\x06\n" +
+	"\x04kindJ\x04\b\x14\x10\x18\"d\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
 	"\x05route\x18\x02 \x01(\v2\x16.bitlark.replica.RouteR\x05route\"]\n" +
@@ -765,9 +701,6 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 		(*Control_ProbeReply)(nil),
 		(*Control_FetchNumber)(nil),
 		(*Control_FetchFailedNumber)(nil),
-		(*Control_DeliveryQueryNumber)(nil),
-		(*Control_DeliveredNumber)(nil),
-		(*Control_Overload)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
