@@ -22,6 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -71,6 +72,8 @@ type Service struct {
 	routes  *routeCache
 	holders *holderPool
 
+	suspensions *suspension.Detector
+
 	// Heartbeats, saves and repair use separate connections, so that none waits for another.
 	control, saves, repairs *peer.Messenger
 	rpcServer               *grpc.Server
@@ -92,6 +95,7 @@ type Service struct {
 func New(options Options) (*Service, error) {
 	s := &Service{
 		options:       options,
+		suspensions:   suspension.NewDetector(nil),
 		routes:        newRouteCache(),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		windowFetches: newSharedSegments(options.MaxSegmentBytes),
@@ -167,6 +171,8 @@ func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lifetime.Err() == nil {
-		use(s.node, time.Now())
+		now := time.Now() // Read first, so that the history covers it.
+		s.node.HandleResume(s.suspensions.GetHistory().Total)
+		use(s.node, now)
 	}
 }

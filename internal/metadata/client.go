@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/suspension"
 )
 
 // Key layout. Each value is a versioned JSON envelope; see encodeValue.
@@ -56,6 +57,7 @@ type Client struct {
 	self        atomic.Pointer[cluster.Member]
 	selfChanged chan struct{} // Makes the node register again.
 	lastContact atomic.Pointer[time.Time]
+	suspensions *suspension.Detector
 	// lateContactAt is the end of the latest gap of more than maxContactGap between two contacts.
 	lateContactAt atomic.Pointer[time.Time]
 	roster        atomic.Pointer[cluster.Roster]
@@ -78,6 +80,7 @@ func NewClient(options Options) (*Client, error) {
 		reads:       &batcher{endpoints: endpoints},
 		swaps:       &batcher{endpoints: endpoints},
 		isRunning:   options.IsRunning,
+		suspensions: suspension.NewDetector(nil),
 		selfChanged: make(chan struct{}, 1),
 		resigned:    make(chan struct{}),
 		registered:  make(chan struct{}),

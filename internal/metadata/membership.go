@@ -33,13 +33,27 @@ var ErrMemberLive = errors.New("node holds its etcd lease")
 func (c *Client) GetRoster() *cluster.Roster { return c.roster.Load() }
 
 // GetLastContact returns when this node sent the last lease renewal that etcd's leader confirmed.
-func (c *Client) GetLastContact() time.Time { return *c.lastContact.Load() }
+func (c *Client) GetLastContact() time.Time {
+	return c.suspensions.GetHistory().BackdateTime(*c.lastContact.Load())
+}
 
 // SetDraining publishes, in the background, that this node hands its work to other nodes.
 func (c *Client) SetDraining() {
-	member := *c.self.Load()
-	member.Draining = true
-	c.self.Store(&member)
+	c.updateSelf(func(self *cluster.Member) { self.Draining = true })
+}
+
+// SetCertificateUnusable publishes cluster.Member.CertificateUnusable in the background.
+func (c *Client) SetCertificateUnusable(isUnusable bool) {
+	c.updateSelf(func(self *cluster.Member) { self.CertificateUnusable = isUnusable })
+}
+
+func (c *Client) updateSelf(update func(self *cluster.Member)) {
+	for isStored := false; !isStored; {
+		previous := c.self.Load()
+		updated := *previous
+		update(&updated)
+		isStored = c.self.CompareAndSwap(previous, &updated)
+	}
 	notify.SendSignal(c.selfChanged)
 }
 

@@ -37,6 +37,7 @@ type testCluster struct {
 	network *faultyNetwork
 
 	chargedBytes    atomic.Int64
+	clockOffset     atomic.Int64 // Of suspendedServer.
 	locateCount     atomic.Int64
 	windowReadCount atomic.Int64
 
@@ -87,6 +88,12 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 	network := peer.NewNetwork(c.fabric.NewOptions(id))
 	hub := New(Options{
 		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c,
+		ReadClockOffset: func() time.Duration {
+			if id != suspendedServer {
+				return 0
+			}
+			return time.Duration(c.clockOffset.Load())
+		},
 		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)

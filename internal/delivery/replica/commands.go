@@ -88,7 +88,7 @@ func (h *Hub) ListReplicas() []placement.ReplicaReport {
 			Source:          r.upstream.source,
 			Depth:           depth,
 			SubscriberCount: len(r.subscribers),
-			Current:         len(r.segments) > 0 && now.Sub(r.proof.ValidAt) <= reportedCurrentAge,
+			Current:         len(r.segments) > 0 && now.Sub(r.getProofTime()) <= reportedCurrentAge,
 			Draining:        r.IsDraining(),
 		})
 	})

@@ -25,7 +25,7 @@ func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 		encoded.Proof = &replicapb.Proof{
 			NewestNumber: r.proof.NewestNumber,
 			Ended:        r.proof.Ended,
-			ValidAt:      anchor.convertTime(r.proof.ValidAt),
+			ValidAt:      anchor.convertTime(r.getProofTime()),
 		}
 	}
 	if withRoute {

@@ -19,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/suspension"
 )
 
 const (
@@ -51,8 +52,10 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
+	// ReadClockOffset is the argument of suspension.NewDetector.
+	ReadClockOffset func() time.Duration
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // Hub holds the replicas of one server. Only its methods with a context block.
@@ -79,7 +82,7 @@ func New(options Options) *Hub {
 	h := &Hub{
 		options: options,
 		metrics: newMetrics(options.Metrics),
-		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now()},
+		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: suspension.NewDetector(options.ReadClockOffset)},
 	}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
@@ -104,6 +107,7 @@ func (h *Hub) runTicks(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	previousTickAt := time.Now()
+	var suspendedTotal time.Duration
 	for {
 		select {
 		case <-ctx.Done():
@@ -113,6 +117,10 @@ func (h *Hub) runTicks(ctx context.Context) {
 		now := time.Now()
 		wasPaused := now.Sub(previousTickAt) > pauseThreshold
 		previousTickAt = now
+		if total := h.clock.suspensions.GetHistory().Total; total > suspendedTotal {
+			h.handleResume(total - suspendedTotal)
+			suspendedTotal = total
+		}
 		h.visitReplicas(func(r *Replica) {
 			if wasPaused {
 				// The messages of the source are still in the socket, so its silence proves nothing.
@@ -121,6 +129,14 @@ func (h *Hub) runTicks(ctx context.Context) {
 			r.handleTick(now)
 		})
 	}
+}
+
+func (h *Hub) handleResume(duration time.Duration) {
+	h.options.Logger.Warn("the machine was suspended or its clock was stepped; earlier proofs count as older", "duration", duration.String())
+	for _, value := range h.links.Range {
+		value.(*link).sendClockReading()
+	}
+	h.visitReplicas(func(r *Replica) { r.publishSnapshot(true) })
 }
 
 // startTask runs task in a goroutine that Run joins. It does nothing after Run has stopped, so

@@ -79,6 +79,13 @@ func (l *link) sendControl(control *replicapb.Control, urgent bool) {
 	}
 }
 
+// sendClockReading renews the peer's anchor after a jump of this server's clock.
+func (l *link) sendClockReading() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flushControls()
+}
+
 func (l *link) handleFlushTimer() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -114,7 +121,7 @@ func (l *link) openSegmentConnection() {
 func (l *link) sendSegment(stream string, sent *segment.Segment) {
 	l.usesSegments.Store(true)
 	l.isWarm.Store(true)
-	if !l.hub.segmentMessenger.SendMessage(l.peer, encodeSegment(stream, sent, l.getAnchor()), sent.Body) {
+	if !l.hub.segmentMessenger.SendMessage(l.peer, encodeSegment(stream, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body) {
 		l.handleOverflow()
 		return
 	}

@@ -148,7 +148,7 @@ func (r *Replica) GetSnapshot() *Snapshot { return r.snapshot.Load() }
 // GetCurrentAt returns the newest instant at which no saved segment was above the newest one in
 // the Snapshot, or the zero Time while it waits for the first segment of a broadcast or the first
 // proof. Call it before GetSnapshot.
-func (r *Replica) GetCurrentAt() time.Time { return *r.currentAt.Load() }
+func (r *Replica) GetCurrentAt() time.Time { return r.hub.clock.backdateTime(*r.currentAt.Load()) }
 
 // IsDraining reports whether the viewers of the replica should move to other servers.
 func (r *Replica) IsDraining() bool { return r.draining.Load() }
@@ -206,7 +206,7 @@ func (r *Replica) removeFromHub(now time.Time) {
 func (r *Replica) publishSnapshot(isChanged bool) {
 	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
 	for index, retained := range r.segments {
-		next.Segments[index] = retained.Segment
+		next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
 	}
 	if next.Ended {
 		next.EndProvenAt = r.proof.ValidAt

@@ -87,7 +87,7 @@ func (r *Replica) addProof(proof segment.Proof, now time.Time) {
 		r.addPendingProof(proof, now)
 		return
 	}
-	wasOutdated := now.Sub(r.proof.ValidAt) > outdatedProofAge
+	wasOutdated := now.Sub(r.getProofTime()) > outdatedProofAge
 	if !r.mergeProof(proof, now) {
 		return
 	}
@@ -135,13 +135,15 @@ func (r *Replica) mergeProof(proof segment.Proof, now time.Time) bool {
 	return true
 }
 
+func (r *Replica) getProofTime() time.Time { return r.hub.clock.backdateTime(r.proof.ValidAt) }
+
 // getNewestProofTime includes the proofs whose segments are still in transit.
 func (r *Replica) getNewestProofTime() time.Time {
 	newest := r.proof.ValidAt
 	for _, pending := range r.pendingProofs {
 		newest = timing.GetLater(newest, pending.ValidAt)
 	}
-	return newest
+	return r.hub.clock.backdateTime(newest)
 }
 
 // holdsLastSegment reports whether the newest segment is known to be the last of its broadcast.

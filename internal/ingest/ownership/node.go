@@ -42,6 +42,8 @@ type Node struct {
 
 	startedAt time.Time
 	now       time.Time
+	// suspendedTotal is the last argument of HandleResume.
+	suspendedTotal time.Duration
 	// stall is the longest recent time during which this process did not run.
 	stall decayingMax
 	// The most recent series of failovers that this server has completed.

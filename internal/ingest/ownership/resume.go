@@ -1,0 +1,34 @@
+package ownership
+
+import "time"
+
+// HandleResume reports the total time for which the monotonic clock has stopped since NewNode. It
+// backdates the evidence that expires, so that a suspended machine is treated as a paused process.
+func (n *Node) HandleResume(suspendedTotal time.Duration) {
+	duration := suspendedTotal - n.suspendedTotal
+	if duration <= 0 {
+		return
+	}
+	n.suspendedTotal = suspendedTotal
+	backdateTimes := func(instants ...*time.Time) {
+		for _, instant := range instants {
+			if !instant.IsZero() {
+				*instant = instant.Add(-duration)
+			}
+		}
+	}
+	// Pongs name the send time of their ping relative to startedAt.
+	backdateTimes(&n.startedAt, &n.isolation.contactAt, &n.isolation.isolatedAt)
+	for _, p := range n.peers {
+		backdateTimes(&p.lastPingAt, &p.answeredPingAt)
+	}
+	for _, s := range n.streams {
+		backdateTimes(&s.confirmedAt, &s.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
+		if s.access.swap != nil {
+			backdateTimes(&s.access.swap.startedAt)
+		}
+		for _, stored := range s.window.entries {
+			backdateTimes(&stored.savedAt)
+		}
+	}
+}
