@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -25,7 +23,7 @@ type AdminOptions struct {
 // Admin calls the admin API. Each call tries every directory node once, in order, until one
 // gives a final response. It is safe for concurrent use.
 type Admin struct {
-	options AdminOptions
+	documentCaller
 }
 
 type (
@@ -40,8 +38,9 @@ func NewAdmin(options AdminOptions) (*Admin, error) {
 	if err := validateBaseURLs(options.DirectoryURLs); err != nil {
 		return nil, err
 	}
-	options.Transport = selectTransport(options.Transport)
-	return &Admin{options: options}, nil
+	return &Admin{documentCaller{
+		baseURLs: options.DirectoryURLs, transport: selectTransport(options.Transport), token: options.Token, timeout: adminTimeout,
+	}}, nil
 }
 
 // RotateKey returns a new key for stream and revokes the earlier one.
@@ -64,40 +63,4 @@ func (a *Admin) callStreamEndpoint(ctx context.Context, method, stream, pathSuff
 		return err
 	}
 	return a.callEndpoint(ctx, method, "/v1/admin/streams/"+stream+pathSuffix, result)
-}
-
-func (a *Admin) callEndpoint(ctx context.Context, method, path string, result any) error {
-	var failures []error
-	for _, baseURL := range a.options.DirectoryURLs {
-		target := joinURL(baseURL, path)
-		err := a.exchangeRequest(ctx, method, target, result)
-		if err == nil {
-			return nil
-		}
-		err = fmt.Errorf("%s %s: %w", method, target, err)
-		if !isTransient(err) || ctx.Err() != nil {
-			return err
-		}
-		failures = append(failures, err)
-	}
-	return errors.Join(failures...)
-}
-
-func (a *Admin) exchangeRequest(ctx context.Context, method, target string, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, target, nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+a.options.Token)
-	response, err := a.options.Transport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return readProblem(response)
-	}
-	return decodeDocument(response, result)
 }

@@ -32,18 +32,8 @@ const (
 )
 
 func validateBaseURLs(baseURLs []string) error {
-	if len(baseURLs) == 0 {
-		return errors.New("no cluster URL is given, expected at least one")
-	}
-	for _, baseURL := range baseURLs {
-		// The check is textual because a process may create millions of viewers.
-		scheme, remainder, _ := strings.Cut(baseURL, "://")
-		host := strings.TrimSuffix(remainder, "/")
-		if (scheme != "http" && scheme != "https") || host == "" || strings.ContainsAny(host, "/?#@ ") {
-			return fmt.Errorf("cluster URL %q is invalid, expected http://host[:port] or https://host[:port]", baseURL)
-		}
-	}
-	return nil
+	_, err := parseOrigins(baseURLs)
+	return err
 }
 
 func joinURL(baseURL, path string) string {

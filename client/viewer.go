@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/retry"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // DefaultStallTimeout is the longest hold of a live request, 2.5 s, plus one round trip.
-const DefaultStallTimeout = api.StallTimeout
+const DefaultStallTimeout = timeouts.SilenceTimeout
 
 // Errors of Viewer.ReceiveSegment. After either one, a further call joins again, at most once a second.
 var (
@@ -25,71 +27,61 @@ var (
 
 // ErrStalled indicates that a node sent no byte within the timeout, or that a body was given up to
 // meet the freshness bound. It is reported to OnRetry.
-var ErrStalled = errors.New("node sent no byte within the timeout")
+var ErrStalled = errors.New("response did not arrive within the timeout")
 
-// errInterrupted is the cancellation cause of a request that SwitchStream or Close interrupts.
-var errInterrupted = errors.New("request was interrupted")
-
-// ViewerOptions configures a Viewer.
+// ViewerOptions configures a Viewer. It needs EntryList, DirectoryURLs or both.
 type ViewerOptions struct {
+	// EntryList has the servers at which the Viewer joins, which saves a redirect. It should be at
+	// most 30 s old. Viewers can share it: each draws its own servers by weight.
+	EntryList *EntryList
 	// DirectoryURLs are base URLs in order of preference: the viewer's own region first, then
-	// other regions. The Viewer shares the slice and never modifies it.
+	// other regions. They follow the servers that are drawn from EntryList.
 	DirectoryURLs []string
 	Stream        string
 	// Region overrides the region that the cluster derives from the viewer's address.
 	Region string
 	// Signature is the signature parameter of a signed playback URL, for a private stream.
 	Signature string
-	// Transport receives one RoundTrip call per HTTP exchange. Only lookups can overlap.
-	// Default: http.DefaultTransport.
+	// FollowRaids makes the Viewer switch to the target of an announced raid, with its slot.
+	// Delivery.Stream shows the switch. If the target is offline or private, the Viewer stays.
+	FollowRaids bool
+	// Transport receives one RoundTrip call per HTTP exchange, and at most two at a time. The Viewer
+	// observes its handshakes through net/http/httptrace. Default: http.DefaultTransport.
 	Transport http.RoundTripper
-	// StallTimeout is how long a server may send no byte before the Viewer resumes elsewhere.
+	// StallTimeout is how long a server may send no byte before the Viewer also asks another.
 	// Raise it on links with a round trip above 400 ms. Default: DefaultStallTimeout.
 	StallTimeout time.Duration
-	// OnRetry, if set, is called by ReceiveSegment with each refusal (a *Problem) or failure that it
-	// handles itself, and with the delay before the next request.
+	// OnRetry, if set, is called during ReceiveSegment with each refusal (a *Problem) or failure that
+	// it handles itself, and with the delay before the next request. Calls do not overlap.
 	OnRetry func(cause error, delay time.Duration)
 }
 
-// Viewer receives the segments of a live stream in order. It starts goroutines only for the
-// duration of a lookup. One goroutine at a time may call ReceiveSegment; any goroutine may call
-// SwitchStream and Close.
+// Viewer receives the segments of a live stream in order. It starts a goroutine only for a second
+// attempt. One goroutine at a time may call ReceiveSegment; any goroutine may call SwitchStream
+// and Close.
 type Viewer struct {
-	options ViewerOptions // Immutable after construction.
+	// Immutable after construction.
+	options   ViewerOptions
+	createdAt time.Time     // The origin of the policy's instants.
+	changed   chan struct{} // Wakes the caller of ReceiveSegment while it runs no attempt.
 
-	// Owned by the caller of ReceiveSegment.
-	stream       string
-	target       *url.URL // The next request, or nil to ask a directory.
-	isRedirected bool     // target came from a Location header.
-	retryAt      time.Time
-	retryState
-	quickReplyCount  int // Consecutive 204 responses that were not held.
-	lastNumber       uint64
-	lastTransfer     api.TransferReport
-	isReportWithheld bool // From a slow-link refusal until the next body has measured the link again.
-	timeouts         timeoutPolicy
-	watchdog         watchdog
+	workers    sync.WaitGroup // The timer's goroutines that run attempts.
+	responseMu sync.Mutex     // Held while a 200 or 204 is read. Precedes mu.
+	onRetryMu  sync.Mutex     // Held during OnRetry.
 
-	mu            sync.Mutex // Guards the fields below.
-	slotURL       *url.URL   // The newest URL with a token, or nil. Written only by ReceiveSegment.
-	pendingStream string
+	mu     sync.Mutex // Guards the fields below.
+	policy *retry.Policy[origin]
+	timer  *time.Timer // Calls handleTimer at the policy's wake time.
+	round  round
+	session
+	pendingStream string // The argument of a SwitchStream that is not applied yet.
 	isClosed      bool
-	cancelStep    context.CancelCauseFunc
-}
-
-// retryState counts the events since a server last served the viewer.
-type retryState struct {
-	rotation        directoryRotation
-	failureCount    int
-	redirectCount   int  // Restarts at each directory request.
-	failedJoinCount int  // Attempts that a directory answered and no server served.
-	hasLostTarget   bool // The target of a redirect has not responded.
-	stayCount       int  // See stayAtServer.
 }
 
 // NewViewer validates options. It sends no request; the first call of ReceiveSegment joins.
 func NewViewer(options ViewerOptions) (*Viewer, error) {
-	if err := validateBaseURLs(options.DirectoryURLs); err != nil {
+	candidates, err := listCandidates(options.EntryList, options.DirectoryURLs)
+	if err != nil {
 		return nil, err
 	}
 	stream, err := api.ParseStreamName(options.Stream)
@@ -100,7 +92,13 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
-	return &Viewer{options: options, stream: stream, timeouts: timeoutPolicy{stallTimeout: options.StallTimeout}}, nil
+	viewer := &Viewer{
+		options: options, createdAt: time.Now(), changed: make(chan struct{}, 1), session: session{stream: stream},
+		policy: retry.NewPolicy(candidates, options.StallTimeout, rand.Uint64()),
+	}
+	viewer.timer = time.AfterFunc(retry.Never, viewer.handleTimer)
+	viewer.timer.Stop()
+	return viewer, nil
 }
 
 // ReceiveSegment returns the next segment. It follows redirects, waits out refusals and resumes after
@@ -109,17 +107,12 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 //
 // A server frees the slot of a viewer that does not call ReceiveSegment for 10 s.
 func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
-	for {
-		if err := ctx.Err(); err != nil {
-			return Delivery{}, err
-		}
-		stepContext, cancel := context.WithCancelCause(ctx)
-		delivery, isDelivered, err := v.runStep(stepContext, cancel)
-		cancel(errInterrupted)
-		if isDelivered || err != nil {
+	for ctx.Err() == nil {
+		if delivery, err := v.runRound(ctx); delivery.Stream != "" || err != nil {
 			return delivery, err
 		}
 	}
+	return Delivery{}, ctx.Err()
 }
 
 // SwitchStream changes the channel: every delivery that ReceiveSegment starts afterwards is of stream. The slot
@@ -136,7 +129,7 @@ func (v *Viewer) SwitchStream(stream string) error {
 		return ErrClosed
 	}
 	v.pendingStream = stream
-	v.interruptStep()
+	v.interruptRound()
 	return nil
 }
 
@@ -146,14 +139,14 @@ func (v *Viewer) Close(ctx context.Context) error {
 	v.mu.Lock()
 	slotURL, wasClosed := v.slotURL, v.isClosed
 	v.isClosed = true
-	v.interruptStep()
+	v.interruptRound()
 	v.mu.Unlock()
 	if wasClosed || slotURL == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, v.options.StallTimeout)
 	defer cancel()
-	response, err := v.options.Transport.RoundTrip(newRequest(ctx, http.MethodDelete, slotURL))
+	response, err := v.options.Transport.RoundTrip(newRequest(ctx, http.MethodDelete, slotURL, http.Header{}))
 	if err != nil {
 		return fmt.Errorf("leave %s: %w", slotURL.Host, stripURL(err))
 	}
@@ -164,46 +157,5 @@ func (v *Viewer) Close(ctx context.Context) error {
 	return nil
 }
 
-// interruptStep requires v.mu.
-func (v *Viewer) interruptStep() {
-	if v.cancelStep != nil {
-		v.cancelStep(errInterrupted)
-	}
-}
-
-// beginStep registers cancel for SwitchStream and Close, and applies a pending SwitchStream.
-func (v *Viewer) beginStep(cancel context.CancelCauseFunc) error {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.isClosed {
-		return ErrClosed
-	}
-	v.cancelStep = cancel
-	stream := v.pendingStream
-	v.pendingStream = ""
-	if stream == "" || stream == v.stream {
-		return nil
-	}
-	v.stream, v.lastNumber, v.redirectCount, v.isRedirected = stream, 0, 0, false
-	v.timeouts.dueAt = time.Time{}
-	if v.target == nil || v.slotURL == nil {
-		v.target = nil
-		return nil
-	}
-	v.target = v.buildLiveURL(v.slotURL.Scheme, v.slotURL.Host)
-	return nil
-}
-
-func (v *Viewer) setSlotURL(slotURL *url.URL) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.slotURL = slotURL
-}
-
-func newRequest(ctx context.Context, method string, target *url.URL) *http.Request {
-	request := http.Request{
-		Method: method, URL: target, Host: target.Host, Header: http.Header{},
-		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-	}
-	return request.WithContext(ctx)
-}
+// readClock returns the current instant for v.policy.
+func (v *Viewer) readClock() time.Duration { return time.Since(v.createdAt) }

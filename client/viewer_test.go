@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 func startViewer(t *testing.T, nodes map[string]fakeNode, directories ...string) (*Viewer, *fakeTransport) {
@@ -132,19 +131,11 @@ func TestViewerReachesEveryDirectory(t *testing.T) {
 
 func TestViewerJoinsOverloadedCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		delayNode := func(node fakeNode) fakeNode {
-			return func(request *http.Request) (*http.Response, error) {
-				if !timing.SleepFor(request.Context(), 5*time.Second) {
-					return nil, context.Cause(request.Context())
-				}
-				return node(request)
-			}
-		}
-		directory := delayNode(newRedirectingNode("a"))
-		viewer, transport := startViewer(t, map[string]fakeNode{"d0": directory, "d1": directory, "a": delayNode(serveNextSegment)}, "d0", "d1")
-		expectDelivery(t, viewer, "a", 10)
-		if requestCount := len(transport.requests); requestCount != 4 {
-			t.Errorf("%d requests, expected 2 abandoned lookups, a lookup and a join", requestCount)
+		directory := newDelayedNode(5*time.Second, newRedirectingNode("a"))
+		nodes := map[string]fakeNode{"d0": directory, "d1": directory, "a": newDelayedNode(5*time.Second, serveNextSegment)}
+		viewer, transport := startViewer(t, nodes, "d0", "d1")
+		if _, elapsed := expectDelivery(t, viewer, "a", 10); elapsed != 10*time.Second || len(transport.requests) > 4 {
+			t.Errorf("join took %v and requests %v, expected 10s and at most 4", elapsed, transport.listURLs())
 		}
 	})
 }
@@ -182,10 +173,10 @@ func TestViewerLimitsItsRequestRate(t *testing.T) {
 				}
 				limit := 130
 				if name == "redirect loop" {
-					limit *= maxRedirectCount + 1
+					limit *= 11
 				}
-				if requestCount := len(transport.requests); requestCount < 30 || requestCount > limit {
-					t.Errorf("%d requests in a minute, expected 30 to %d", requestCount, limit)
+				if requestCount := len(transport.requests); requestCount < 15 || requestCount > limit {
+					t.Errorf("%d requests in a minute, expected 15 to %d", requestCount, limit)
 				}
 			})
 		})

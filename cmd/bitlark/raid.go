@@ -43,13 +43,14 @@ func (c *RaidCommand) Run(ctx context.Context) error {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, c.Viewers
 	progress := &raidProgress{servers: make([]string, c.Viewers)}
+	regionOptions := c.listRegionOptions(ctx, client.ViewerOptions{DirectoryURLs: c.URLs, Stream: c.Stream, Transport: transport, OnRetry: progress.recordRetry, FollowRaids: true})
 	viewers, ctx := errgroup.WithContext(ctx)
 	for index := range c.Viewers {
 		viewers.Go(func() error {
 			if !timing.SleepFor(ctx, c.Ramp/time.Duration(c.Viewers)*time.Duration(index)) {
 				return nil
 			}
-			return c.watchStream(ctx, transport, progress, index)
+			return watchAsRaidViewer(ctx, regionOptions[index%len(regionOptions)], progress, index)
 		})
 	}
 	for timing.SleepFor(ctx, raidReportInterval) {
@@ -65,11 +66,20 @@ func (c *RaidCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *RaidCommand) watchStream(ctx context.Context, transport http.RoundTripper, progress *raidProgress, index int) error {
-	options := client.ViewerOptions{DirectoryURLs: c.URLs, Stream: c.Stream, Transport: transport, OnRetry: progress.recordRetry}
-	if len(c.Regions) > 0 {
-		options.Region = c.Regions[index%len(c.Regions)]
+// listRegionOptions returns a copy of options for each region, with its entry list.
+func (c *RaidCommand) listRegionOptions(ctx context.Context, options client.ViewerOptions) (regionOptions []client.ViewerOptions) {
+	regions := c.Regions
+	if len(regions) == 0 {
+		regions = []string{""}
 	}
+	for _, region := range regions {
+		options.Region, options.EntryList = region, c.fetchEntryList(ctx, region)
+		regionOptions = append(regionOptions, options)
+	}
+	return regionOptions
+}
+
+func watchAsRaidViewer(ctx context.Context, options client.ViewerOptions, progress *raidProgress, index int) error {
 	viewer, err := client.NewViewer(options)
 	if err != nil {
 		return err

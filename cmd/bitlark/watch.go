@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/client"
@@ -14,16 +15,18 @@ import (
 // WatchCommand receives a live stream.
 type WatchCommand struct {
 	StreamArguments
-	Region    string `help:"The viewer's region. Default: chosen by the cluster."`
-	Signature string `env:"BITLARK_SIGNATURE" help:"The signature parameter of a signed playback URL, for a private stream."`
-	Output    string `short:"o" placeholder:"FILE" help:"Write the segments to FILE, or with - to standard output."`
-	Count     uint   `help:"Exit after this many segments. Default: when the broadcast ends."`
-	Wait      bool   `help:"Wait for a broadcast when the stream is offline or its broadcast ends."`
+	Region      string `help:"The viewer's region. Default: chosen by the cluster."`
+	Signature   string `env:"BITLARK_SIGNATURE" help:"The signature parameter of a signed playback URL, for a private stream."`
+	Output      string `short:"o" placeholder:"FILE" help:"Write the segments to FILE, or with - to standard output."`
+	Count       uint   `help:"Exit after this many segments. Default: when the broadcast ends."`
+	Wait        bool   `help:"Wait for a broadcast when the stream is offline or its broadcast ends."`
+	FollowRaids bool   `help:"Switch to the target of an announced raid."`
 }
 
 // Run watches until the broadcast or ctx ends. It prints one line per segment to standard error.
 func (c *WatchCommand) Run(ctx context.Context) error {
 	viewer, err := client.NewViewer(client.ViewerOptions{
+		EntryList: c.fetchEntryList(ctx, c.Region), FollowRaids: c.FollowRaids,
 		DirectoryURLs: c.URLs, Stream: c.Stream, Region: c.Region, Signature: c.Signature,
 		OnRetry: func(cause error, delay time.Duration) {
 			fmt.Fprintf(os.Stderr, "retrying in %v: %v\n", delay.Round(time.Millisecond), cause)
@@ -48,7 +51,7 @@ func (c *WatchCommand) Run(ctx context.Context) error {
 }
 
 func (c *WatchCommand) copySegments(ctx context.Context, viewer *client.Viewer, output io.Writer) error {
-	isLive := true
+	isLive, stream := true, strings.ToLower(c.Stream)
 	for segmentCount := uint(0); c.Count == 0 || segmentCount < c.Count; {
 		delivery, err := viewer.ReceiveSegment(ctx)
 		hasEnded := errors.Is(err, client.ErrBroadcastEnded)
@@ -67,7 +70,10 @@ func (c *WatchCommand) copySegments(ctx context.Context, viewer *client.Viewer, 
 		case err != nil:
 			return err
 		}
-		isLive = true
+		if delivery.Stream != stream {
+			fmt.Fprintf(os.Stderr, "following a raid from %s to %s\n", stream, delivery.Stream)
+		}
+		isLive, stream = true, delivery.Stream
 		segmentCount++
 		fmt.Fprintln(os.Stderr, describeDelivery(delivery))
 		if _, err := output.Write(delivery.Body); err != nil {

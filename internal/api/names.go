@@ -32,6 +32,8 @@ const (
 	HeaderDeadline      = "Bitlark-Deadline"
 	HeaderWait          = "Bitlark-Wait"
 	HeaderTransfer      = "Bitlark-Transfer"
+	HeaderBodyTimeout   = "Bitlark-Body-Timeout"
+	HeaderStandby       = "Bitlark-Standby"
 	HeaderDigest        = "Repr-Digest"
 )
 

@@ -28,13 +28,14 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	if connected == nil {
 		return
 	}
-	connected.isConfirmed = isConfirmed
 	connected.overdueAt = max(connected.overdueAt, now+p.getResponseTimeout(connected))
 	if isConfirmed {
-		connected.progressAt = now
+		connected.isConfirmed, connected.progressAt = true, now
 		if newer := p.attempts[1]; !newer.isConfirmed {
 			p.removeAttempt(newer.id)
 		}
+		// If a second running node is slow too, the cluster is overloaded, and a third is no faster.
+		connected.overdueAt = now + p.silenceTimeout*time.Duration(len(p.listAttempts()))
 	}
 }
 
@@ -88,15 +89,17 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 }
 
 // RecordRefusal notes a 503 with the hint retryAfter. isGeneral is true if every node would give
-// the same refusal, as for lack of capacity. The viewer then keeps its connection and asks again.
+// the same refusal, as for lack of capacity. The viewer then keeps its connection and asks again,
+// as it does after the first refusal by its own server.
 func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter time.Duration, isGeneral bool) {
 	refused, isFound := p.removeAttempt(id)
 	if !isFound {
 		return
 	}
 	p.refusalCount++
+	isRepeated := p.state == stateServed || (isGeneral && p.refusalCount < maxRefusalCount)
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
-	if !isGeneral || p.refusalCount == maxRefusalCount {
+	if !isRepeated {
 		p.state, p.refusalCount, p.notBefore = stateSearching, 0, max(p.notBefore, now+p.backoff)
 	}
 }

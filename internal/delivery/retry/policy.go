@@ -156,7 +156,7 @@ func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = st
 // CancelAttempts cancels the attempts in flight at the application's request, as for a channel
 // switch. A served viewer continues at its server at once.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
-	if p.state == stateServed {
+	if p.state == stateServed || p.attempts[0].isReceiving {
 		p.state, p.notBefore = stateRepeating, now
 	}
 	clear(p.attempts[:])
@@ -207,7 +207,7 @@ func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node], n
 // getResponseTimeout is short for a join or a resume without a TLS handshake: a paused node's
 // kernel still accepts connections, so only the response shows that the node is running.
 func (p *Policy[Node]) getResponseTimeout(sent *attempt[Node]) time.Duration {
-	if sent.mayBeHeld || sent.isConfirmed {
+	if sent.mayBeHeld {
 		return p.silenceTimeout
 	}
 	return p.getPathAllowance()

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// documentCaller calls JSON endpoints. Each call tries every node once, in order, until one gives
+// a final response.
+type documentCaller struct {
+	baseURLs  []string
+	transport http.RoundTripper
+	token     string
+	timeout   time.Duration // Of one request at one node.
+}
+
+func (c documentCaller) callEndpoint(ctx context.Context, method, path string, result any) error {
+	var failures []error
+	for _, baseURL := range c.baseURLs {
+		target := joinURL(baseURL, path)
+		err := c.exchangeRequest(ctx, method, target, result)
+		if err == nil {
+			return nil
+		}
+		err = fmt.Errorf("%s %s: %w", method, target, err)
+		if !isTransient(err) || ctx.Err() != nil {
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+func (c documentCaller) exchangeRequest(ctx context.Context, method, target string, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, target, nil)
+	if err != nil {
+		return err
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return readProblem(response)
+	}
+	return decodeDocument(response, result)
+}
