@@ -28,6 +28,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -221,6 +222,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server.Service, err = New(Options{
 		Self: self, Network: network, Metadata: c.metadata, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:          c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
+		UploadBudget:    requestbody.NewBudget(testMaxSegmentBytes),
 		MaxSegmentBytes: testMaxSegmentBytes, MaxBitrateBps: testBitrateBps, Logger: logger, Metrics: prometheus.NewRegistry(),
 	})
 	if err != nil {

@@ -114,6 +114,11 @@ type holderServer struct {
 }
 
 func (h holderServer) SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest) (*ingestpb.SubmitResponse, error) {
+	upload := h.service.options.UploadBudget.BeginUpload(request.Stream, string(request.Key))
+	defer upload.Close()
+	if problem, isRefused := errors.AsType[*api.Problem](upload.ReserveBytes(len(request.Body))); isRefused {
+		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(problem)}, nil
+	}
 	return localHolder{h.service}.SubmitUpload(ctx, request)
 }
 

@@ -19,7 +19,7 @@ const keyCheckTimeout = 500 * time.Millisecond
 
 // RegisterRoutes adds the publish and window routes to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
-	bodies := requestbody.NewReader(s.options.Metadata, keyCheckTimeout, s.options.MaxSegmentBytes)
+	bodies := requestbody.NewReader(s.options.Metadata, keyCheckTimeout, s.options.MaxSegmentBytes, s.options.UploadBudget)
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
 		api.RouteUpload: func(writer http.ResponseWriter, request *http.Request) error {
 			return s.serveUpload(writer, request, bodies)
@@ -124,18 +124,22 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, func() (*segment.Segment, error) {
 		return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
 	}, func(saved *segment.Segment) error {
-		return s.writeSegment(request.Context(), writer, saved, deadline)
+		return s.writeSegment(writer, request, saved, deadline)
 	})
 	return api.ConvertReadError(err, number)
 }
 
 // writeSegment returns an error only if it has not begun the response.
-func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, saved *segment.Segment, deadline time.Time) error {
+func (s *Service) writeSegment(writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, saved.Info)
-	header.Set("Cache-Control", "public, max-age=300, immutable")
+	cacheScope := "public"
+	if request.URL.Query().Get(api.QuerySignature) != "" { // Every request for a private stream has one.
+		cacheScope = "private"
+	}
+	header.Set("Cache-Control", cacheScope+", max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
-	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
+	err := s.options.Egress.WriteBody(request.Context(), writer, egress.ClassWindow, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
 		return nil // Any other error means that the response has begun and the client has left.
 	}

@@ -22,6 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -59,6 +60,7 @@ type Options struct {
 	Egress          Egress
 	Locator         Locator
 	MaxSegmentBytes int
+	UploadBudget    *requestbody.Budget
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
 	MaxBitrateBps int64
 	Logger        *slog.Logger

@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
+	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -78,10 +79,11 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		ChargeEgress: scheduler.ChargeBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
+	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		Logger: s.Logger, Metrics: s.Metrics,
+		UploadBudget: uploadBudget, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -104,7 +106,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{
-		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: s.Logger, Metrics: s.Metrics,
+		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget,
+		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, cpuMonitor.Run,

@@ -2,24 +2,13 @@
 package requestbody
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
-	"os"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
-)
-
-const (
-	readTimeout = 30 * time.Second
-	// maxUnverifiedBodies is the number of bodies of the maximum size that a node buffers for
-	// keys that it cannot verify.
-	maxUnverifiedBodies = 16
 )
 
 // KeyVerifier is the part of metadata.Client that a Reader uses.
@@ -34,12 +23,12 @@ type Reader struct {
 	keys            KeyVerifier
 	keyCheckTimeout time.Duration
 	maxBytes        int
-	unverifiedBytes *semaphore.Weighted
+	budget          *Budget
 }
 
 // NewReader returns a Reader of bodies of at most maxBytes.
-func NewReader(keys KeyVerifier, keyCheckTimeout time.Duration, maxBytes int) *Reader {
-	return &Reader{keys, keyCheckTimeout, maxBytes, semaphore.NewWeighted(maxUnverifiedBodies * int64(maxBytes))}
+func NewReader(keys KeyVerifier, keyCheckTimeout time.Duration, maxBytes int, budget *Budget) *Reader {
+	return &Reader{keys, keyCheckTimeout, maxBytes, budget}
 }
 
 // UseBody calls use with the body of request, and returns its error. The body counts against the
@@ -49,18 +38,12 @@ func (r *Reader) UseBody(writer http.ResponseWriter, request *http.Request, stre
 	if errors.Is(keyErr, metadata.ErrInvalidKey) {
 		return api.NewInvalidKeyProblem(stream)
 	}
+	upload := r.budget.BeginUpload(stream, key)
 	if keyErr != nil {
-		size := request.ContentLength
-		if size < 0 || size > int64(r.maxBytes) {
-			size = int64(r.maxBytes)
-		}
-		if !r.unverifiedBytes.TryAcquire(size) {
-			return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"this node cannot verify the key of stream %q now, and buffers too many such uploads", stream)
-		}
-		defer r.unverifiedBytes.Release(size)
+		upload = r.budget.newUpload(&r.budget.unverified, stream, key)
 	}
-	body, err := ReadAll(writer, request, r.maxBytes)
+	defer upload.Close()
+	body, err := upload.ReadBody(writer, request, r.maxBytes)
 	if err != nil {
 		return err
 	}
@@ -74,27 +57,4 @@ func (r *Reader) verifyKey(ctx context.Context, stream, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, r.keyCheckTimeout)
 	defer cancel()
 	return r.keys.VerifyKey(ctx, stream, key)
-}
-
-// ReadAll reads a whole request body of at most maxBytes within 30 s. Its error is an *api.Problem.
-func ReadAll(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
-	if request.ContentLength > int64(maxBytes) {
-		return nil, api.NewTooLargeProblem(maxBytes)
-	}
-	// The calls fail only for a closed connection, which the read reports, or a test recorder.
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(readTimeout))
-	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	_, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, int64(maxBytes)))
-	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
-	case isTooLarge:
-		return nil, api.NewTooLargeProblem(maxBytes)
-	case errors.Is(err, os.ErrDeadlineExceeded): // A pause of this node or of the link must not reject the upload permanently.
-		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-			"only %d bytes of the body have arrived within %v", body.Len(), readTimeout)
-	case err != nil:
-		return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", body.Len(), err)
-	}
-	_ = controller.SetReadDeadline(time.Time{})
-	return body.Bytes(), nil
 }

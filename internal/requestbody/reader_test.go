@@ -32,7 +32,9 @@ func (fakeKeys) VerifyKey(ctx context.Context, _, key string) error {
 }
 
 func TestUnverifiedBodiesShareOneMemoryLimit(t *testing.T) {
-	reader := NewReader(fakeKeys{}, time.Millisecond, maxTestBytes)
+	budget := NewBudget(maxTestBytes)
+	budget.unverified.limitBytes = unverifiedBodyCount * (maxTestBytes + 1 + requestOverheadBytes)
+	reader := NewReader(fakeKeys{}, time.Millisecond, maxTestBytes, budget)
 	// checkUpload calls whileBuffered before the request ends, if the body is accepted.
 	checkUpload := func(key string, size, expectedStatus int, whileBuffered func()) {
 		t.Helper()
@@ -56,16 +58,16 @@ func TestUnverifiedBodiesShareOneMemoryLimit(t *testing.T) {
 		checkUpload("invalid", 1, http.StatusUnauthorized, func() {})
 		checkUpload("", 1, http.StatusUnauthorized, func() {})
 	}
-	bufferBodies(maxUnverifiedBodies)
+	bufferBodies(unverifiedBodyCount)
 	checkUpload("unverified", maxTestBytes+1, http.StatusRequestEntityTooLarge, func() {})
-	bufferBodies(maxUnverifiedBodies) // Every earlier request has released its memory.
+	bufferBodies(unverifiedBodyCount) // Every earlier request has released its memory.
 }
 
 // A node that is paused while a body arrives finds its read deadline expired, although the upload is valid.
 func TestReadTimeoutIsRetryable(t *testing.T) {
 	for readErr, expected := range map[error]int{os.ErrDeadlineExceeded: http.StatusServiceUnavailable, io.ErrUnexpectedEOF: http.StatusBadRequest} {
 		response := httptest.NewRecorder()
-		_, err := ReadAll(response, httptest.NewRequest(http.MethodPut, "/", iotest.ErrReader(readErr)), maxTestBytes)
+		_, err := NewBudget(maxTestBytes).BeginUpload("show", "key").ReadBody(response, httptest.NewRequest(http.MethodPut, "/", iotest.ErrReader(readErr)), maxTestBytes)
 		if api.WriteError(response, err); response.Code != expected {
 			t.Errorf("status after %v = %d, expected %d", readErr, response.Code, expected)
 		}

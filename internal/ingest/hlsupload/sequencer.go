@@ -20,7 +20,7 @@ const (
 	startDelay = 500 * time.Millisecond
 	// arrivalDelay is how long a file waits for a predecessor whose body is arriving.
 	arrivalDelay = 8 * time.Second
-	// maxTicketCount bounds the bodies in memory for one stream.
+	// maxTicketCount bounds the complete files of one stream. requestbody.Budget bounds the others.
 	maxTicketCount = 24
 )
 
@@ -51,7 +51,8 @@ func newSequencer() *sequencer {
 func (s *sequencer) addTicket(index uint64, hasIndex bool) (*ticket, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.tickets) == maxTicketCount {
+	isIncomplete := func(other *ticket) bool { return !other.isWaiting }
+	if len(slices.DeleteFunc(slices.Clone(s.tickets), isIncomplete)) >= maxTicketCount {
 		return nil, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
 			"the stream already has %d uploads in progress", maxTicketCount).WithRetryAfter(time.Second)
 	}

@@ -58,6 +58,7 @@ type Options struct {
 	Ingest          Ingest
 	Metadata        Metadata
 	MaxSegmentBytes int
+	UploadBudget    *requestbody.Budget
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
 }
@@ -172,7 +173,9 @@ func (s *Service) authorizeRequest(request *http.Request) (string, error) {
 }
 
 func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder) error {
-	body, err := requestbody.ReadAll(writer, request, maxPlaylistBytes)
+	buffered := s.options.UploadBudget.BeginUpload(source.stream, request.PathValue("key"))
+	defer buffered.Close()
+	body, err := buffered.ReadBody(writer, request, maxPlaylistBytes)
 	if err != nil {
 		return err
 	}
@@ -211,7 +214,9 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	defer source.sequencer.removeTicket(queued)
-	if upload.Body, err = requestbody.ReadAll(writer, request, s.options.MaxSegmentBytes); err != nil {
+	buffered := s.options.UploadBudget.BeginUpload(source.stream, request.PathValue("key"))
+	defer buffered.Close()
+	if upload.Body, err = buffered.ReadBody(writer, request, s.options.MaxSegmentBytes); err != nil {
 		return err
 	}
 

@@ -21,6 +21,7 @@ import (
 
 	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/requestbody"
 )
 
 // testServer is one server's Service in front of a fakeCluster.
@@ -31,7 +32,8 @@ type testServer struct {
 
 func newTestServer(cluster *fakeCluster) testServer {
 	server := testServer{mux: http.NewServeMux(), Service: New(Options{
-		Ingest: cluster, Metadata: cluster, MaxSegmentBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		UploadBudget: requestbody.NewBudget(1 << 20),
+		Ingest:       cluster, Metadata: cluster, MaxSegmentBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})}
 	server.RegisterRoutes(server.mux)
 	return server

@@ -42,7 +42,7 @@ func newForwarder(service *Service) *forwarder {
 	return &forwarder{
 		Service:       service,
 		transport:     service.options.Network.NewHTTPTransport(HTTPProtocol),
-		bodies:        requestbody.NewReader(service.options.Metadata, keyCheckTimeout, service.options.MaxSegmentBytes),
+		bodies:        requestbody.NewReader(service.options.Metadata, keyCheckTimeout, service.options.MaxSegmentBytes, requestbody.NewBudget(service.options.MaxSegmentBytes)),
 		playbackSlots: semaphore.NewWeighted(maxForwardedRequests),
 		uploadSlots:   semaphore.NewWeighted(maxForwardedRequests),
 	}

@@ -1,0 +1,103 @@
+package requestbody
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+const (
+	readTimeout = 30 * time.Second
+	// initialBufferBytes is the first allocation for a body of unknown length.
+	initialBufferBytes = 64 << 10
+)
+
+// Upload is one request's share of a Budget. One goroutine calls its methods.
+type Upload struct {
+	budget      *Budget
+	pool        *pool
+	accountName string
+	closed      chan struct{}
+	progressAt  atomic.Pointer[time.Time]
+
+	// Budget.mu guards the fields below.
+	chargedBytes  int
+	interruptRead func() // Not nil while the body is incomplete.
+	isAborted     bool
+}
+
+// Close releases the upload's memory.
+func (u *Upload) Close() {
+	u.budget.mu.Lock()
+	defer u.budget.mu.Unlock()
+	u.setCharge(0)
+	close(u.closed)
+}
+
+// ReadBody reads a whole request body of at most maxBytes within 30 s. Its error is an
+// *api.Problem, after which the caller must call Close without blocking.
+func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
+	if request.ContentLength > int64(maxBytes) {
+		return nil, api.NewTooLargeProblem(maxBytes)
+	}
+	// The calls fail only for a closed connection, which the read reports, or a test recorder.
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(readTimeout))
+	interruptRead := func() { _ = controller.SetReadDeadline(time.Now()) }
+	u.progressAt.Store(new(time.Now()))
+	u.setInterrupt(interruptRead)
+	body, err := u.fillBuffer(request, maxBytes)
+	if isAborted := u.setInterrupt(nil); isAborted {
+		err = newMemoryProblem()
+	}
+	if err != nil {
+		interruptRead() // net/http would otherwise wait for the remaining body before it responds.
+		writer.Header().Set("Connection", "close")
+		return nil, err
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return body, nil
+}
+
+func (u *Upload) setInterrupt(interruptRead func()) (isAborted bool) {
+	u.budget.mu.Lock()
+	defer u.budget.mu.Unlock()
+	u.interruptRead = interruptRead
+	return u.isAborted
+}
+
+func (u *Upload) fillBuffer(request *http.Request, maxBytes int) ([]byte, error) {
+	var body []byte
+	for {
+		if len(body) == cap(body) {
+			// One spare byte distinguishes the end of the body from an excess.
+			capacity := int(request.ContentLength) + 1
+			if capacity <= len(body) {
+				capacity = min(max(2*len(body), initialBufferBytes), maxBytes+1)
+			}
+			if err := u.ReserveBytes(capacity); err != nil {
+				return nil, err
+			}
+			body = append(make([]byte, 0, capacity), body...)
+		}
+		readCount, err := request.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+readCount]
+		u.progressAt.Store(new(time.Now()))
+		switch {
+		case len(body) > maxBytes:
+			return nil, api.NewTooLargeProblem(maxBytes)
+		case errors.Is(err, io.EOF):
+			return body, nil
+		case errors.Is(err, os.ErrDeadlineExceeded): // A pause of this node or of the link must not reject the upload permanently.
+			return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+				"only %d bytes of the body have arrived within %v", len(body), readTimeout)
+		case err != nil:
+			return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", len(body), err)
+		}
+	}
+}
