@@ -11,7 +11,7 @@ type mergeCommand struct {
 	Results    []string               `arg:"" type:"existingfile" help:"Result file of each host."`
 	Report     string                 `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
 	ClockError time.Duration          `default:"50ms" help:"Bound on the difference between the clocks of any two hosts. Time limits that span hosts are relaxed by it."`
-	Fault      []result.ExternalFault `placeholder:"START-END[:outage]" help:"Time of the measured period in which a fault from outside the lab was in effect, such as 30s-45s. Add :outage if no server was left."`
+	Fault      []result.ExternalFault `placeholder:"START-END[:HOST...|:outage]" help:"Time of the measured period in which a fault from outside the lab was in effect, and the indexes of the failed hosts, such as 30s-45s:2:3. Write :outage instead if no server was left."`
 }
 
 func (c *mergeCommand) Run() error {

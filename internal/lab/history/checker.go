@@ -9,27 +9,11 @@ import (
 	"time"
 )
 
-const (
-	// RecoveryAllowance extends each fault interval, for the skips and refusals of viewers that
-	// are still resuming when the fault ends.
-	RecoveryAllowance = 10 * time.Second
-
-	maxSamplesPerClause = 10
-)
-
-// Interval is the time in which a fault was in effect. A kill without a restart has End == Start.
-// It excuses skips and dropped viewers, and nothing else.
-type Interval struct {
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
-	// IsOutage is true if no capacity was left, as in a restart of the whole cluster. It also
-	// excuses late segments and fetches without an answer, but no wrong answer.
-	IsOutage bool `json:"is_outage,omitzero"`
-}
+const maxSamplesPerClause = 10
 
 // CheckOptions holds what the checker knows besides the history.
 type CheckOptions struct {
-	Faults []Interval
+	Faults []Fault
 	// ClockError bounds the difference between the clocks of any two recorders. Time limits that
 	// span two recorders are relaxed by it.
 	ClockError time.Duration
@@ -38,13 +22,16 @@ type CheckOptions struct {
 // Result is the verdict on a history.
 type Result struct {
 	Totals
-	// ViolationCount is the sum of ViolationCounts. ClauseLate counts segments, not viewers.
+	// ViolationCount is the sum of ViolationCounts. The freshness clauses count a segment once
+	// for all viewers that waited for it at the same server.
 	ViolationCount  int            `json:"violation_count"`
 	ViolationCounts map[Clause]int `json:"violation_counts"`
 	// Violations holds the earliest samples of each clause, ascending by time.
 	Violations []Violation `json:"violations"`
 	// ExcusedCounts counts the failures that CheckOptions.Faults excuse.
 	ExcusedCounts map[Clause]int `json:"excused_counts"`
+	// ExcusedViolationCount is the sum of ExcusedCounts.
+	ExcusedViolationCount int `json:"excused_violation_count"`
 	// DroppedViewerCount counts interruptions of admitted viewers that no fault excuses.
 	DroppedViewerCount      int `json:"dropped_viewer_count"`
 	RefusalWithoutHintCount int `json:"refusal_without_hint_count"`
@@ -82,17 +69,20 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 	for _, name := range slices.Sorted(maps.Keys(c.state.streams)) {
 		checked.validateStream(name, c.state.streams[name], options.ClockError)
 	}
+	checked.validateWaits(options)
 	checked.validateOverload()
 
 	result := Result{Totals: checked.Totals, ViolationCounts: make(map[Clause]int), ExcusedCounts: make(map[Clause]int)}
 	sampleCounts := make(map[Clause]int)
 	keys := slices.SortedFunc(maps.Keys(checked.Findings), func(a, b findingKey) int {
-		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Clause, b.Clause))
+		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Clause, b.Clause),
+			cmp.Compare(a.Scope.Stream, b.Scope.Stream), cmp.Compare(a.Scope.Server, b.Scope.Server))
 	})
 	for _, key := range keys {
 		finding := checked.Findings[key]
 		if options.isExcused(key) {
 			result.ExcusedCounts[key.Clause] += finding.Count
+			result.ExcusedViolationCount += finding.Count
 			continue
 		}
 		result.ViolationCount += finding.Count
@@ -107,8 +97,7 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 }
 
 func (o CheckOptions) isExcused(key findingKey) bool {
-	return slices.ContainsFunc(o.Faults, func(fault Interval) bool {
-		return key.Clause.isExcusedBy(fault) && key.Second >= fault.Start.Add(-o.ClockError).Unix() &&
-			key.Second <= fault.End.Add(RecoveryAllowance+o.ClockError).Unix()
+	return slices.ContainsFunc(o.Faults, func(fault Fault) bool {
+		return fault.overlapsSecond(key.Second, o.ClockError) && fault.excusesFinding(key)
 	})
 }

@@ -23,24 +23,16 @@ const (
 	ClauseSkipped              Clause = "order/skipped"
 	ClauseFalseEnd             Clause = "order/false-end"
 
-	ClauseLate Clause = "freshness/late"
+	ClauseLate       Clause = "freshness/late"
+	ClauseResumeLate Clause = "freshness/resume-late"
 
 	ClauseMissingRetryHint   Clause = "overload/missing-retry-hint"
 	ClauseDropped            Clause = "overload/dropped"
 	ClauseDisplacedOutranked Clause = "overload/displaced-outranked"
-)
 
-// isExcusedBy reports whether the promises allow the clause to fail during fault.
-func (c Clause) isExcusedBy(fault Interval) bool {
-	switch c {
-	case ClauseSkipped, ClauseDropped:
-		return true
-	case ClauseLate, ClauseFetchUnanswered:
-		return fault.IsOutage
-	default:
-		return false
-	}
-}
+	ClauseSaveDelayed   Clause = "isolation/save-delayed"
+	ClauseUploadDropped Clause = "isolation/upload-dropped"
+)
 
 // Violation is the evidence for one failure of a clause.
 type Violation struct {

@@ -1,4 +1,4 @@
-// Package history checks what clients sent and received against the five promises in
+// Package history checks what clients sent and received against the promises in
 // docs/promises.md.
 //
 // Each load process feeds a Recorder, whose memory grows with the number of segments and live
@@ -31,6 +31,9 @@ func IdentifyContent(body []byte) Content {
 // Timing holds the instants of one HTTP exchange at the client.
 type Timing struct {
 	SentAt time.Time `json:"sent_at"`
+	// HeadersAt and LastByteAt are zero if no response headers arrived.
+	HeadersAt  time.Time `json:"headers_at,omitzero"`
+	LastByteAt time.Time `json:"last_byte_at,omitzero"`
 	// FinishedAt is when the last byte arrived or the exchange failed.
 	FinishedAt time.Time `json:"finished_at"`
 }
@@ -41,25 +44,34 @@ type Gap struct {
 	Last  uint64 `json:"last"`
 }
 
-// Exchange is one request to the live endpoint and its response.
+// Kind identifies the endpoint of an Exchange.
+type Kind string
+
+// The endpoints of a viewer.
+const (
+	KindLive          Kind = ""
+	KindLeave         Kind = "leave"
+	KindPlayerEntry   Kind = "hls-entry"
+	KindPlaylist      Kind = "hls-playlist"
+	KindPlayerSegment Kind = "hls-segment"
+)
+
+// Exchange is one request of a viewer and its response.
 type Exchange struct {
 	Timing
+	Kind   Kind   `json:"kind,omitzero"`
 	Stream string `json:"stream"`
 	// Host is the host and port that the request went to.
 	Host string `json:"host,omitzero"`
-	// IsLeave is true for a DELETE request.
-	IsLeave bool `json:"is_leave,omitzero"`
 	// HasAfter is true if the request had an after parameter.
 	HasAfter bool `json:"has_after,omitzero"`
-	// IsMarker is true for the headers of a 200 response with a gap, whose body is still in
-	// flight. The whole response, or its failure, follows as another Exchange.
-	IsMarker bool `json:"is_marker,omitzero"`
 	// Status is 0 if no complete response arrived.
 	Status       int             `json:"status"`
 	HasRetryHint bool            `json:"has_retry_hint,omitzero"`
 	Problem      api.ProblemType `json:"problem,omitzero"`
 
-	// The fields below describe a 200 response.
+	// The fields below describe a 200 response, also one whose body did not complete. The Number of
+	// a playlist is the last that it lists.
 	Number        uint64  `json:"number,omitzero"`
 	Content       Content `json:"content,omitzero"`
 	Gap           Gap     `json:"gap,omitzero"`
@@ -67,6 +79,8 @@ type Exchange struct {
 	Server        string  `json:"server,omitzero"`
 	// HasWrongDigest is true if Repr-Digest is not the digest of the body.
 	HasWrongDigest bool `json:"has_wrong_digest,omitzero"`
+
+	digestHeader string
 }
 
 // Upload is one upload request and its response.
@@ -97,6 +111,7 @@ type ViewerInfo struct {
 	// ID is unique in the run.
 	ID     uint64 `json:"id"`
 	Region int    `json:"region"`
-	// SlowLink is true if the viewer's link is below the stream's bitrate.
+	// SlowLink is true if the viewer's link has at most half of the stream's bitrate. Any other
+	// link has at least twice the bitrate.
 	SlowLink bool `json:"slow_link,omitzero"`
 }

@@ -13,37 +13,70 @@ import (
 // The parsers share no code with the client package, so that a client bug cannot hide a server's.
 // A malformed number parses as 0, which no segment has, and the validators report it.
 
-// parseExchange describes a request to the live endpoint. response is nil if the exchange failed
-// before the last byte of body.
-func parseExchange(request *http.Request, response *http.Response, body []byte, timing Timing) Exchange {
-	stream, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, streamsPathPrefix), "/")
-	exchange := Exchange{
-		Timing:   timing,
-		Stream:   strings.ToLower(stream),
-		Host:     request.URL.Host,
-		IsLeave:  request.Method == http.MethodDelete,
-		HasAfter: hasQueryParameter(request.URL.RawQuery, api.QueryAfter),
+// parseRequest returns false unless request is for the live endpoint or for HLS.
+func parseRequest(request *http.Request) (Exchange, bool) {
+	exchange := Exchange{Host: request.URL.Host}
+	path, isPlayer := strings.CutPrefix(request.URL.Path, "/hls/")
+	stream, suffix, _ := strings.Cut(strings.TrimPrefix(path, streamsPathPrefix), "/")
+	exchange.Stream = strings.ToLower(stream)
+	switch {
+	case isPlayer && !strings.Contains(suffix, "/"):
+		exchange.Kind = KindPlayerEntry
+	case isPlayer && strings.HasSuffix(suffix, ".m3u8"):
+		exchange.Kind = KindPlaylist
+	case isPlayer:
+		exchange.Kind, exchange.Number = KindPlayerSegment, parseFileNumber(suffix)
+		return exchange, exchange.Number != 0
+	case suffix != "live":
+		return exchange, false
+	case request.Method == http.MethodDelete:
+		exchange.Kind = KindLeave
+	default:
+		exchange.HasAfter = hasQueryParameter(request.URL.RawQuery, api.QueryAfter)
 	}
-	if response == nil {
-		return exchange
+	return exchange, true
+}
+
+func (e *Exchange) parseHeaders(response *http.Response) {
+	e.Status = response.StatusCode
+	switch header := response.Header; {
+	case e.Status == http.StatusOK && e.Kind == KindLive:
+		e.Number, e.Gap = parseNumber(header.Get(api.HeaderSegment)), parseGap(header)
+		e.Discontinuity = header.Get(api.HeaderDiscontinuity) == "1"
+		e.Server, e.digestHeader = header.Get(api.HeaderServer), header.Get(api.HeaderDigest)
+	case e.Status == http.StatusServiceUnavailable:
+		e.HasRetryHint = hasRetryHint(header)
 	}
-	exchange.Status = response.StatusCode
-	switch header := response.Header; response.StatusCode {
-	case http.StatusOK:
-		exchange.Number = parseNumber(header.Get(api.HeaderSegment))
-		exchange.Content = IdentifyContent(body)
-		exchange.Discontinuity = header.Get(api.HeaderDiscontinuity) == "1"
-		exchange.Server = header.Get(api.HeaderServer)
-		exchange.HasWrongDigest = header.Get(api.HeaderDigest) != api.FormatDigest(sha256.Sum256(body))
-		exchange.Gap = parseGap(header)
-	case http.StatusServiceUnavailable:
-		exchange.HasRetryHint = hasRetryHint(header)
+}
+
+// parseBody treats an incomplete 200 as a failure. For other responses the headers suffice.
+func (e *Exchange) parseBody(body []byte, isComplete bool) {
+	switch {
+	case e.Status == http.StatusServiceUnavailable:
 		var problem api.Problem
 		if json.Unmarshal(body, &problem) == nil {
-			exchange.Problem = problem.Type
+			e.Problem = problem.Type
+		}
+	case e.Status != http.StatusOK:
+	case !isComplete:
+		e.Status = 0
+	case e.Kind == KindLive:
+		e.Content, e.HasWrongDigest = IdentifyContent(body), e.digestHeader != api.FormatDigest(sha256.Sum256(body))
+	case e.Kind == KindPlayerSegment:
+		e.Content = IdentifyContent(body)
+	case e.Kind == KindPlaylist:
+		for line := range strings.Lines(string(body)) {
+			if !strings.HasPrefix(line, "#") {
+				e.Number = max(e.Number, parseFileNumber(line))
+			}
 		}
 	}
-	return exchange
+}
+
+// parseFileNumber returns the segment number in a reference such as "a/17.ts".
+func parseFileNumber(reference string) uint64 {
+	name, _, _ := strings.Cut(reference[strings.LastIndexByte(reference, '/')+1:], ".")
+	return parseNumber(name)
 }
 
 // parseUpload describes an upload of segmentBody. response is nil if the exchange failed before the

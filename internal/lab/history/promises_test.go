@@ -17,11 +17,21 @@ func newWatchScript(closeSeconds float64, exchanges ...Exchange) func(*scenario)
 	}
 }
 
-func withFault(start, end float64, isOutage bool, script func(*scenario)) func(*scenario) {
+func addFault(start, end float64, fault Fault, script func(*scenario)) func(*scenario) {
 	return func(s *scenario) {
-		s.addFault(start, end, isOutage)
+		fault.Start, fault.End = getTime(start), getTime(end)
+		s.options.Faults = append(s.options.Faults, fault)
 		script(s)
 	}
+}
+
+// withFault stops testServer, or all servers.
+func withFault(start, end float64, isOutage bool, script func(*scenario)) func(*scenario) {
+	fault := Fault{Kind: FaultStop, Hosts: []string{testServer}}
+	if isOutage {
+		fault.Kind = FaultOutage
+	}
+	return addFault(start, end, fault, script)
 }
 
 func TestSavedPromise(t *testing.T) {
@@ -104,8 +114,8 @@ func TestOrderPromise(t *testing.T) {
 		}, nil},
 		{"marked new broadcast", newRestartScript("second", 0, true), nil},
 		{"unmarked new broadcast", newRestartScript("second", 0, false), expectOne(ClauseMissingDiscontinuity)},
-		{"marked lost upload", newRestartScript("first", 2, true), nil},
-		{"unmarked lost upload", newRestartScript("first", 2, false), expectOne(ClauseMissingDiscontinuity)},
+		{"marked lost upload", newRestartScript("first", 2, true), expectOne(ClauseUploadDropped)},
+		{"unmarked lost upload", withFault(3, 3, true, newRestartScript("first", 2, false)), expectOne(ClauseMissingDiscontinuity)},
 		{"end after the last segment", newWatchScript(60, newDelivery(20.2, 10), newResponse(21, 410)), nil},
 		{"end before the last segment", newFaultyScript(newResponse(4, 410)), expectOne(ClauseFalseEnd)},
 		{"channel switch starts a new order", newWatchScript(60, newDelivery(6.2, 3),
@@ -123,26 +133,26 @@ func TestFreshnessPromise(t *testing.T) {
 	runScenarios(t, []scenarioTest{
 		{"segment on time", newFaultyScript(10, newDelivery(9.95, 2)), nil},
 		{"segment late", newFaultyScript(10.1, newDelivery(10.05, 2)), late},
-		{"marker on time and body later", newFaultyScript(11, newMarker(9.9, 2, 3), newSkip(11, 2, 4)), nil},
-		{"marker late", newFaultyScript(11, newMarker(10.1, 2, 4), newSkip(11, 2, 5)), late},
-		{"marker on time and viewer leaves during the body", newFaultyScript(13.9, newMarker(9.9, 2, 3)), nil},
-		{"marker on time and body never completes", newFaultyScript(14.1, newMarker(9.9, 2, 3)), late},
-		{"marker that omits a number", newFaultyScript(11, newMarker(9.9, 3, 3)), late},
+		{"marker on time and body later", newFaultyScript(11, setHeadersTime(9.9, newSkip(11, 2, 4))), nil},
+		{"marker late", newFaultyScript(11, setHeadersTime(10.1, newSkip(11, 2, 5))), late},
+		{"marker on time and viewer leaves during the body", newFaultyScript(13.9, truncateBody(9.9, newSkip(13.9, 2, 4))), nil},
+		{"marker on time and body never completes", newFaultyScript(14.1, truncateBody(9.9, newSkip(14.1, 2, 4))), late},
+		{"marker that omits a number", newFaultyScript(11, truncateBody(9.9, newSkip(11, 3, 4))), late},
 		{"silence until the end of the run", newFaultyScript(10.1), late},
 		{"204 from a stale server", newFaultyScript(10.1, newResponse(7, 204), newResponse(10.1, 204)), late},
-		{"redirect on time", newFaultyScript(12, newResponse(9, 307), newSkip(11, 2, 5)), nil},
-		{"redirect late", newFaultyScript(12, newResponse(10.1, 307), newSkip(11, 2, 5)), late},
-		{"redirect loop", newFaultyScript(16, newResponse(9, 307), newResponse(12, 307), newResponse(16, 307)), late},
+		{"redirect on time", newFaultyScript(12, newResponse(9, 307), setHost(otherServer, newSkip(11, 2, 5))), nil},
+		{"redirect late", newFaultyScript(12, newResponse(10.1, 307), setHost(otherServer, newSkip(11, 2, 5))), late},
+		{"redirect loop", newFaultyScript(16, newResponse(9, 307), setHost(otherServer, newResponse(12, 307)), setHost(testDirectory, newResponse(16, 307))), late},
 		{"refusal on time", newFaultyScript(19, newResponse(9, 503), newResponse(18, 307), newSkip(18.5, 2, 9)), nil},
 		{"refusal late", newFaultyScript(19, newResponse(10.1, 503)), late},
 		{"stale segment after a refusal", newFaultyScript(13, newResponse(9, 503), newDelivery(12.5, 2)), late},
-		{"resumed on time after a crash", newFaultyScript(10, newResponse(6, 0), newResponse(7, 307), newDelivery(7.5, 2)), nil},
-		{"resumed late after a crash", newFaultyScript(11, newResponse(8, 0), newResponse(9, 307), newSkip(10.5, 2, 5)), late},
+		{"resumed on time after a crash", newFaultyScript(10, newResponse(6, 0), setHost(testDirectory, newResponse(7, 307)), newDelivery(7.5, 2)), nil},
+		{"resumed late after a crash", newFaultyScript(11, newResponse(8, 0), setHost(testDirectory, newResponse(9, 307)), newSkip(10.5, 2, 5)), late},
 		{"silence in an outage", withFault(5, 30, true, newWatchScript(30, first)), nil},
 		{"first segment recent", newWatchScript(9.9, newDelivery(9.9, 1)), nil},
 		{"first segment stale", newWatchScript(10.1, newDelivery(10.1, 1)), late},
 		{"left before the deadline", newWatchScript(60, first,
-			modifyExchange(newResponse(3, 204), func(e *Exchange) { e.IsLeave = true })), nil},
+			modifyExchange(newResponse(3, 204), func(e *Exchange) { e.Kind = KindLeave })), nil},
 		{"another viewer's delivery starts the clock", func(s *scenario) {
 			s.watchStream(ViewerInfo{}, 4, newDelivery(4, 1001))
 			s.watchStream(ViewerInfo{}, 10.1, first)
@@ -152,9 +162,7 @@ func TestFreshnessPromise(t *testing.T) {
 
 func TestOverloadPromise(t *testing.T) {
 	first := newDelivery(2.2, 1)
-	newRefusal := func(seconds float64) Exchange {
-		return modifyExchange(newResponse(seconds, 503), func(e *Exchange) { e.Problem = api.ProblemNoCapacity })
-	}
+	newRefusal := func(seconds float64) Exchange { return newRefusal(seconds, api.ProblemNoCapacity) }
 	newDisplacementScript := func(joinRegion int) func(*scenario) {
 		return withFault(3, 20, false, func(s *scenario) {
 			s.publishSegments(10)

@@ -43,16 +43,24 @@ func (r *Recorder) RecordUpload(upload Upload) {
 	switch {
 	case upload.Status == http.StatusOK || upload.Status == http.StatusCreated:
 		r.state.Totals.AcknowledgementCount++
-		r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{
+		record := r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{
 			flags:       flagHasContent | flagAcknowledged,
 			content:     upload.Content,
 			upload:      uploadID{broadcastHash: uint32(xxh3.HashString(upload.BroadcastID)), index: upload.Index},
 			availableAt: newInstant(upload.FinishedAt),
 		})
+		r.state.validateSaveTime(upload, record)
 	case upload.Status == http.StatusServiceUnavailable && !upload.HasRetryHint:
 		r.state.reportViolation(Violation{Clause: ClauseMissingRetryHint, At: upload.FinishedAt.UTC(), Stream: upload.Stream},
 			"503 for the upload of index %d has no Retry-After", upload.Index)
 	}
+}
+
+// RecordEncoding notes when the encoder had the segment that was saved as number.
+func (r *Recorder) RecordEncoding(stream string, number uint64, completedAt time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state.mergeSegment(stream, number, segmentRecord{encodedAt: newInstant(completedAt)})
 }
 
 // RecordFetch checks one window fetch.
@@ -65,8 +73,7 @@ func (r *Recorder) RecordFetch(fetch Fetch) {
 		r.state.mergeSegment(fetch.Stream, fetch.Number, segmentRecord{flags: flagHasContent, content: fetch.Content})
 		return
 	}
-	stream := r.state.ensureStream(fetch.Stream)
-	stream.failedFetches = append(stream.failedFetches, fetch)
+	r.state.addFailedFetch(fetch)
 }
 
 // GetAvailableAt returns the earliest acknowledgement or delivery of a segment in this process.

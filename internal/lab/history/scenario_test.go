@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
 )
 
-const testStream = "news"
+const testStream, testServer, otherServer, testDirectory = "news", "server:1", "server:2", "directory:1"
 
 // getTime returns the instant seconds after the start of a scenario.
 func getTime(seconds float64) time.Time {
@@ -25,7 +27,7 @@ type scenario struct {
 
 func (s *scenario) acknowledgeUpload(seconds float64, broadcastID string, index, number uint64) {
 	s.publisher.RecordUpload(Upload{
-		Timing: Timing{FinishedAt: getTime(seconds)}, Stream: testStream, BroadcastID: broadcastID,
+		Timing: Timing{SentAt: getTime(seconds - 0.2), FinishedAt: getTime(seconds)}, Stream: testStream, BroadcastID: broadcastID,
 		Index: index, Content: Content(number), Status: http.StatusCreated, Number: number,
 	})
 }
@@ -41,24 +43,31 @@ func (s *scenario) fetchSegment(seconds float64, number uint64, status int, cont
 	s.fetcher.RecordFetch(Fetch{Stream: testStream, Number: number, StartedAt: getTime(seconds), Status: status, Content: content})
 }
 
-func (s *scenario) addFault(start, end float64, isOutage bool) {
-	s.options.Faults = append(s.options.Faults, Interval{Start: getTime(start), End: getTime(end), IsOutage: isOutage})
-}
-
-// watchStream records exchanges for a new viewer that leaves at closeSeconds.
+// watchStream records exchanges for a new viewer that leaves at closeSeconds. After a delivery, it
+// asks the same server again at once.
 func (s *scenario) watchStream(info ViewerInfo, closeSeconds float64, exchanges ...Exchange) {
 	s.viewerCount++
 	info.ID = s.viewerCount
 	viewer := s.viewers.NewViewer(info)
-	for _, exchange := range exchanges {
+	for index, exchange := range exchanges {
+		if index > 0 && exchange.Kind == KindLive && exchanges[index-1].Status == http.StatusOK && exchanges[index-1].Host == exchange.Host {
+			exchange.SentAt = exchanges[index-1].FinishedAt
+		}
 		viewer.RecordExchange(exchange)
 	}
 	viewer.closeAt(getTime(closeSeconds))
 }
 
 func newResponse(seconds float64, status int) Exchange {
-	timing := Timing{SentAt: getTime(seconds - 0.05), FinishedAt: getTime(seconds)}
-	return Exchange{Timing: timing, Stream: testStream, Status: status, HasRetryHint: true}
+	timing := Timing{SentAt: getTime(seconds - 0.05), HeadersAt: getTime(seconds), LastByteAt: getTime(seconds), FinishedAt: getTime(seconds)}
+	if status == 0 {
+		timing.HeadersAt, timing.LastByteAt = time.Time{}, time.Time{}
+	}
+	return Exchange{Timing: timing, Stream: testStream, Host: testServer, Status: status, HasRetryHint: true}
+}
+
+func newRefusal(seconds float64, problem api.ProblemType) Exchange {
+	return modifyExchange(newResponse(seconds, http.StatusServiceUnavailable), func(e *Exchange) { e.Problem = problem })
 }
 
 func newDelivery(seconds float64, number uint64) Exchange {
@@ -73,9 +82,20 @@ func newSkip(seconds float64, firstSkipped, number uint64) Exchange {
 	return exchange
 }
 
-func newMarker(seconds float64, first, last uint64) Exchange {
-	exchange := newResponse(seconds, 0)
-	exchange.IsMarker, exchange.Gap = true, Gap{First: first, Last: last}
+// setHeadersTime moves the request and the headers of exchange to seconds.
+func setHeadersTime(seconds float64, exchange Exchange) Exchange {
+	exchange.SentAt, exchange.HeadersAt = getTime(seconds-0.05), getTime(seconds)
+	return exchange
+}
+
+// truncateBody makes the body of delivery start at headersSeconds, and never complete.
+func truncateBody(headersSeconds float64, delivery Exchange) Exchange {
+	delivery.Status = 0
+	return setHeadersTime(headersSeconds, delivery)
+}
+
+func setHost(host string, exchange Exchange) Exchange {
+	exchange.Host = host
 	return exchange
 }
 

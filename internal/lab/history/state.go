@@ -49,11 +49,11 @@ type segmentRecord struct {
 	upload  uploadID // Valid with flagAcknowledged.
 	// availableAt is the earliest acknowledgement or delivery.
 	availableAt instant
-	// newestUntil is the latest instant at which a served viewer knew of no higher number.
+	// newestUntil is the end of the last ordinary wait for a higher number. See Viewer.observeNewest.
 	newestUntil instant
 	witnessID   uint64 // That viewer.
-	// witnessExchanges is its trace, if it stayed at this number for long enough to be late.
-	witnessExchanges []TracedExchange
+	// encodedAt is when the encoder had the segment.
+	encodedAt instant
 	// offlineAt is the earliest 404 for a viewer whose last segment was this one.
 	offlineAt instant
 }
@@ -61,6 +61,8 @@ type segmentRecord struct {
 type streamRecord struct {
 	segments      map[uint64]*segmentRecord
 	failedFetches []Fetch
+	waits         map[waitKey]Violation
+	skips         map[skipKey]finding
 }
 
 func (s *streamRecord) listNumbers() []uint64 { return slices.Sorted(maps.Keys(s.segments)) }
@@ -74,12 +76,17 @@ type Totals struct {
 	SkippedSegmentCount int64 `json:"skipped_segment_count"`
 	// MaxLag is the longest time for which a served viewer did not know of an available segment.
 	MaxLag time.Duration `json:"max_lag_ns"`
+	// MaxEncoderLag is MaxLag on adequate links, from the instant at which the encoder had the segment.
+	MaxEncoderLag time.Duration `json:"max_encoder_lag_ns"`
 }
 
-// findingKey groups failures by second, because fault intervals are known only at the merge.
+// findingKey groups failures by second and scope, because the faults are known only at the merge.
 type findingKey struct {
 	Clause Clause
 	Second int64
+	Scope  scope
+	// IsStaleRefusal is true for a drop by 503 stale-replica.
+	IsStaleRefusal bool
 }
 
 type finding struct {
@@ -98,13 +105,13 @@ type refusalStreak struct {
 	FirstSecond, LastSecond int64
 }
 
-// aggregates is the part of the state that does not belong to one stream. Its size is bounded by
-// the duration of the run.
+// aggregates is the part of the state that does not belong to one stream.
 type aggregates struct {
 	Totals         Totals
 	Findings       map[findingKey]finding
 	JoinCounts     map[regionSecond]int // Admitted new viewers.
 	RefusalStreaks map[refusalStreak]int
+	Waits          []wait
 }
 
 func newAggregates() aggregates {
@@ -115,8 +122,14 @@ func newAggregates() aggregates {
 	}
 }
 
+// reportViolation reports a failure that depends on its stream alone.
 func (a *aggregates) reportViolation(violation Violation, format string, arguments ...any) {
-	key := findingKey{Clause: violation.Clause, Second: violation.At.Unix()}
+	a.reportFinding(findingKey{Scope: scope{Stream: violation.Stream}}, violation, format, arguments...)
+}
+
+// reportFinding takes the clause and the second of key from violation.
+func (a *aggregates) reportFinding(key findingKey, violation Violation, format string, arguments ...any) {
+	key.Clause, key.Second = violation.Clause, violation.At.Unix()
 	if a.Findings[key].Count == 0 {
 		violation.Detail = fmt.Sprintf(format, arguments...)
 	}
@@ -144,6 +157,8 @@ func (a *aggregates) mergeAggregates(other aggregates) {
 	a.Totals.FetchCount += other.Totals.FetchCount
 	a.Totals.SkippedSegmentCount += other.Totals.SkippedSegmentCount
 	a.Totals.MaxLag = max(a.Totals.MaxLag, other.Totals.MaxLag)
+	a.Totals.MaxEncoderLag = max(a.Totals.MaxEncoderLag, other.Totals.MaxEncoderLag)
+	a.Waits = append(a.Waits, other.Waits...)
 	for key, added := range other.Findings {
 		a.addFinding(key, added)
 	}
@@ -174,6 +189,11 @@ func (s *state) ensureStream(name string) *streamRecord {
 	return stream
 }
 
+func (s *state) addFailedFetch(fetch Fetch) {
+	stream := s.ensureStream(fetch.Stream)
+	stream.failedFetches = append(stream.failedFetches, fetch)
+}
+
 // mergeSegment returns the merged record.
 func (s *state) mergeSegment(name string, number uint64, added segmentRecord) *segmentRecord {
 	stream := s.ensureStream(name)
@@ -191,9 +211,10 @@ func (s *state) mergeSegment(name string, number uint64, added segmentRecord) *s
 	}
 	record.flags |= added.flags
 	record.availableAt = selectEarliest(record.availableAt, added.availableAt)
+	record.encodedAt = selectEarliest(record.encodedAt, added.encodedAt)
 	record.offlineAt = selectEarliest(record.offlineAt, added.offlineAt)
 	if added.newestUntil > record.newestUntil {
-		record.newestUntil, record.witnessID, record.witnessExchanges = added.newestUntil, added.witnessID, added.witnessExchanges
+		record.newestUntil, record.witnessID = added.newestUntil, added.witnessID
 	}
 	return record
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // summaryRow is a segmentRecord and its number as integers that change little from row to row.
-type summaryRow [9]int64
+type summaryRow [10]int64
 
 // summary is the wire form of a state. Each column holds the varint differences between
 // consecutive rows, which compress to about 3 bytes per row.
@@ -31,13 +31,8 @@ type summary struct {
 	RowCounts     []int
 	Columns       [len(summaryRow{})][]byte
 	FailedFetches []Fetch
-	// WitnessExchanges holds the traces of the few rows that have one.
-	WitnessExchanges map[segmentKey][]TracedExchange
-}
-
-type segmentKey struct {
-	Stream string
-	Number uint64
+	Waits         map[waitKey]Violation
+	Skips         map[skipKey]finding
 }
 
 func newSummaryRow(number uint64, record *segmentRecord) summaryRow {
@@ -49,6 +44,7 @@ func newSummaryRow(number uint64, record *segmentRecord) summaryRow {
 	return summaryRow{
 		int64(number), int64(record.flags), int64(record.content), int64(record.upload.broadcastHash), int64(record.upload.index),
 		int64((record.availableAt + unit - 1) / unit), int64(record.newestUntil / unit), int64(witnessID), int64(record.offlineAt),
+		int64(record.encodedAt),
 	}
 }
 
@@ -62,12 +58,13 @@ func (row summaryRow) toRecord() (number uint64, record segmentRecord) {
 		newestUntil: instant(row[6] * unit),
 		witnessID:   uint64(row[7]),
 		offlineAt:   instant(row[8]),
+		encodedAt:   instant(row[9]),
 	}
 }
 
 // buildSummary returns a summary that shares no mutable memory with s.
 func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
-	built := &summary{Aggregates: newAggregates(), WitnessExchanges: make(map[segmentKey][]TracedExchange)}
+	built := &summary{Aggregates: newAggregates(), Waits: make(map[waitKey]Violation), Skips: make(map[skipKey]finding)}
 	built.Aggregates.mergeAggregates(s.aggregates)
 	var previous summaryRow
 	for _, name := range slices.Sorted(maps.Keys(s.streams)) {
@@ -79,12 +76,10 @@ func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
 		built.StreamNames = append(built.StreamNames, name)
 		built.RowCounts = append(built.RowCounts, len(stream.segments))
 		built.FailedFetches = append(built.FailedFetches, stream.failedFetches...)
+		maps.Copy(built.Waits, stream.waits)
+		maps.Copy(built.Skips, stream.skips)
 		for _, number := range stream.listNumbers() {
-			record := stream.segments[number]
-			if record.witnessExchanges != nil {
-				built.WitnessExchanges[segmentKey{name, number}] = record.witnessExchanges
-			}
-			row := newSummaryRow(number, record)
+			row := newSummaryRow(number, stream.segments[number])
 			for column := range row {
 				built.Columns[column] = binary.AppendVarint(built.Columns[column], row[column]-previous[column])
 			}
@@ -125,8 +120,13 @@ func decodeSummary(reader io.Reader) (*summary, error) {
 func (s *state) mergeSummary(added *summary) error {
 	s.mergeAggregates(added.Aggregates)
 	for _, fetch := range added.FailedFetches {
-		stream := s.ensureStream(fetch.Stream)
-		stream.failedFetches = append(stream.failedFetches, fetch)
+		s.addFailedFetch(fetch)
+	}
+	for key, witness := range added.Waits {
+		s.ensureStream(key.Scope.Stream).mergeWait(key, witness)
+	}
+	for key, skip := range added.Skips {
+		s.ensureStream(key.Scope.Stream).mergeSkip(key, skip)
 	}
 	var row summaryRow
 	for streamIndex, name := range added.StreamNames {
@@ -140,7 +140,6 @@ func (s *state) mergeSummary(added *summary) error {
 				added.Columns[column] = data[length:]
 			}
 			number, record := row.toRecord()
-			record.witnessExchanges = added.WitnessExchanges[segmentKey{name, number}]
 			s.mergeSegment(name, number, record)
 		}
 	}

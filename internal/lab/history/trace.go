@@ -16,8 +16,6 @@ type TracedExchange struct {
 	Timing
 	// Host is the host and port that the request went to.
 	Host string `json:"host"`
-	// IsMarker is Exchange.IsMarker.
-	IsMarker bool `json:"is_marker,omitzero"`
 	// Status is 0 if no complete response arrived.
 	Status  int             `json:"status"`
 	Number  uint64          `json:"number,omitzero"`
@@ -26,12 +24,9 @@ type TracedExchange struct {
 
 // Format describes e in one line, with times in seconds since origin.
 func (e TracedExchange) Format(origin time.Time) string {
-	if e.IsMarker {
-		return fmt.Sprintf("%.3f s, %s: gap marker", e.FinishedAt.Sub(origin).Seconds(), e.Host)
-	}
 	line := fmt.Sprintf("%.3f to %.3f s, %s: status %d", e.SentAt.Sub(origin).Seconds(), e.FinishedAt.Sub(origin).Seconds(), e.Host, e.Status)
 	if e.Number != 0 {
-		return fmt.Sprintf("%s, segment %d", line, e.Number)
+		return fmt.Sprintf("%s, segment %d from %.3f s", line, e.Number, e.HeadersAt.Sub(origin).Seconds())
 	}
 	if e.Problem != "" {
 		return fmt.Sprintf("%s, %s", line, e.Problem)
@@ -47,18 +42,18 @@ type trace struct {
 
 // traceEntry is the compact form of a TracedExchange. Its interned strings retain no request.
 type traceEntry struct {
-	sentAt, finishedAt instant
-	number             uint64
-	status             int32
-	isMarker           bool
-	host               unique.Handle[string]
-	problem            unique.Handle[api.ProblemType]
+	sentAt, finishedAt         instant
+	number                     uint64
+	status, headerMilliseconds int32
+	host                       unique.Handle[string]
+	problem                    unique.Handle[api.ProblemType]
 }
 
 func (t *trace) addExchange(exchange *Exchange) {
 	t.entries[t.addedCount%traceLength] = traceEntry{
 		sentAt: newInstant(exchange.SentAt), finishedAt: newInstant(exchange.FinishedAt), number: exchange.Number,
-		status: int32(exchange.Status), isMarker: exchange.IsMarker, host: unique.Make(exchange.Host), problem: unique.Make(exchange.Problem),
+		status: int32(exchange.Status), headerMilliseconds: int32(max(exchange.HeadersAt.Sub(exchange.SentAt), 0).Milliseconds()),
+		host: unique.Make(exchange.Host), problem: unique.Make(exchange.Problem),
 	}
 	t.addedCount++
 }
@@ -69,8 +64,10 @@ func (t *trace) listExchanges() []TracedExchange {
 	for index := max(t.addedCount-traceLength, 0); index < t.addedCount; index++ {
 		entry := &t.entries[index%traceLength]
 		exchanges = append(exchanges, TracedExchange{
-			Timing: Timing{SentAt: entry.sentAt.toTime(), FinishedAt: entry.finishedAt.toTime()},
-			Host:   entry.host.Value(), IsMarker: entry.isMarker, Status: int(entry.status), Number: entry.number, Problem: entry.problem.Value(),
+			Timing: Timing{
+				SentAt: entry.sentAt.toTime(), HeadersAt: (entry.sentAt + instant(entry.headerMilliseconds)).toTime(), FinishedAt: entry.finishedAt.toTime(),
+			},
+			Host: entry.host.Value(), Status: int(entry.status), Number: entry.number, Problem: entry.problem.Value(),
 		})
 	}
 	return exchanges

@@ -4,27 +4,40 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-
-	"bitlark.example/bitlark/internal/api"
 )
 
 type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
-// WrapTransport returns a transport that records each exchange of base as one of v. It sits below
-// the client, so it sees duplicates and redirects that the client hides.
+// WrapTransport returns a transport that records each live or HLS exchange of base as one of v. It
+// sits below the client, so it sees duplicates and redirects that the client hides.
 func (v *Viewer) WrapTransport(base http.RoundTripper) http.RoundTripper {
 	return roundTripFunc(func(request *http.Request) (*http.Response, error) {
-		response, err := v.recorder.observeRoundTrip(base, request, func(response *http.Response, body []byte, timing Timing) {
-			v.RecordExchange(parseExchange(request, response, body, timing))
-		})
-		if err == nil && response.StatusCode == http.StatusOK && response.Header.Get(api.HeaderGap) != "" {
-			marker := parseExchange(request, nil, nil, Timing{FinishedAt: v.recorder.readClock()})
-			marker.IsMarker, marker.Gap = true, parseGap(response.Header)
-			v.RecordExchange(marker)
+		started, isPlayback := parseRequest(request)
+		if !isPlayback {
+			return base.RoundTrip(request)
 		}
-		return response, err
+		started.SentAt = v.recorder.readClock()
+		response, err := base.RoundTrip(request)
+		if err != nil {
+			started.FinishedAt = v.recorder.readClock()
+			v.RecordExchange(started)
+			return nil, err
+		}
+		started.HeadersAt = v.recorder.readClock()
+		started.parseHeaders(response)
+		if started.Status == http.StatusOK {
+			v.openExchange.Store(&started)
+		}
+		v.recorder.observeBody(response, started.Timing, func(body []byte, timing Timing, isComplete bool) {
+			v.openExchange.CompareAndSwap(&started, nil)
+			finished := started
+			finished.Timing = timing
+			finished.parseBody(body, isComplete)
+			v.RecordExchange(finished)
+		})
+		return response, nil
 	})
 }
 
@@ -41,51 +54,59 @@ func (r *Recorder) WrapPublisherTransport(base http.RoundTripper) http.RoundTrip
 		}
 		request = request.Clone(request.Context())
 		request.Body = io.NopCloser(bytes.NewReader(segmentBody))
-		return r.observeRoundTrip(base, request, func(response *http.Response, body []byte, timing Timing) {
+		recordUpload := func(response *http.Response, body []byte, timing Timing) {
 			if upload, isUpload := parseUpload(request, segmentBody, response, body, timing); isUpload {
 				r.RecordUpload(upload)
 			}
+		}
+		sentAt := r.readClock()
+		response, err := base.RoundTrip(request)
+		if err != nil {
+			recordUpload(nil, nil, Timing{SentAt: sentAt, FinishedAt: r.readClock()})
+			return nil, err
+		}
+		r.observeBody(response, Timing{SentAt: sentAt, HeadersAt: r.readClock()}, func(body []byte, timing Timing, isComplete bool) {
+			if isComplete || response.StatusCode >= http.StatusMultipleChoices {
+				recordUpload(response, body, timing)
+			} else {
+				recordUpload(nil, nil, timing)
+			}
 		})
+		return response, nil
 	})
 }
 
-// exchangeObserver receives a nil response if the exchange failed.
-type exchangeObserver func(response *http.Response, body []byte, timing Timing)
+type bodyObserver func(body []byte, timing Timing, isComplete bool)
 
-// observeRoundTrip calls observe exactly once, provided that the caller closes the response body.
-func (r *Recorder) observeRoundTrip(base http.RoundTripper, request *http.Request, observe exchangeObserver) (*http.Response, error) {
-	timing := Timing{SentAt: r.readClock()}
-	response, err := base.RoundTrip(request)
-	if err != nil {
-		timing.FinishedAt = r.readClock()
-		observe(nil, nil, timing)
-		return nil, err
-	}
+// observeBody calls observe exactly once, provided that the caller closes the response body.
+func (r *Recorder) observeBody(response *http.Response, timing Timing, observe bodyObserver) {
 	const maxPreallocatedBytes = 16 << 20
+	timing.LastByteAt = timing.HeadersAt
 	response.Body = &observedBody{
-		ReadCloser: response.Body,
-		recorder:   r,
-		response:   response,
-		timing:     timing,
-		data:       make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedBytes)),
-		observe:    observe,
+		ReadCloser:    response.Body,
+		recorder:      r,
+		contentLength: response.ContentLength,
+		timing:        timing,
+		data:          make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedBytes)),
+		observe:       observe,
 	}
-	return response, nil
 }
 
 type observedBody struct {
 	io.ReadCloser
-	recorder *Recorder
-	response *http.Response
-	timing   Timing
-	data     []byte
-	observe  exchangeObserver // Nil after it has been called.
+	recorder      *Recorder
+	contentLength int64
+	timing        Timing
+	data          []byte
+	observe       bodyObserver // Nil after it has been called.
 }
 
 func (b *observedBody) Read(buffer []byte) (int, error) {
 	length, err := b.ReadCloser.Read(buffer)
-	b.data = append(b.data, buffer[:length]...)
-	if isComplete := err == io.EOF || int64(len(b.data)) == b.response.ContentLength; isComplete || err != nil {
+	if length > 0 {
+		b.data, b.timing.LastByteAt = append(b.data, buffer[:length]...), b.recorder.readClock()
+	}
+	if isComplete := err == io.EOF || int64(len(b.data)) == b.contentLength; isComplete || err != nil {
 		b.finishExchange(isComplete)
 	}
 	return length, err
@@ -96,17 +117,11 @@ func (b *observedBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// finishExchange treats an incomplete 2xx response as a failure. For other responses the status
-// and the headers suffice.
 func (b *observedBody) finishExchange(isComplete bool) {
 	if b.observe == nil {
 		return
 	}
 	b.timing.FinishedAt = b.recorder.readClock()
-	response := b.response
-	if !isComplete && (response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated) {
-		response = nil
-	}
-	b.observe(response, b.data, b.timing)
+	b.observe(b.data, b.timing, isComplete)
 	b.observe = nil
 }

@@ -64,7 +64,7 @@ func TestTransportsRecordWhatIsOnTheWire(t *testing.T) {
 	}
 	viewer.Close()
 	requireNoError(t, recorder.FlushLog())
-	if markerCount := bytes.Count(log.Bytes(), []byte(`"is_marker":true`)); markerCount != 1 {
+	if markerCount := bytes.Count(log.Bytes(), []byte(`"gap":{"first":2,"last":3}`)); markerCount != 1 {
 		t.Errorf("log has %d markers, expected 1", markerCount)
 	}
 

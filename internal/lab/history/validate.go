@@ -15,16 +15,27 @@ type streamValidator struct {
 	name    string
 	stream  *streamRecord
 	numbers []uint64 // Ascending.
+	// firstAvailable[i] is the number in numbers[i:] that was available first, or 0.
+	firstAvailable []uint64
 	// clockError bounds the error of a difference between two instants.
 	clockError time.Duration
 }
 
 func (a *aggregates) validateStream(name string, stream *streamRecord, clockError time.Duration) {
-	validator := streamValidator{a, name, stream, stream.listNumbers(), clockError}
+	validator := streamValidator{a, name, stream, stream.listNumbers(), make([]uint64, len(stream.segments)+1), clockError}
+	var firstNumber uint64
+	var firstAt instant
+	for index, number := range slices.Backward(validator.numbers) {
+		if availableAt := stream.segments[number].availableAt; availableAt != 0 && availableAt == selectEarliest(firstAt, availableAt) {
+			firstNumber, firstAt = number, availableAt
+		}
+		validator.firstAvailable[index] = firstNumber
+	}
 	validator.validateSaved()
 	validator.validateRetries()
 	validator.validateOrder()
-	validator.validateFreshness()
+	validator.validateSkips()
+	validator.collectWaits()
 }
 
 func (v streamValidator) newViolation(clause Clause, number uint64, at instant) Violation {
@@ -105,7 +116,8 @@ func (v streamValidator) validateRetries() {
 	})
 }
 
-// validateOrder checks that lost uploads and new broadcasts were marked, and that no viewer was
+// validateOrder checks that no upload was lost, that lost uploads and new broadcasts were marked,
+// and that no viewer was
 // told of the end of a broadcast that has a later segment.
 func (v streamValidator) validateOrder() {
 	v.visitAcknowledged(func(previousNumber, number uint64, previous, record *segmentRecord) {
@@ -117,6 +129,10 @@ func (v streamValidator) validateOrder() {
 		if (!isSameBroadcast || hasLostUploads) && v.isUnmarked(previousNumber+1, number) {
 			v.reportViolation(v.newViolation(ClauseMissingDiscontinuity, number, record.availableAt),
 				"upload %v does not continue upload %v, but was delivered without a discontinuity", record.upload, previous.upload)
+		}
+		if isSameBroadcast && hasLostUploads {
+			v.reportViolation(v.newViolation(ClauseUploadDropped, number, record.availableAt),
+				"index %d follows index %d, so the broadcaster dropped a segment", record.upload.index, previous.upload.index)
 		}
 		if isSameBroadcast && previous.flags&flagEnded != 0 {
 			v.reportViolation(v.newViolation(ClauseFalseEnd, previousNumber, record.availableAt),
@@ -139,26 +155,13 @@ func (v streamValidator) isUnmarked(first, last uint64) bool {
 	return true
 }
 
-// validateFreshness checks that no served viewer stayed at a number for longer than
-// FreshnessBound after a higher one was available.
-func (v streamValidator) validateFreshness() {
-	var nextNumber uint64
-	var nextAvailableAt instant // The earliest among the numbers above the current one.
-	for _, number := range slices.Backward(v.numbers) {
-		record := v.stream.segments[number]
-		if record.newestUntil != 0 && nextAvailableAt != 0 {
-			lag := record.newestUntil.measureSince(nextAvailableAt)
-			v.Totals.MaxLag = max(v.Totals.MaxLag, lag)
-			if lag > FreshnessBound+v.clockError {
-				violation := v.newViolation(ClauseLate, nextNumber, nextAvailableAt+instant(FreshnessBound.Milliseconds()))
-				violation.ViewerID, violation.Exchanges = record.witnessID, record.witnessExchanges
-				v.reportViolation(violation, "viewer was still at number %d %v after the segment was available, expected at most %v",
-					number, lag, FreshnessBound)
-			}
-		}
-		if earliest := selectEarliest(nextAvailableAt, record.availableAt); earliest != nextAvailableAt {
-			nextNumber, nextAvailableAt = number, earliest
-		}
+// validateSaveTime checks that a running broadcast is saved faster than its encoder produces it.
+func (s *state) validateSaveTime(upload Upload, record *segmentRecord) {
+	previous := s.streams[upload.Stream].segments[upload.Number-1]
+	isRunning := previous != nil && previous.flags&flagAcknowledged != 0 && previous.upload.broadcastHash == record.upload.broadcastHash
+	if saveTime := upload.FinishedAt.Sub(upload.SentAt); isRunning && saveTime >= segmentDuration {
+		s.reportViolation(Violation{Clause: ClauseSaveDelayed, At: upload.FinishedAt.UTC(), Stream: upload.Stream, Number: upload.Number},
+			"the upload was acknowledged after %v, expected less than %v", saveTime, segmentDuration)
 	}
 }
 

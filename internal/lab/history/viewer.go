@@ -1,24 +1,31 @@
 package history
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
+	"unique"
 
 	"bitlark.example/bitlark/internal/api"
 )
 
 // Viewer follows one viewer across redirects, reconnects and channel switches. Its methods are
-// safe for concurrent use; exchanges must be recorded in order.
+// safe for concurrent use; exchanges must be recorded in the order in which they end.
 type Viewer struct {
 	recorder *Recorder
 	info     ViewerInfo
+	// openExchange holds the headers of the 200 response whose body is in flight.
+	openExchange atomic.Pointer[Exchange]
 
 	// Recorder.mu guards the fields below.
 	isClosed        bool
 	hasBeenAdmitted bool // On any stream, so a channel switch is not a new join.
-	session         session
-	trace           trace
+	// answeredAt is the arrival of the headers of the last complete 200 or 204.
+	answeredAt time.Time
+	session    session
+	trace      trace
 }
 
 // session is the state of a viewer on one stream.
@@ -26,26 +33,57 @@ type session struct {
 	stream string
 	// position is the number of the last delivery, or 0.
 	position uint64
-	// coveredNumber is the highest number that a delivery or a gap marker has covered.
+	// receivedNumber is position, or the number before a first body that did not complete.
+	receivedNumber uint64
+	// coveredNumber is the highest number that a delivery, a gap marker or a first body has covered.
 	coveredNumber uint64
 	// isAdmitted holds from a delivery until the stream ends.
 	isAdmitted bool
-	// isServed holds from a 200 or 204 until a refusal or the end of the stream.
+	// isServed holds from the headers of a 200 or 204 until a refusal or the end of the stream.
 	isServed bool
-	// isAtServer is true if the last response was a 200 or 204.
-	isAtServer bool
-	// isInterrupted holds from a counted drop until the next 200 or 204.
-	isInterrupted bool
-	// releasedAt is the last refusal, or redirect from the viewer's own server. It satisfies the
-	// freshness promise for the segments that were available by then.
-	releasedAt instant
+	// server is the host of those headers, and servedAt the start of their request.
+	server   string
+	servedAt time.Time
+	// lastByteAt is the last byte from server. silence is the time from it to the next outcome.
+	lastByteAt time.Time
+	silence    time.Duration
+	// releasedAt is the last refusal, or redirect from server. It satisfies the freshness promise
+	// for the segments that were available by then.
+	releasedAt time.Time
+	interruption
+
+	// deliveredBy and deliveredAt describe the last delivery.
+	deliveredBy string
+	deliveredAt time.Time
+	// idleTime is from deliveredAt to the next request. hasAsked is true once that is known.
+	idleTime time.Duration
+	hasAsked bool
+	// replayedUntil is the end of the last delivery in the replay. A refusal clears it.
+	replayedUntil time.Time
+}
+
+// interruption is the state of a viewer since its last complete 200 or 204.
+type interruption struct {
+	// hasLeftServer is true after a redirect, refusal or failure of the viewer's server.
+	hasLeftServer bool
+	isRedirected  bool
+	hasFailed     bool
+	isDropCounted bool
+	// peer is the host of the last failure or refusal.
+	peer string
 	// failedAt is the end of the last exchange if that one failed. The failure counts as a drop
 	// only if the viewer retries, because a viewer that leaves cancels its own request.
-	failedAt     time.Time
-	refusedSince time.Time // The start of a run of refusals for capacity.
+	failedAt time.Time
+	// resetAt is the end of an incomplete body, until the next outcome.
+	resetAt time.Time
+	// markerFailedAt is the end of an incomplete body that had a gap marker.
+	markerFailedAt time.Time
+	refusedSince   time.Time // The start of a run of refusals for capacity.
 	// recordedStreak is the key of that run in RefusalStreaks, once it has lasted FreshnessBound.
 	recordedStreak refusalStreak
 }
+
+func (s *session) getScope() scope { return scope{Stream: s.stream, Server: s.server, Peer: s.peer} }
 
 // NewViewer starts the history of a viewer. The caller must call Close.
 func (r *Recorder) NewViewer(info ViewerInfo) *Viewer {
@@ -54,15 +92,26 @@ func (r *Recorder) NewViewer(info ViewerInfo) *Viewer {
 
 // Close ends the history of a viewer that has left or is still watching at the end of the run.
 // Silence up to now counts against freshness. Later exchanges are ignored.
-func (v *Viewer) Close() { v.closeAt(v.recorder.readClock()) }
+func (v *Viewer) Close() {
+	now := v.recorder.readClock()
+	if open := v.openExchange.Swap(nil); open != nil {
+		incomplete := *open
+		incomplete.Status, incomplete.LastByteAt, incomplete.FinishedAt = 0, now, now
+		v.RecordExchange(incomplete)
+	}
+	v.closeAt(now)
+}
 
 func (v *Viewer) closeAt(at time.Time) {
 	v.recorder.log.writeEntry(logEntry{Viewer: &v.info, ClosedAt: at})
 	v.recorder.mu.Lock()
 	defer v.recorder.mu.Unlock()
+	v.session.measureSilence(at)
 	v.observeWaiting(at)
 	v.isClosed, v.session = true, session{}
 }
+
+func (s *session) measureSilence(until time.Time) { s.silence = until.Sub(s.lastByteAt) - s.idleTime }
 
 // RecordExchange checks the next exchange of the viewer.
 func (v *Viewer) RecordExchange(exchange Exchange) {
@@ -76,44 +125,32 @@ func (v *Viewer) RecordExchange(exchange Exchange) {
 	}
 	v.trace.addExchange(&exchange)
 	session := &v.session
-	if exchange.IsMarker {
-		v.recordMarker(exchange)
-		return
+	if exchange.Host == session.server {
+		exchange.Host = session.server
+	} else {
+		exchange.Host = unique.Make(exchange.Host).Value() // The field is a slice of a request URL.
 	}
-	if exchange.IsLeave || exchange.Stream != session.stream {
+	if exchange.Status == http.StatusServiceUnavailable && !exchange.HasRetryHint {
+		v.recorder.state.reportViolation(v.newViolation(ClauseMissingRetryHint, 0, exchange.FinishedAt), "503 for a viewer has no Retry-After")
+	}
+	if exchange.Status != http.StatusOK && exchange.SentAt.Before(v.answeredAt) {
+		return // A concurrent attempt has been answered.
+	}
+	if exchange.Kind == KindLeave || exchange.Stream != session.stream {
+		session.measureSilence(exchange.SentAt)
 		v.observeWaiting(exchange.SentAt)
 		v.resetSession(exchange.Stream)
-		if exchange.IsLeave {
-			return
-		}
 	}
 	if !session.failedAt.IsZero() {
-		v.reportDrop(session.failedAt, 0)
+		v.reportDrop(&Exchange{Timing: Timing{FinishedAt: session.failedAt}})
 		session.failedAt = time.Time{}
 	}
-	if exchange.Status == http.StatusOK {
-		v.recordDelivery(exchange)
-		return
-	}
-	v.observeWaiting(exchange.FinishedAt)
-	wasAtServer := session.isAtServer
-	session.isAtServer = false
-	switch exchange.Status {
-	case http.StatusNoContent:
-		v.markServed(exchange.FinishedAt)
-	case http.StatusTemporaryRedirect:
-		// A directory's redirect after a failure does not restart the 6 s.
-		if wasAtServer {
-			session.releasedAt = newInstant(exchange.FinishedAt)
-		}
-	case http.StatusServiceUnavailable:
-		v.recordRefusal(exchange)
-	case http.StatusNotFound, http.StatusGone:
-		v.recordEnd(exchange)
-	case 0:
-		session.failedAt = exchange.FinishedAt
+	switch exchange.Kind {
+	case KindLeave:
+	case KindLive:
+		v.recordLiveExchange(&exchange)
 	default:
-		v.reportDrop(exchange.FinishedAt, exchange.Status)
+		v.recordPlayerExchange(&exchange)
 	}
 }
 
@@ -127,47 +164,116 @@ func (v *Viewer) newViolation(clause Clause, number uint64, at time.Time) Violat
 	}
 }
 
-// observeWaiting notes that the viewer knew of nothing above coveredNumber until at.
-func (v *Viewer) observeWaiting(at time.Time) {
+func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 	session := &v.session
-	isReleased := session.releasedAt != 0 && newInstant(at).measureSince(session.releasedAt) <= FreshnessBound
-	if session.isServed && !isReleased {
-		v.observeNewest(at)
+	isOwnServer := exchange.Host == session.server
+	hasOutcome := exchange.Status != http.StatusTemporaryRedirect && !exchange.HeadersAt.IsZero()
+	switch {
+	case isOwnServer && session.isRedirected: // A redirect that leads back counts for nothing.
+		session.releasedAt, session.isRedirected = time.Time{}, false
+	case isOwnServer && session.isAdmitted && !session.hasAsked:
+		session.idleTime = exchange.SentAt.Sub(session.deliveredAt)
+	case !isOwnServer && session.isServed && !session.hasLeftServer && !exchange.SentAt.Before(v.answeredAt):
+		// The request to the server is still open.
+		if !hasOutcome {
+			return
+		}
+		session.hasLeftServer, session.hasFailed = true, true
+		v.reportDrop(&Exchange{Timing: Timing{FinishedAt: exchange.SentAt}})
+	}
+	session.hasAsked = true
+	if hasOutcome || isOwnServer {
+		session.measureSilence(cmp.Or(exchange.HeadersAt, exchange.FinishedAt))
+	}
+	switch exchange.Status {
+	case http.StatusOK:
+		v.recordDelivery(exchange)
+	case http.StatusNoContent:
+		v.observeWaiting(exchange.FinishedAt)
+		v.markServed(exchange)
+	case http.StatusTemporaryRedirect:
+		// Another node's redirect after a failure does not restart the 6 s.
+		if isOwnServer && session.isServed {
+			v.observeWaiting(exchange.FinishedAt)
+			session.releasedAt, session.lastByteAt = exchange.FinishedAt, exchange.FinishedAt
+			session.hasLeftServer, session.isRedirected = true, true
+		}
+	case http.StatusServiceUnavailable:
+		if v.info.SlowLink && exchange.HasRetryHint {
+			v.observeWaiting(cmp.Or(session.resetAt, exchange.FinishedAt))
+		} else {
+			v.observeWaiting(exchange.FinishedAt)
+		}
+		v.recordRefusal(exchange)
+	case http.StatusNotFound, http.StatusGone:
+		v.observeWaiting(exchange.FinishedAt)
+		v.recordEnd(exchange)
+	case 0:
+		v.recordFailure(exchange)
+	default:
+		session.hasLeftServer, session.peer = true, exchange.Host
+		v.reportDrop(exchange)
 	}
 }
 
-func (v *Viewer) observeNewest(at time.Time) {
-	if v.session.coveredNumber == 0 {
+// recordBody observes the wait for the body of a 200, whether or not it completed.
+func (v *Viewer) recordBody(exchange *Exchange) {
+	session := &v.session
+	// A marker whose segment is lost keeps that segment's deadline, which no later marker extends.
+	hasMarker := exchange.Gap.First == session.position+1 &&
+		(session.markerFailedAt.IsZero() || exchange.HeadersAt.Before(session.markerFailedAt))
+	switch {
+	case !session.isServed || session.isRedirected: // A first body has the deadline of its successor.
+		v.observeWaiting(exchange.HeadersAt)
+		session.coveredNumber, session.receivedNumber = max(session.position, exchange.Number), exchange.Number-1
+		session.isServed, session.isRedirected, session.releasedAt, session.silence = true, false, time.Time{}, 0
+		session.server, session.servedAt, session.idleTime = exchange.Host, exchange.SentAt, 0
 		return
+	case hasMarker && exchange.Gap.Last > session.coveredNumber:
+		v.observeWaiting(exchange.HeadersAt)
+		session.coveredNumber, session.silence = exchange.Gap.Last, 0
 	}
-	until := newInstant(at)
-	record := v.recorder.state.mergeSegment(v.session.stream, v.session.coveredNumber, segmentRecord{newestUntil: until, witnessID: v.info.ID})
-	if record.witnessID == v.info.ID && until.measureSince(record.availableAt) > FreshnessBound {
-		record.witnessExchanges = v.trace.listExchanges()
+	if exchange.Status == http.StatusOK || exchange.Host != session.server {
+		v.observeWaiting(exchange.FinishedAt)
+		session.coveredNumber = max(session.coveredNumber, exchange.Number)
 	}
 }
 
-// markServed notes a 200 or 204, with which a server claims to be current.
-func (v *Viewer) markServed(at time.Time) {
+func (v *Viewer) recordFailure(exchange *Exchange) {
 	session := &v.session
-	session.isServed, session.isAtServer, session.isInterrupted = true, true, false
-	session.refusedSince = time.Time{}
-	v.observeNewest(at)
-}
-
-// recordMarker credits a gap that continues the viewer's deliveries, even if its body never
-// completes. The viewer is still owed the segment after the gap.
-func (v *Viewer) recordMarker(marker Exchange) {
-	if session := &v.session; marker.Stream == session.stream && marker.Gap.First == session.position+1 {
-		v.observeWaiting(marker.FinishedAt)
-		session.coveredNumber = max(session.coveredNumber, marker.Gap.Last)
+	session.resetAt = time.Time{}
+	if exchange.Number != 0 {
+		v.recordBody(exchange)
+		session.server, session.servedAt = exchange.Host, exchange.SentAt
+		session.lastByteAt, session.resetAt = exchange.LastByteAt, exchange.FinishedAt
+		if exchange.Gap != (Gap{}) {
+			session.markerFailedAt = exchange.FinishedAt
+		}
 	}
+	session.hasLeftServer, session.hasFailed = true, true
+	session.failedAt, session.peer = exchange.FinishedAt, exchange.Host
 }
 
-func (v *Viewer) recordDelivery(exchange Exchange) {
+// markServed notes a complete 200 or 204, with which a server claims to be current.
+func (v *Viewer) markServed(exchange *Exchange) {
+	session := &v.session
+	session.isServed, session.interruption, v.answeredAt = true, interruption{}, exchange.HeadersAt
+	session.server, session.servedAt = exchange.Host, exchange.SentAt
+	session.lastByteAt, session.silence = exchange.FinishedAt, 0
+	v.observeNewest(exchange.FinishedAt)
+}
+
+func (v *Viewer) markAdmitted(exchange *Exchange) {
+	if !v.hasBeenAdmitted {
+		v.recorder.state.JoinCounts[regionSecond{v.info.Region, exchange.SentAt.Unix()}]++
+	}
+	v.hasBeenAdmitted, v.session.isAdmitted = true, true
+}
+
+func (v *Viewer) recordDelivery(exchange *Exchange) {
 	state, session := v.recorder.state, &v.session
 	state.Totals.DeliveryCount++
-	record := segmentRecord{flags: flagHasContent, content: exchange.Content, availableAt: newInstant(exchange.FinishedAt)}
+	added := segmentRecord{flags: flagHasContent, content: exchange.Content, availableAt: newInstant(exchange.FinishedAt)}
 	if exchange.HasWrongDigest {
 		state.reportViolation(v.newViolation(ClauseWrongDigest, exchange.Number, exchange.FinishedAt),
 			"Repr-Digest from server %s is not the digest of the body", exchange.Server)
@@ -180,23 +286,23 @@ func (v *Viewer) recordDelivery(exchange Exchange) {
 	} else if isContinuation {
 		v.validateMarkers(exchange)
 		if exchange.Number == session.position+1 && !exchange.Discontinuity {
-			record.flags |= flagUnmarked
+			added.flags |= flagUnmarked
 		}
 	}
-	state.mergeSegment(session.stream, exchange.Number, record)
+	record := state.mergeSegment(session.stream, exchange.Number, added)
+	session.replayDelivery(exchange, record.availableAt.toTime())
 
-	v.observeWaiting(exchange.FinishedAt)
-	if !v.hasBeenAdmitted {
-		state.JoinCounts[regionSecond{v.info.Region, exchange.SentAt.Unix()}]++
-	}
-	v.hasBeenAdmitted, session.isAdmitted = true, true
+	v.recordBody(exchange)
+	v.markAdmitted(exchange)
 	session.position = max(session.position, exchange.Number)
-	session.coveredNumber = session.position
-	v.markServed(exchange.FinishedAt)
+	session.receivedNumber, session.coveredNumber = session.position, session.position
+	session.deliveredBy, session.deliveredAt = exchange.Host, exchange.FinishedAt
+	session.idleTime, session.hasAsked = 0, false
+	v.markServed(exchange)
 }
 
 // validateMarkers checks a delivery above the viewer's position.
-func (v *Viewer) validateMarkers(exchange Exchange) {
+func (v *Viewer) validateMarkers(exchange *Exchange) {
 	state, position := v.recorder.state, v.session.position
 	reportViolation := func(clause Clause, format string, arguments ...any) {
 		state.reportViolation(v.newViolation(clause, exchange.Number, exchange.FinishedAt), format, arguments...)
@@ -208,9 +314,7 @@ func (v *Viewer) validateMarkers(exchange Exchange) {
 		if !exchange.Discontinuity {
 			reportViolation(ClauseMissingDiscontinuity, "server %s skipped %v without a discontinuity", exchange.Server, expectedGap)
 		}
-		if !v.info.SlowLink && v.session.isAdmitted {
-			reportViolation(ClauseSkipped, "server %s skipped %v on an adequate link", exchange.Server, expectedGap)
-		}
+		v.observeSkip(exchange, expectedGap)
 	}
 	if exchange.Gap != expectedGap {
 		reportViolation(ClauseWrongGap, "server %s sent gap %v after number %d, expected %v",
@@ -218,30 +322,25 @@ func (v *Viewer) validateMarkers(exchange Exchange) {
 	}
 }
 
-func (v *Viewer) recordRefusal(exchange Exchange) {
-	state, session := v.recorder.state, &v.session
-	if !exchange.HasRetryHint {
-		state.reportViolation(v.newViolation(ClauseMissingRetryHint, 0, exchange.FinishedAt), "503 for a viewer has no Retry-After")
-	}
-	v.reportDrop(exchange.FinishedAt, exchange.Status)
-	session.isServed, session.releasedAt = false, 0
-	if !session.isAdmitted {
-		return
-	}
-	session.releasedAt = newInstant(exchange.FinishedAt)
+func (v *Viewer) recordRefusal(exchange *Exchange) {
+	session := &v.session
+	session.hasLeftServer, session.peer = true, exchange.Host
+	v.reportDrop(exchange)
+	session.isServed, session.isRedirected, session.releasedAt = false, false, exchange.FinishedAt
+	session.resetAt, session.markerFailedAt, session.replayedUntil = time.Time{}, time.Time{}, time.Time{}
 	switch {
-	case exchange.Problem != api.ProblemNoCapacity || v.info.SlowLink:
+	case !session.isAdmitted || exchange.Problem != api.ProblemNoCapacity || v.info.SlowLink:
 		session.refusedSince = time.Time{}
 	case session.refusedSince.IsZero():
 		session.refusedSince, session.recordedStreak = exchange.FinishedAt, refusalStreak{}
 	case exchange.SentAt.Sub(session.refusedSince) >= FreshnessBound:
 		streak := refusalStreak{v.info.Region, session.refusedSince.Unix(), exchange.SentAt.Unix()}
-		state.replaceStreak(session.recordedStreak, streak)
+		v.recorder.state.replaceStreak(session.recordedStreak, streak)
 		session.recordedStreak = streak
 	}
 }
 
-func (v *Viewer) recordEnd(exchange Exchange) {
+func (v *Viewer) recordEnd(exchange *Exchange) {
 	session := &v.session
 	if session.isAdmitted {
 		record := segmentRecord{flags: flagEnded}
@@ -250,16 +349,17 @@ func (v *Viewer) recordEnd(exchange Exchange) {
 		}
 		v.recorder.state.mergeSegment(session.stream, session.position, record)
 	}
-	session.isAdmitted, session.isServed = false, false
+	session.isAdmitted, session.isServed, session.replayedUntil = false, false, time.Time{}
 }
 
 // reportDrop counts one interruption of an admitted viewer until it is served again.
-func (v *Viewer) reportDrop(at time.Time, status int) {
+func (v *Viewer) reportDrop(cause *Exchange) {
 	session := &v.session
-	if !session.isAdmitted || session.isInterrupted || v.info.SlowLink {
+	if !session.isAdmitted || session.isDropCounted || v.info.SlowLink {
 		return
 	}
-	session.isInterrupted = true
-	v.recorder.state.reportViolation(v.newViolation(ClauseDropped, session.position, at),
-		"admitted viewer received status %d (0 is a closed or silent connection)", status)
+	session.isDropCounted = true
+	v.recorder.state.reportFinding(findingKey{Scope: session.getScope(), IsStaleRefusal: cause.Problem == api.ProblemStaleReplica},
+		v.newViolation(ClauseDropped, session.position, cause.FinishedAt),
+		"admitted viewer of %s received status %d (0 is a closed or silent connection)", session.server, cause.Status)
 }

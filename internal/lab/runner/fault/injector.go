@@ -62,7 +62,13 @@ func (i *Injector) Run(ctx context.Context) ([]result.Fault, error) {
 		})
 	})
 	for index, event := range i.Plan.Scenario.Events {
-		if plan.HasNodeTarget(event) && event.At > clock.GetElapsed() { // A host that rejoins skips past events.
+		isFault := plan.HasNodeTarget(event) || event.Type == workload.EventLinkDelay
+		if isFault && event.At > clock.GetElapsed() { // A host that rejoins skips past events.
+			events.Go(func() {
+				i.recordFault(result.Fault{
+					Event: index, Start: event.At, End: event.At + max(event.For, event.RestartAfter), Snapshot: i.takeSnapshot(ctx, clock, event.At),
+				})
+			})
 			events.Go(func() {
 				if err := i.runEvent(ctx, clock, index); err != nil {
 					i.recordFailure(fmt.Errorf("%s at %v: %w", event.Type, event.At, err))
@@ -82,7 +88,7 @@ func (i *Injector) recordFailure(err error) {
 
 func (i *Injector) runEvent(ctx context.Context, clock plan.Clock, index int) error {
 	event := i.Plan.Scenario.Events[index]
-	if !clock.SleepUntil(ctx, event.At-resolutionLeadTime) {
+	if !plan.HasNodeTarget(event) || !clock.SleepUntil(ctx, event.At-resolutionLeadTime) {
 		return nil
 	}
 	victims, err := i.resolveTarget(ctx, index)
@@ -108,10 +114,15 @@ func (i *Injector) runEvent(ctx context.Context, clock plan.Clock, index int) er
 		i.OnChange(fmt.Sprintf("%s ends on %v", event.Type, fault.Nodes))
 		err = errors.Join(err, i.setFault(index, fault.Nodes, false))
 	}
+	i.recordFault(fault)
+	return err
+}
+
+// recordFault adds a part of an event's record. result.Merger joins the parts.
+func (i *Injector) recordFault(fault result.Fault) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.faults = append(i.faults, fault)
-	return err
 }
 
 // setFault starts or ends an event on all of nodes at once.

@@ -1,7 +1,9 @@
 package result
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -17,19 +19,27 @@ type Conditions struct {
 // ExternalFault is a time of the run in which a fault was in effect.
 type ExternalFault struct {
 	Start, End time.Duration
-	// IsOutage is history.Interval.IsOutage.
+	// IsOutage is true if no server was left.
 	IsOutage bool
+	// Hosts holds the indexes of the hosts that failed.
+	Hosts []int
 }
 
-// UnmarshalText parses START-END or START-END:outage, where START and END are durations.
+// UnmarshalText parses START-END, followed by :outage or by any number of :HOST_INDEX. START and END
+// are durations.
 func (f *ExternalFault) UnmarshalText(text []byte) error {
-	interval, isOutage := strings.CutSuffix(string(text), ":outage")
-	startText, endText, _ := strings.Cut(interval, "-")
+	remainder, isOutage := strings.CutSuffix(string(text), ":outage")
+	fields := strings.Split(remainder, ":")
+	startText, endText, _ := strings.Cut(fields[0], "-")
 	start, startErr := time.ParseDuration(startText)
-	end, endErr := time.ParseDuration(endText)
-	if startErr != nil || endErr != nil || end < start {
-		return fmt.Errorf("fault is %q, expected an interval such as 30s-45s or 30s-45s:outage", text)
-	}
+	end, err := time.ParseDuration(endText)
 	*f = ExternalFault{Start: start, End: end, IsOutage: isOutage}
+	for _, field := range fields[1:] {
+		host, hostErr := strconv.ParseUint(field, 10, 16)
+		f.Hosts, err = append(f.Hosts, int(host)), errors.Join(err, hostErr)
+	}
+	if startErr != nil || err != nil || end < start {
+		return fmt.Errorf("fault is %q, expected an interval and host indexes, such as 30s-45s:2:3, or 30s-45s:outage", text)
+	}
 	return nil
 }

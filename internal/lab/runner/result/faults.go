@@ -2,13 +2,10 @@ package result
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/report"
-	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
@@ -28,17 +25,22 @@ type FaultFigures struct {
 	// RepairTime is from the fault until no server reports a segment without a second copy. It
 	// is 0 if no sample showed one, and infinite if the run ended first.
 	RepairTime report.Milliseconds `json:"repair_ms,omitzero"`
+	// UnknownStreamCount counts the live streams that the admin snapshot before the fault lacks.
+	UnknownStreamCount int `json:"unknown_stream_count"`
 }
 
 func (m *Merger) listFaultFigures() []FaultFigures {
 	var figures []FaultFigures
 	for _, fault := range m.sum.Faults {
+		if len(fault.Nodes) == 0 {
+			continue
+		}
 		event, recovery := m.plan.Scenario.Events[fault.Event], m.sum.Client.GetRecovery(fault.Event)
 		figures = append(figures, FaultFigures{
 			Type: event.Type, Role: event.Target.Role, Nodes: fault.Nodes,
 			StartSeconds: fault.Start.Seconds(), EndSeconds: fault.End.Seconds(),
 			Resume: recovery.Resume.ComputePercentiles(), Acknowledgement: recovery.Acknowledgement.ComputePercentiles(),
-			RepairTime: m.computeRepairTime(fault.Start),
+			RepairTime: m.computeRepairTime(fault.Start), UnknownStreamCount: len(m.listUnknownStreams(fault.Snapshot, fault.Start, fault.End)),
 		})
 	}
 	return figures
@@ -60,30 +62,4 @@ func (m *Merger) computeRepairTime(faultAt time.Duration) report.Milliseconds {
 		}
 	}
 	return repairTime
-}
-
-// listFaultIntervals returns the times at which the checker excuses skips and dropped viewers. A
-// broadcaster's restart excuses nothing.
-func (m *Merger) listFaultIntervals(clock plan.Clock, externalFaults []ExternalFault) []history.Interval {
-	var intervals []history.Interval
-	addInterval := func(start, end time.Duration, isOutage bool) {
-		intervals = append(intervals, history.Interval{
-			Start: clock.ConvertToTime(start).Round(0), End: clock.ConvertToTime(end).Round(0), IsOutage: isOutage,
-		})
-	}
-	for _, fault := range externalFaults {
-		addInterval(fault.Start, fault.End, fault.IsOutage)
-	}
-	for _, fault := range m.sum.Faults {
-		survivors := m.plan.ListNodes(func(node plan.Node) bool {
-			return node.Role == cluster.RoleServer && !slices.Contains(fault.Nodes, node.ID)
-		})
-		addInterval(fault.Start, fault.End, len(survivors) == 0)
-	}
-	for _, event := range m.plan.Scenario.Events {
-		if event.Type == workload.EventLinkDelay {
-			addInterval(event.At, event.At+event.For, false)
-		}
-	}
-	return intervals
 }

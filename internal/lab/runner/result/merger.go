@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"bitlark.example/bitlark/internal/lab/history"
@@ -95,11 +96,13 @@ func isSameRun(first, second plan.Spec) bool {
 func (m *Merger) addFault(fault Fault) {
 	index, found := slices.BinarySearchFunc(m.sum.Faults, fault.Event, func(known Fault, event int) int { return known.Event - event })
 	if !found {
+		fault.Snapshot = maps.Collect(maps.All(fault.Snapshot))
 		m.sum.Faults = slices.Insert(m.sum.Faults, index, fault)
 		return
 	}
 	known := &m.sum.Faults[index]
 	known.Nodes = slices.Concat(known.Nodes, fault.Nodes)
+	maps.Copy(known.Snapshot, fault.Snapshot)
 	known.Start, known.End = min(known.Start, fault.Start), max(known.End, fault.End)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -119,8 +120,8 @@ func TestMergeRejectsResultsThatDoNotBelongTogether(t *testing.T) {
 
 func TestExternalFaultIsParsed(t *testing.T) {
 	var actual ExternalFault
-	expected := ExternalFault{Start: 30 * time.Second, End: time.Minute, IsOutage: true}
-	if err := actual.UnmarshalText([]byte("30s-1m:outage")); err != nil || actual != expected {
+	expected := ExternalFault{Start: 30 * time.Second, End: time.Minute, IsOutage: true, Hosts: []int{2, 3}}
+	if err := actual.UnmarshalText([]byte("30s-1m:2:3:outage")); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("fault = %+v, error %v; expected %+v", actual, err, expected)
 	}
 	for _, text := range []string{"", "30s", "45s-30s", "30s-45s:other"} {

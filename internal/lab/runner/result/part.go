@@ -50,7 +50,7 @@ type ProcessUsage struct {
 	ControlBytesPerSecond float64 `json:"control_bytes_per_second"`
 }
 
-// Fault records the nodes that a kill, pause or partition hit. Times count from the start of the
+// Fault records the nodes that a fault hit. Times count from the start of the
 // measured period.
 type Fault struct {
 	// Event is the index in Scenario.Events.
@@ -58,6 +58,7 @@ type Fault struct {
 	Nodes []cluster.NodeID
 	// End is when the fault was undone. It equals Start for a kill without a restart.
 	Start, End time.Duration
+	Snapshot   Snapshot
 }
 
 // RaidSample is the state of the first raid's stream, as the admin API reports it.

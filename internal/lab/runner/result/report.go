@@ -31,8 +31,8 @@ type Details struct {
 	ScheduleLag        report.Percentiles  `json:"schedule_lag_ms"`
 	Failures           []string            `json:"failures,omitempty"`
 
-	History        history.Result     `json:"history"`
-	FaultIntervals []history.Interval `json:"fault_intervals,omitempty"`
+	History        history.Result  `json:"history"`
+	FaultIntervals []history.Fault `json:"fault_intervals,omitempty"`
 
 	RetryCounts           map[string]int64 `json:"client_retry_counts"`
 	ErrorCounts           map[string]int64 `json:"client_error_counts"`
@@ -72,7 +72,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		return nil, err
 	}
 	client, clock, clockError := m.sum.Client, m.plan.NewClock(), conditions.ClockError
-	intervals := m.listFaultIntervals(clock, conditions.ExternalFaults)
+	intervals := m.listCheckedFaults(conditions.ExternalFaults)
 	details := Details{
 		CoalesceResponses: m.plan.CoalesceResponses,
 		HostCount:         len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
@@ -88,7 +88,8 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	run := policy.NewRun(report.ModeRun)
 	run.Access, run.SegmentBytes = m.plan.Access, m.plan.SegmentBytes
 	run.WallSeconds = (m.plan.GetEndTime() - m.plan.Timeline.LoadStart).Seconds()
-	run.CheckedPromises = []string{"saved", "one-content", "order", "freshness", "overload"}
+	run.CheckedPromises = []string{"saved", "one-content", "order", "freshness", "overload", "isolation"}
+	run.ExcusedViolationCount = int64(details.History.ExcusedViolationCount)
 	run.ViolationCount, run.ViolationCounts = int64(details.History.ViolationCount), make(map[string]int64)
 	for clause, count := range details.History.ViolationCounts {
 		run.ViolationCounts[string(clause)] = int64(count)

@@ -28,9 +28,9 @@ func (o *Outcome) FormatSummary() string {
 	if o.Report.Lookup.Count > 0 {
 		printLine("lookups", "%s", formatPercentiles(o.Report.Lookup))
 	}
-	printLine("checked", "%d deliveries, %d acknowledgements, %d fetches; longest lag %v; clock error taken as %v ms, measured at most %v ms",
+	printLine("checked", "%d deliveries, %d acknowledgements, %d fetches; longest lag %v, from the encoder %v; clock error taken as %v ms, measured at most %v ms",
 		details.History.DeliveryCount, details.History.AcknowledgementCount, details.History.FetchCount,
-		details.History.MaxLag.Round(time.Millisecond), details.ClockError, details.MeasuredClockError)
+		details.History.MaxLag.Round(time.Millisecond), details.History.MaxEncoderLag, details.ClockError, details.MeasuredClockError)
 	printLine("schedule lag", "%s", formatPercentiles(details.ScheduleLag))
 	if len(details.Hosts) > 0 {
 		printLine("hosts", "%s", formatHosts(details.Hosts))
@@ -45,9 +45,9 @@ func (o *Outcome) FormatSummary() string {
 			phase.Name, phase.RaidJoin.P99, phase.BackgroundJoin.P99, phase.RefusedJoinCount)
 	}
 	for _, fault := range details.Faults {
-		printLine(fmt.Sprintf("%s at %.1f s", fault.Type, fault.StartSeconds), "%s %v (%d nodes) to %.1f s; resume %s; failover %s; repair %v ms",
+		printLine(fmt.Sprintf("%s at %.1f s", fault.Type, fault.StartSeconds), "%s %v (%d nodes) to %.1f s; resume %s; failover %s; repair %v ms; %d streams not in the snapshot",
 			fault.Role, fault.Nodes[:min(len(fault.Nodes), maxPrintedNodes)], len(fault.Nodes), fault.EndSeconds,
-			formatPercentiles(fault.Resume), formatPercentiles(fault.Acknowledgement), fault.RepairTime)
+			formatPercentiles(fault.Resume), formatPercentiles(fault.Acknowledgement), fault.RepairTime, fault.UnknownStreamCount)
 	}
 	printCounts := func(label string, counts map[string]int64) {
 		for _, key := range slices.Sorted(maps.Keys(counts)) {
@@ -68,10 +68,13 @@ func formatPercentiles(percentiles report.Percentiles) string {
 	return fmt.Sprintf("p50 %v, p99 %v, max %v ms (%d)", percentiles.P50, percentiles.P99, percentiles.Max, percentiles.Count)
 }
 
-// FormatViolations returns the count and the first samples of each violated clause, with times
+// FormatViolations returns the excused counts, and the count and the first samples of each violated clause, with times
 // that count from origin.
 func FormatViolations(verdict history.Result, origin time.Time) string {
 	var text strings.Builder
+	for _, clause := range slices.Sorted(maps.Keys(verdict.ExcusedCounts)) {
+		fmt.Fprintf(&text, "  excused by faults: %d x %s\n", verdict.ExcusedCounts[clause], clause)
+	}
 	for _, clause := range slices.Sorted(maps.Keys(verdict.ViolationCounts)) {
 		fmt.Fprintf(&text, "  VIOLATED: %d x %s\n", verdict.ViolationCounts[clause], clause)
 		printedCount := 0
