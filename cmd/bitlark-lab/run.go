@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/result"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
 const minSecretLength = 16
@@ -25,7 +26,8 @@ type runCommand struct {
 	Seed     *uint64 `help:"Seed that replaces the workload's."`
 	Report   string  `type:"path" xor:"output" placeholder:"FILE" help:"Write the JSON report of a run on one machine to this file."`
 
-	baseline.Flags `embed:""`
+	baseline.Flags  `embed:""`
+	workload.Access `embed:""`
 
 	SegmentBytes      int           `default:"1500" help:"Bytes on the wire for a 1.5 MB segment. Links charge the full size."`
 	CoalesceResponses bool          `help:"Deliver a response's headers with its body. It saves CPU, but delays the headers."`
@@ -63,7 +65,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
-		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags,
+		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags, Access: c.Access,
 		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, DirectoryHosts: c.DirectoryHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -43,17 +44,34 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	// The handshake runs in the first Read, for which net/http sets only a read deadline.
 	_ = socket.SetWriteDeadline(time.Now().Add(readHeaderTimeout)) // A closed socket fails that Read.
 	transport := &batchingConn{Conn: socket}
-	return &tlsConn{Conn: tls.Server(transport, l.config), transport: transport, buffers: &l.buffers}, nil
+	connection := &tlsConn{Conn: tls.Server(transport, l.config), transport: transport, buffers: &l.buffers}
+	connection.writer = writerFunc(connection.writeBatches)
+	if wrapper, isWrapper := socket.(plaintextWrapper); isWrapper {
+		connection.writer = wrapper.WrapPlaintext(connection.writer)
+	}
+	return connection, nil
 }
+
+// plaintextWrapper is a socket that must see what is sent before encryption, as an emulated link does.
+type plaintextWrapper interface {
+	WrapPlaintext(encryptor io.Writer) io.Writer
+}
+
+type writerFunc func(data []byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // tlsConn is the plaintext side of a connection. Its Write is not safe for concurrent use.
 type tlsConn struct {
 	*tls.Conn
 	transport *batchingConn
 	buffers   *sync.Pool
+	writer    io.Writer
 }
 
-func (c *tlsConn) Write(plaintext []byte) (int, error) {
+func (c *tlsConn) Write(plaintext []byte) (int, error) { return c.writer.Write(plaintext) }
+
+func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
 	if len(plaintext) <= maxRecordSize {
 		return c.Conn.Write(plaintext)
 	}

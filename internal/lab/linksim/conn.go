@@ -38,7 +38,7 @@ func (e *Emulator) newConn(socket net.Conn, route route) net.Conn {
 		return socket
 	}
 	c := &conn{emulator: e, route: route, socket: socket}
-	c.sender = sender{conn: c, windowBytes: InitialWindowBytes}
+	c.sender = sender{conn: c, windowBytes: ComputeInitialWindow(e.options.InitialWindow)}
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		c.rawSocket, _ = tcpSocket.SyscallConn() // It fails only for a nil socket.
 	}
@@ -177,6 +177,9 @@ func (c *conn) SetWriteDeadline(deadline time.Time) error {
 	c.writeGate.setDeadline(deadline)
 	return nil
 }
+
+// NetConn returns the underlying socket. Data must not be written to it.
+func (c *conn) NetConn() net.Conn { return c.socket }
 
 func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c *conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }

@@ -46,6 +46,8 @@ type Options struct {
 	RoundTrips [][]time.Duration
 	// Self is the endpoint for Dial and Listen. It is zero in a process that only calls DialAs.
 	Self Endpoint
+	// InitialWindow is Path.InitialWindow for everything that this process sends.
+	InitialWindow int
 	// CoalesceResponses delivers the headers of a response to a client together with its body, if
 	// the client's link carries that body in 250 ms. It saves a packet and two system calls for
 	// each delivery. It is off because the headers then arrive late, by seconds on a saturated

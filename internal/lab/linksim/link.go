@@ -60,8 +60,25 @@ func (l *sharedLink) startTransmission(now time.Duration, sender *sender, byteCo
 // finishTransmission removes the transmission that ends at getNextFinishTime.
 func (l *sharedLink) finishTransmission() *sender {
 	l.serveUntil(l.nextFinishAt)
-	class := l.nextClass
-	sender := class.finishes.popMin()
+	return l.removeTransmission(l.nextClass, 0)
+}
+
+// cancelTransmission removes the transmission of cancelled, and reports whether it had one.
+func (l *sharedLink) cancelTransmission(now time.Duration, cancelled *sender) bool {
+	for _, class := range l.classes {
+		for index, entry := range class.finishes {
+			if entry.value == cancelled {
+				l.serveUntil(max(now, l.updatedAt))
+				l.removeTransmission(class, index)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (l *sharedLink) removeTransmission(class *rateClass, heapIndex int) *sender {
+	sender := class.finishes.removeEntry(heapIndex)
 	if len(class.finishes) == 0 {
 		index := slices.Index(l.classes, class)
 		l.classes, l.spareClass = slices.Delete(l.classes, index, index+1), class

@@ -4,8 +4,8 @@ import "time"
 
 // Constants of the link model.
 const (
-	// InitialWindowBytes is the initial congestion window: 10 packets of 1,460 bytes.
-	InitialWindowBytes = 10 * 1460
+	// InitialWindowBytes is Linux's default initial congestion window.
+	InitialWindowBytes = 10 * packetBytes
 	// MaxWindowBytes limits both the congestion window and the send buffer of a connection.
 	MaxWindowBytes = 16 << 20
 	// ClientRoundTrip is added to the round trip of every connection with a client.
@@ -13,7 +13,10 @@ const (
 	// ReferenceRateBps is the link rate of the reference client in bit/s.
 	ReferenceRateBps = 100_000_000
 
-	minRoundTrip = 10 * time.Microsecond
+	packetBytes = 1460
+	// initialReceiveWindowBytes is what a Linux receiver accepts in the first round trip.
+	initialReceiveWindowBytes = 64 << 10
+	minRoundTrip              = 10 * time.Microsecond
 )
 
 // Path is one direction of a connection that has no competing traffic.
@@ -21,6 +24,18 @@ type Path struct {
 	RoundTrip time.Duration
 	// RateBps is the lowest link rate on the path in bit/s. 0 means unlimited.
 	RateBps int64
+	// InitialWindow is the sender's initial congestion window in packets. 0 means Linux's default.
+	InitialWindow int
+	// TLS adds the round trip of a TLS 1.3 handshake to a cold connection.
+	TLS bool
+}
+
+// ComputeInitialWindow returns the bytes of the first round trip for a Path.InitialWindow of packetCount.
+func ComputeInitialWindow(packetCount int) int64 {
+	if packetCount == 0 {
+		return InitialWindowBytes
+	}
+	return min(int64(packetCount)*packetBytes, initialReceiveWindowBytes)
 }
 
 // computeByteRate returns the highest sustained rate in bytes/s.
@@ -57,14 +72,18 @@ func (p Path) ComputeTransfer(byteCount, windowBytes int64) (sendDuration time.D
 }
 
 // ComputeColdFetch returns the time from the start of a dial to the last byte of a response of
-// byteCount bytes: the handshake, the request, slow start and the transfer.
+// byteCount bytes: the handshakes, the request, slow start and the transfer.
 func (p Path) ComputeColdFetch(byteCount int64) time.Duration {
-	sendDuration, _ := p.ComputeTransfer(byteCount, InitialWindowBytes)
+	sendDuration, _ := p.ComputeTransfer(byteCount, ComputeInitialWindow(p.InitialWindow))
+	if p.TLS {
+		sendDuration += p.RoundTrip
+	}
 	return 2*p.RoundTrip + sendDuration
 }
 
 // ComputeJoinFloor returns the shortest join on cold connections: a redirect from a directory
-// node, then one segment of segmentBytes over server.
+// node, then one segment of segmentBytes over server. directoryRoundTrip is 0 for a join that
+// the entry server serves.
 func ComputeJoinFloor(directoryRoundTrip time.Duration, server Path, segmentBytes int64) time.Duration {
-	return 2*directoryRoundTrip + server.ComputeColdFetch(segmentBytes)
+	return Path{RoundTrip: directoryRoundTrip, TLS: server.TLS}.ComputeColdFetch(0) + server.ComputeColdFetch(segmentBytes)
 }

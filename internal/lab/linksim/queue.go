@@ -42,6 +42,15 @@ func (h *minHeap[K, V]) popMin() V {
 	return value
 }
 
+// removeEntry shifts the ancestors of the entry at index down, which keeps their order, and
+// removes it as the root.
+func (h *minHeap[K, V]) removeEntry(index int) V {
+	for entries := *h; index > 0; index = (index - 1) / 2 {
+		entries[index], entries[(index-1)/2] = entries[(index-1)/2], entries[index]
+	}
+	return h.popMin()
+}
+
 // timeQueue orders values by time on the Emulator's clock.
 type timeQueue[V any] struct {
 	minHeap[time.Duration, V]

@@ -20,6 +20,10 @@ type chunk struct {
 type sender struct {
 	conn    *conn
 	scanner bodyScanner
+	// If isEncrypted is set, scanner runs above the TLS layer, and unsentPlaintext is the part of
+	// its newest span whose ciphertext has not been written yet.
+	isEncrypted     bool
+	unsentPlaintext span
 
 	// chunks[:arrivedCount] await the socket write, chunks[arrivedCount:sentCount] are in flight,
 	// and the others are unsent.
@@ -28,6 +32,7 @@ type sender struct {
 	sentCount      int
 	bufferedCharge int64 // The charge of all chunks.
 	sentCharge     int64 // The transmitted part of chunks[sentCount], including the part in progress.
+	progress       sendProgress
 
 	windowBytes      int64
 	roundBytes       int64 // Bytes sent in the current slow-start round.
@@ -43,35 +48,37 @@ type sender struct {
 
 // enqueueData queues the leading bytes of data that fit the send buffer, and returns their count.
 func (s *sender) enqueueData(now time.Duration, data []byte) int {
-	emulator, route := s.conn.emulator, s.conn.route
-	path := emulator.getPath(route)
-	maxCharge := min(max(int64(path.computeByteRate()*progressInterval.Seconds()), 1), MaxWindowBytes/4)
-	mayCoalesce := emulator.options.CoalesceResponses && route.remote.Kind == KindClient
-	var headers chunk // The first span of data, while the next one may be its whole body.
 	length := 0
 	for length < len(data) && s.bufferedCharge < MaxWindowBytes {
-		span := s.scanner.scanSpan(data[length:], maxCharge)
-		emulator.countTraffic(route.remote.Kind, span)
-		end := length + span.length
-		next := chunk{data: data[length:end], charge: span.charge}
-		length = end
-		if headers.data != nil && span.isPayload && end == len(data) && span.charge <= maxCharge/2 {
-			next = chunk{data: data, charge: headers.charge + span.charge}
-		} else if headers.data != nil {
-			s.enqueueCopy(now, headers)
+		var next span
+		if s.isEncrypted {
+			next = s.chargeCiphertext(data[length:])
+		} else {
+			next = s.scanChunk(data[length:])
 		}
-		headers = chunk{}
-		if mayCoalesce && !span.isPayload && end == span.length && end < len(data) {
-			headers = next
-			continue
-		}
-		s.enqueueCopy(now, next)
+		s.enqueueChunk(now, chunk{data: bytes.Clone(data[length : length+next.length]), charge: next.charge})
+		length += next.length
 	}
 	return length
 }
 
-func (s *sender) enqueueCopy(now time.Duration, borrowed chunk) {
-	s.enqueueChunk(now, chunk{data: bytes.Clone(borrowed.data), charge: borrowed.charge})
+// scanChunk consumes and counts the leading bytes of plaintext that arrive together.
+func (s *sender) scanChunk(plaintext []byte) span {
+	emulator, route := s.conn.emulator, s.conn.route
+	maxCharge := min(max(int64(emulator.getPath(route).computeByteRate()*progressInterval.Seconds()), 1), MaxWindowBytes/4)
+	first := s.scanner.scanSpan(plaintext, maxCharge)
+	emulator.countTraffic(route.remote.Kind, first)
+	if !emulator.options.CoalesceResponses || route.remote.Kind != KindClient || first.isPayload || first.length == len(plaintext) {
+		return first
+	}
+	scanner := s.scanner
+	body := scanner.scanSpan(plaintext[first.length:], maxCharge)
+	if !body.isPayload || first.length+body.length < len(plaintext) || body.charge > maxCharge/2 {
+		return first
+	}
+	s.scanner = scanner
+	emulator.countTraffic(route.remote.Kind, body)
+	return span{length: len(plaintext), charge: first.charge + body.charge}
 }
 
 // enqueueEnd queues the end of the stream behind all data.
@@ -85,6 +92,7 @@ func (s *sender) enqueueEnd(now time.Duration) {
 func (s *sender) enqueueChunk(now time.Duration, chunk chunk) {
 	s.chunks = append(s.chunks, chunk)
 	s.bufferedCharge += chunk.charge
+	s.progress.recordWrite(now, len(chunk.data))
 	s.startSending(now)
 }
 
@@ -177,7 +185,7 @@ func (s *sender) holdIfPartitioned() bool {
 
 // resumeSending resumes after a partition in slow start, as TCP does after a retransmission timeout.
 func (s *sender) resumeSending(now time.Duration) {
-	s.windowBytes, s.roundBytes = InitialWindowBytes, 0
+	s.windowBytes, s.roundBytes = ComputeInitialWindow(s.conn.emulator.options.InitialWindow), 0
 	s.scheduleArrival(now)
 	s.startSending(now)
 }

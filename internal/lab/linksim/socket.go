@@ -47,6 +47,7 @@ func (s *sender) flushArrivals(mayBlock bool) {
 			s.err = err
 		}
 		s.removeArrivals(chunkCount, data[length:])
+		s.sendAcknowledgement(length)
 		if length < len(data) {
 			emulator.mu.Unlock()
 			go s.flushArrivals(true)

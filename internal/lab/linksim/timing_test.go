@@ -41,11 +41,11 @@ func TestTransfersMatchClosedFormAndKeepWindowAfterIdle(t *testing.T) {
 		receiver Endpoint
 		path     Path
 	}{
-		"reference client": {newReferenceClient(), Path{ClientRoundTrip + localRoundTrip, ReferenceRateBps}},
-		"slow client":      {Endpoint{KindClient, 0, 3e6}, Path{ClientRoundTrip + localRoundTrip, 3e6}},
-		"remote client":    {Endpoint{KindClient, 1, 1e8}, Path{ClientRoundTrip + remoteRoundTrip, 1e8}},
-		"local server":     {Endpoint{KindServer, 0, 1e6}, Path{localRoundTrip, 25e9}},
-		"remote server":    {Endpoint{KindServer, 1, 1e6}, Path{remoteRoundTrip, 25e9}},
+		"reference client": {newReferenceClient(), Path{RoundTrip: ClientRoundTrip + localRoundTrip, RateBps: ReferenceRateBps}},
+		"slow client":      {Endpoint{KindClient, 0, 3e6}, Path{RoundTrip: ClientRoundTrip + localRoundTrip, RateBps: 3e6}},
+		"remote client":    {Endpoint{KindClient, 1, 1e8}, Path{RoundTrip: ClientRoundTrip + remoteRoundTrip, RateBps: 1e8}},
+		"local server":     {Endpoint{KindServer, 0, 1e6}, Path{RoundTrip: localRoundTrip, RateBps: 25e9}},
+		"remote server":    {Endpoint{KindServer, 1, 1e6}, Path{RoundTrip: remoteRoundTrip, RateBps: 25e9}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
@@ -27,7 +28,7 @@ type controller struct {
 	admins []*client.Admin
 }
 
-func newController(p *plan.Plan, options Options) (*controller, error) {
+func newController(p *plan.Plan, options Options, identity *labtls.Identity) (*controller, error) {
 	emulator, err := linksim.New(linksim.Options{RoundTrips: p.BuildRoundTrips()})
 	if err != nil {
 		return nil, err
@@ -35,6 +36,7 @@ func newController(p *plan.Plan, options Options) (*controller, error) {
 	c := &controller{transport: wire.NewPooledTransport(func(ctx context.Context, address string) (net.Conn, error) {
 		return emulator.DialAs(ctx, linksim.Endpoint{Kind: linksim.KindController}, address)
 	})}
+	c.transport.DialTLSContext, c.transport.TLSClientConfig = nil, identity.ClientConfig
 	directories := p.BuildDirectoryLists()
 	for attempt := range maxAdminAttempts {
 		urls := directories.GetURLs((options.HostIndex+attempt)%len(directories), attempt)

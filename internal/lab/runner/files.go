@@ -22,8 +22,8 @@ func (h *host) createDirectories() error {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	h.directory = directory
-	h.secretFile = filepath.Join(h.directory, "secret")
-	return os.WriteFile(h.secretFile, []byte(h.options.Secret), 0o600)
+	h.files.SecretFile, h.files.CertificateFile = filepath.Join(directory, "secret"), filepath.Join(directory, "certificate.pem")
+	return errors.Join(os.WriteFile(h.files.SecretFile, []byte(h.options.Secret), 0o600), h.identity.WriteFile(h.files.CertificateFile))
 }
 
 // releaseResources kills every process, saves the logs and removes the data.

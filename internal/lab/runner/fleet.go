@@ -33,7 +33,8 @@ func (h *host) newFleet() *fleet {
 	f := &fleet{nodesByID: make(map[cluster.NodeID]*fleetNode)}
 	for _, node := range h.plan.ListNodes(func(node plan.Node) bool { return node.Host == h.options.HostIndex }) {
 		supervised := h.addProcess(string(node.ID), node.Role)
-		files := labnode.Files{DataDirectory: filepath.Join(supervised.options.Directory, "data"), SecretFile: h.secretFile}
+		files := h.files
+		files.DataDirectory = filepath.Join(supervised.options.Directory, "data")
 		f.nodesByID[node.ID] = &fleetNode{
 			Node: node, supervisedProcess: supervised, dataDirectory: files.DataDirectory, config: labnode.BuildConfig(h.plan, node, files),
 		}

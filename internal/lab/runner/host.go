@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/runner/fault"
 	"bitlark.example/bitlark/internal/lab/runner/labnode"
 	"bitlark.example/bitlark/internal/lab/runner/load"
@@ -45,11 +46,13 @@ type Options struct {
 }
 
 type host struct {
-	options    Options
-	plan       *plan.Plan
-	clock      plan.Clock
-	directory  string
-	secretFile string
+	options   Options
+	plan      *plan.Plan
+	clock     plan.Clock
+	directory string
+	identity  *labtls.Identity
+	// files holds the paths that all nodes share.
+	files      labnode.Files
 	controller *controller
 	fleet      *fleet
 	workers    []*supervisedProcess
@@ -67,11 +70,14 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 		return nil, fmt.Errorf("host %d runs load workers, so it cannot rejoin", options.HostIndex)
 	}
 	h := &host{options: options, plan: p}
+	if h.identity, err = labtls.DeriveIdentity(options.Secret); err != nil {
+		return nil, err
+	}
 	defer func() { err = errors.Join(err, h.releaseResources()) }()
 	if err := h.createDirectories(); err != nil {
 		return nil, err
 	}
-	if h.controller, err = newController(p, options); err != nil {
+	if h.controller, err = newController(p, options, h.identity); err != nil {
 		return nil, err
 	}
 	h.fleet = h.newFleet()

@@ -21,6 +21,7 @@ type Config struct {
 	Endpoint          linksim.Endpoint
 	Links             LinkState
 	Policy            baseline.Flags
+	InitialWindow     int
 	CoalesceResponses bool
 
 	Server    *config.Server
@@ -44,6 +45,8 @@ type Command struct {
 // Files names the files of one node. SecretFile holds the cluster secret, which is also the admin token.
 type Files struct {
 	DataDirectory, SecretFile string
+	// CertificateFile holds the public listener's certificate and its key.
+	CertificateFile string
 }
 
 // BuildConfig returns the configuration of node, with healthy links.
@@ -51,16 +54,16 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 	nodeConfig := Config{
 		Endpoint: linksim.Endpoint{Kind: linksim.Kind(node.Role), Region: node.Region},
 		Links:    LinkState{RoundTrips: p.BuildRoundTrips()},
-		Policy:   p.Policy, CoalesceResponses: p.CoalesceResponses,
+		Policy:   p.Policy, InitialWindow: p.Access.InitialWindow, CoalesceResponses: p.CoalesceResponses,
 	}
 	common := config.Common{ID: string(node.ID), Listen: node.GetListenAddress(plan.PortPublic), SecretFile: files.SecretFile}
 	switch node.Role {
 	case cluster.RoleServer:
 		nodeConfig.Endpoint.RateBps = p.Scenario.ServerCapacityBps
-		nodeConfig.Server = buildServerSettings(p, buildMemberSettings(p, node, common), files)
+		nodeConfig.Server = buildServerSettings(p, buildMemberSettings(p, node, common, files), files)
 	case cluster.RoleDirectory:
 		settings := config.NewDefault[config.Directory]()
-		settings.Node, settings.AdminTokenFile = buildMemberSettings(p, node, common), files.SecretFile
+		settings.Node, settings.AdminTokenFile = buildMemberSettings(p, node, common, files), files.SecretFile
 		nodeConfig.Directory = &settings
 	case cluster.RoleMetadata:
 		nodeConfig.Metadata, nodeConfig.Proxy = buildMetadataSettings(p, node, common, files)
@@ -68,12 +71,15 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 	return nodeConfig
 }
 
-func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common) config.Node {
+func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common, files Files) config.Node {
 	region := p.Scenario.Regions[node.Region]
 	settings := config.NewDefault[config.Directory]().Node
 	settings.Common, settings.Region = common, region.Name
 	settings.Latitude, settings.Longitude = region.Coordinates.Latitude, region.Coordinates.Longitude
 	settings.PublicURL = node.GetURL(plan.PortPublic)
+	if node.UsesTLS {
+		settings.PublicTLS = config.TLSFiles{CertFile: files.CertificateFile, KeyFile: files.CertificateFile}
+	}
 	settings.PeerListen, settings.PeerAddress = node.GetListenAddress(plan.PortPeer), node.GetAddress(plan.PortPeer)
 	settings.PeerPlaintext = true // The link emulator must recognize segment bodies.
 	settings.EtcdEndpoints = p.ListNearestURLs(cluster.RoleMetadata, plan.PortEtcdClient, node.Region, 0)

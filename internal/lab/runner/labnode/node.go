@@ -24,7 +24,8 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return fmt.Errorf("decode node configuration: %w", err)
 	}
 	emulator, err := linksim.New(linksim.Options{
-		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint, CoalesceResponses: nodeConfig.CoalesceResponses,
+		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint,
+		InitialWindow: nodeConfig.InitialWindow, CoalesceResponses: nodeConfig.CoalesceResponses,
 	})
 	if err != nil {
 		return err

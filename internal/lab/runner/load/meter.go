@@ -93,7 +93,7 @@ func (m *meter) recordJoin(join report.Join, server string, fullBytes int64) {
 		// The floor of the nearest other region is at most that of the nearest region with room.
 		join.SpillFloor = linksim.ComputeJoinFloor(linksim.ClientRoundTrip+workload.LocalRoundTrip, linksim.Path{
 			RoundTrip: linksim.ClientRoundTrip + m.scenario.ComputeRoundTrip(join.Region, m.nearestRegions[join.Region]),
-			RateBps:   linksim.ReferenceRateBps,
+			RateBps:   linksim.ReferenceRateBps, InitialWindow: m.plan.Access.InitialWindow, TLS: m.plan.Access.UsesTLS(),
 		}, fullBytes)
 	}
 	m.mu.Lock()

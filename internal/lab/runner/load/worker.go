@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/result"
@@ -52,6 +53,7 @@ type worker struct {
 	shards      []plan.Shards
 	directories plan.DirectoryLists
 	emulator    *linksim.Emulator
+	identity    *labtls.Identity
 	recorder    *history.Recorder
 	meter       *meter
 	logger      *slog.Logger
@@ -69,6 +71,9 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return err
 	}
 	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips()}); err != nil {
+		return err
+	}
+	if w.identity, err = labtls.DeriveIdentity(w.config.AdminToken); err != nil {
 		return err
 	}
 	w.scenario, w.clock, w.directories = w.plan.Scenario, w.plan.NewClock(), w.plan.BuildDirectoryLists()
@@ -154,7 +159,11 @@ func (w *worker) probeLag(ctx context.Context) {
 func (w *worker) newDialer(region int, rateBps int64) wire.DialFunc {
 	endpoint := linksim.Endpoint{Kind: linksim.KindClient, Region: region, RateBps: rateBps}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		return w.emulator.DialAs(ctx, endpoint, address)
+		socket, err := w.emulator.DialAs(ctx, endpoint, address)
+		if err != nil || !w.plan.Access.UsesTLS() {
+			return socket, err
+		}
+		return w.identity.StartClient(ctx, socket)
 	}
 }
 

@@ -31,6 +31,8 @@ type Node struct {
 	Region, Host int
 	HostName     string
 	BasePort     int
+	// UsesTLS is true if PortPublic serves HTTPS.
+	UsesTLS bool
 }
 
 // Port names one listener of a Node.
@@ -54,7 +56,12 @@ func (n Node) GetAddress(port Port) string {
 }
 
 // GetURL returns the base URL of port.
-func (n Node) GetURL(port Port) string { return "http://" + n.GetAddress(port) }
+func (n Node) GetURL(port Port) string {
+	if port == PortPublic && n.UsesTLS {
+		return "https://" + n.GetAddress(port)
+	}
+	return "http://" + n.GetAddress(port)
+}
 
 // GetListenAddress returns the address to bind for port. A host that is named by an IP address
 // binds only that address, so runs on different loopback addresses share a machine.
@@ -85,6 +92,7 @@ func (p *Plan) placeNodes() error {
 		p.Nodes = append(p.Nodes, Node{
 			ID: cluster.NodeID(fmt.Sprintf("%s-%s-%d", role, regions[region].Name, ordinal)), Role: role,
 			Region: region, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],
+			UsesTLS: p.Access.UsesTLS() && role != cluster.RoleMetadata,
 		})
 		nodeCounts[host]++
 	}

@@ -25,6 +25,7 @@ type Spec struct {
 	// RandomFaultInterval is the mean time between added random faults, or 0 for none.
 	RandomFaultInterval time.Duration
 	Policy              baseline.Flags
+	Access              workload.Access
 	// SegmentBytes is the size on the wire of a segment of ReferenceSegmentBytes.
 	SegmentBytes int
 	// CoalesceResponses is linksim.Options.CoalesceResponses.
@@ -66,6 +67,9 @@ func New(spec Spec) (*Plan, error) {
 	if spec.SegmentBytes < linksim.MinBodyBytes || spec.SegmentBytes > ReferenceSegmentBytes {
 		return nil, fmt.Errorf("segment-bytes is %d, expected %d to %d", spec.SegmentBytes, linksim.MinBodyBytes, ReferenceSegmentBytes)
 	}
+	if err := spec.Access.ValidateAccess(); err != nil {
+		return nil, err
+	}
 	if _, err := spec.Policy.ResolvePolicy(); err != nil {
 		return nil, err
 	}
@@ -96,7 +100,7 @@ func New(spec Spec) (*Plan, error) {
 		return nil, err
 	}
 	p.sizeWorkerPools()
-	p.Timeline, err = buildTimeline(p.Scenario, len(spec.Hosts), spec.WarmUp)
+	p.Timeline, err = p.buildTimeline()
 	return p, err
 }
 

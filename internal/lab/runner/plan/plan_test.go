@@ -19,7 +19,7 @@ func readSpec(t *testing.T, name string, scale float64, hostCount int) Spec {
 	if err != nil {
 		t.Fatal(err)
 	}
-	spec := Spec{Workload: text, Scale: scale, SegmentBytes: 1500, Policy: baseline.Flags{Policy: "bitlark", Scheduler: "auto"}}
+	spec := Spec{Workload: text, Scale: scale, SegmentBytes: 1500, Access: workload.NewDefaultAccess(), Policy: baseline.Flags{Policy: "bitlark", Scheduler: "auto"}}
 	for host := range hostCount {
 		spec.Hosts = append(spec.Hosts, fmt.Sprint("host-", host))
 	}

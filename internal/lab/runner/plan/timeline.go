@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -16,6 +15,10 @@ const (
 	joinsPerSecondOnOneHost         = 2000
 	joinsPerSecondPerHost           = 500
 	joinsPerSecond                  = 80_000
+	// A TLS join costs the CPU time of 5 to 10 s of watching. A ramp of maxTLSRamp thus needs at
+	// most a quarter more CPU than the steady load, at any scale.
+	tlsJoinsPerSecond = 400
+	maxTLSRamp        = 40 * time.Second
 
 	// firstSaveAllowance separates the last key request from the first join.
 	firstSaveAllowance = 3 * time.Second
@@ -37,7 +40,8 @@ type Timeline struct {
 	ViewerRampStart, ViewerRampEnd time.Duration
 }
 
-func buildTimeline(scenario *workload.Scenario, hostCount int, warmUp time.Duration) (Timeline, error) {
+func (p *Plan) buildTimeline() (Timeline, error) {
+	scenario, hostCount, warmUp := p.Scenario, len(p.Hosts), p.WarmUp
 	if warmUp != 0 && warmUp < minWarmUp {
 		return Timeline{}, fmt.Errorf("warm-up is %v, expected at least %v", warmUp, minWarmUp)
 	}
@@ -46,6 +50,9 @@ func buildTimeline(scenario *workload.Scenario, hostCount int, warmUp time.Durat
 	}
 	broadcastRamp := computeRamp(scenario.Scaling.StreamCount, min(hostCount*broadcastStartsPerSecondPerHost, broadcastStartsPerSecond))
 	viewerRamp := computeRamp(scenario.Scaling.ViewerCount, min(joinsPerSecondOnOneHost+(hostCount-1)*joinsPerSecondPerHost, joinsPerSecond))
+	if p.Access.UsesTLS() {
+		viewerRamp = max(viewerRamp, min(computeRamp(scenario.Scaling.ViewerCount, tlsJoinsPerSecond), maxTLSRamp))
+	}
 	defaultWarmUp := broadcastRamp + firstSaveAllowance + viewerRamp + settleDuration
 	if warmUp == 0 {
 		warmUp = defaultWarmUp

@@ -86,7 +86,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	m.describeViewers(details.History.Violations)
 
 	run := policy.NewRun(report.ModeRun)
-	run.SegmentBytes = m.plan.SegmentBytes
+	run.Access, run.SegmentBytes = m.plan.Access, m.plan.SegmentBytes
 	run.WallSeconds = (m.plan.GetEndTime() - m.plan.Timeline.LoadStart).Seconds()
 	run.CheckedPromises = []string{"saved", "one-content", "order", "freshness", "overload"}
 	run.ViolationCount, run.ViolationCounts = int64(details.History.ViolationCount), make(map[string]int64)

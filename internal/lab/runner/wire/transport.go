@@ -21,7 +21,7 @@ const (
 	requestBytes = 448
 )
 
-// DialFunc opens a connection to a host:port address.
+// DialFunc opens a connection to a host:port address, including any TLS handshake.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // Transport is an http.RoundTripper for requests without a body. It keeps one idle connection, to

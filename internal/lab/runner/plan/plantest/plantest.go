@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/baseline"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
 // FormatWorkload returns a workload with six servers in three regions, which admit about 350
@@ -36,7 +37,7 @@ func NewPlan(t *testing.T, events ...string) *plan.Plan {
 	t.Helper()
 	p, err := plan.New(plan.Spec{
 		Workload: FormatWorkload(time.Minute, "", events...), Scale: 1, SegmentBytes: 1500, Hosts: []string{"first", "second"},
-		Policy: baseline.Flags{Policy: "bitlark", Scheduler: "auto"}, LoadStart: time.Now().Truncate(time.Second),
+		Access: workload.NewDefaultAccess(), Policy: baseline.Flags{Policy: "bitlark", Scheduler: "auto"}, LoadStart: time.Now().Truncate(time.Second),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,67 @@
+// Package labtls gives the lab's servers a certificate, and its clients TLS connections to them.
+package labtls
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"math/big"
+	"os"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/credentials"
+)
+
+// serverName is the name that clients verify, whatever address they dial.
+const serverName = "bitlark-lab"
+
+// Identity is a self-signed P-256 certificate that all servers of a run share.
+type Identity struct {
+	Certificate tls.Certificate
+	// ClientConfig trusts only Certificate. It has no session cache, so each handshake is a full one.
+	ClientConfig *tls.Config
+}
+
+// DeriveIdentity returns the same certificate for the same secret, so hosts need not exchange it.
+func DeriveIdentity(secret string) (*Identity, error) {
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), credentials.ComputeMAC([]byte(secret), []byte("lab certificate")))
+	if err != nil {
+		return nil, fmt.Errorf("derive the lab's key: %w", err)
+	}
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1), DNSNames: []string{serverName},
+		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC),
+	}
+	template.Subject.CommonName = serverName
+	// Without a source of randomness the signature is deterministic (RFC 6979).
+	encoded, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create the lab's certificate: %w", err)
+	}
+	leaf, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("parse the lab's certificate: %w", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(leaf)
+	return &Identity{
+		Certificate:  tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf},
+		ClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, ServerName: serverName, RootCAs: roots, DynamicRecordSizingDisabled: true},
+	}, nil
+}
+
+// WriteFile saves the certificate and its key in one PEM file.
+func (i *Identity) WriteFile(path string) error {
+	key, err := x509.MarshalPKCS8PrivateKey(i.Certificate.PrivateKey)
+	if err != nil {
+		return fmt.Errorf("encode the lab's key: %w", err)
+	}
+	return os.WriteFile(path, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.Certificate.Leaf.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
+	), 0o600)
+}
