@@ -3,11 +3,14 @@ package egress
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -34,17 +37,20 @@ type Options struct {
 	// do. It saves one goroutine wake-up per delivery. It is off because a joiner then competes
 	// with the live burst. Turn it on only to measure a baseline (journal/egress-scheduler.md).
 	FairShare bool
-	Metrics   prometheus.Registerer
+	// MaxRandomDelay applies with FairShare: a ClassLive transfer first waits a random part of it.
+	MaxRandomDelay time.Duration
+	Metrics        prometheus.Registerer
 }
 
 // Scheduler runs a Queue in real time. It is safe for concurrent use. It has no goroutine: a
 // timer is armed while a transfer waits.
 type Scheduler struct {
-	fairShare bool
-	chunkSize int
-	origin    time.Time
-	metrics   *metrics
-	waiters   sync.Pool
+	fairShare      bool
+	maxRandomDelay time.Duration
+	chunkSize      int
+	origin         time.Time
+	metrics        *metrics
+	waiters        sync.Pool
 
 	mu         sync.Mutex // Guards the fields below.
 	queue      *Queue[wakeup]
@@ -67,12 +73,13 @@ type wakeup struct {
 // New returns a Scheduler with an idle link.
 func New(options Options) *Scheduler {
 	scheduler := &Scheduler{
-		fairShare:  options.FairShare,
-		chunkSize:  computeChunkSize(options.CapacityBps),
-		origin:     time.Now(),
-		queue:      NewQueue[wakeup](options.CapacityBps),
-		windowRate: decayingRate{maxBps: maxWindowShare * float64(options.CapacityBps)},
-		waiters:    sync.Pool{New: func() any { return &waiter{Value: wakeup{outcome: make(chan error, 1)}} }},
+		fairShare:      options.FairShare,
+		maxRandomDelay: options.MaxRandomDelay,
+		chunkSize:      computeChunkSize(options.CapacityBps),
+		origin:         time.Now(),
+		queue:          NewQueue[wakeup](options.CapacityBps),
+		windowRate:     decayingRate{maxBps: maxWindowShare * float64(options.CapacityBps)},
+		waiters:        sync.Pool{New: func() any { return &waiter{Value: wakeup{outcome: make(chan error, 1)}} }},
 	}
 	scheduler.metrics = newMetrics(options.Metrics, scheduler.countWaiters)
 	return scheduler
@@ -129,6 +136,15 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 		return nil
 	}
 	if s.fairShare {
+		if s.maxRandomDelay > 0 && transfer.Class == ClassLive {
+			startAt := time.Now().Add(rand.N(s.maxRandomDelay))
+			if flush != nil && startAt.After(transfer.FlushAt) {
+				flush()
+			}
+			if !timing.SleepFor(ctx, time.Until(startAt)) {
+				return ctx.Err()
+			}
+		}
 		classMetrics.bytes.Add(float64(bytes))
 		return nil
 	}
