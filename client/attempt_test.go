@@ -74,7 +74,8 @@ func TestJoinPassesListenerThatNeverHandshakes(t *testing.T) {
 	defer server.Close()
 	var causes []error
 	viewer, err := NewViewer(ViewerOptions{
-		Stream: "chess", Transport: server.Client().Transport, OnRetry: func(cause error, _ time.Duration) { causes = append(causes, cause) },
+		Stream: "chess", Transport: NewViewerTransport(server.Client().Transport.(*http.Transport)),
+		OnRetry: func(cause error, _ time.Duration) { causes = append(causes, cause) },
 		EntryList: &EntryList{Servers: []EntryServer{
 			{URL: "https://" + paused.Addr().String(), Region: "near", Weight: 1}, {URL: server.URL, Region: "far", Weight: 1},
 		}},
@@ -83,8 +84,17 @@ func TestJoinPassesListenerThatNeverHandshakes(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectDelivery(t, viewer, "", 10)
-	if len(causes) != 1 || !errors.Is(causes[0], ErrStalled) {
-		t.Errorf("OnRetry causes = %v, expected one ErrStalled", causes)
+	if len(causes) == 0 || !errors.Is(causes[0], ErrStalled) {
+		t.Errorf("OnRetry causes = %v, expected ErrStalled first", causes)
+	}
+	abandoned, err := paused.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer abandoned.Close()
+	_ = abandoned.SetDeadline(time.Now().Add(30 * time.Second)) // A failure appears in the read.
+	if _, err := io.ReadAll(abandoned); err != nil {
+		t.Errorf("read of the abandoned connection = %v, expected its end", err)
 	}
 }
 

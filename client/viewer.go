@@ -46,7 +46,8 @@ type ViewerOptions struct {
 	// Delivery.Stream shows the switch. If the target is offline or private, the Viewer stays.
 	FollowRaids bool
 	// Transport receives one RoundTrip call per HTTP exchange, and at most two at a time. The Viewer
-	// observes its handshakes through net/http/httptrace. Default: http.DefaultTransport.
+	// observes its handshakes through net/http/httptrace.
+	// Default: NewViewerTransport of http.DefaultTransport.
 	Transport http.RoundTripper
 	// StallTimeout is how long a server may send no byte before the Viewer also asks another.
 	// Raise it on links with a round trip above 400 ms. Default: DefaultStallTimeout.
@@ -61,9 +62,10 @@ type ViewerOptions struct {
 // and Close.
 type Viewer struct {
 	// Immutable after construction.
-	options   ViewerOptions
-	createdAt time.Time     // The origin of the policy's instants.
-	changed   chan struct{} // Wakes the caller of ReceiveSegment while it runs no attempt.
+	options        ViewerOptions
+	closeTransport func()        // Closes the connections of the default transport.
+	createdAt      time.Time     // The origin of the policy's instants.
+	changed        chan struct{} // Wakes the caller of ReceiveSegment while it runs no attempt.
 
 	workers    sync.WaitGroup // The timer's goroutines that run attempts.
 	responseMu sync.Mutex     // Held while a 200 or 204 is read. Precedes mu.
@@ -88,13 +90,18 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
+	closeTransport := func() {}
+	if base, isStandard := http.DefaultTransport.(*http.Transport); isStandard && options.Transport == nil {
+		options.Transport = NewViewerTransport(base)
+		closeTransport = options.Transport.(viewerTransport).CloseIdleConnections
+	}
 	options.Transport = selectTransport(options.Transport)
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
 	viewer := &Viewer{
 		options: options, createdAt: time.Now(), changed: make(chan struct{}, 1), session: session{stream: stream},
-		policy: retry.NewPolicy(candidates, options.StallTimeout, rand.Uint64()),
+		closeTransport: closeTransport, policy: retry.NewPolicy(candidates, options.StallTimeout, rand.Uint64()),
 	}
 	viewer.timer = time.AfterFunc(retry.Never, viewer.handleTimer)
 	viewer.timer.Stop()
@@ -141,6 +148,7 @@ func (v *Viewer) Close(ctx context.Context) error {
 	v.isClosed = true
 	v.interruptRound()
 	v.mu.Unlock()
+	defer v.closeTransport()
 	if wasClosed || slotURL == nil {
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -40,10 +39,8 @@ func (c *RaidCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)
 	defer cancel()
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, c.Viewers
 	progress := &raidProgress{servers: make([]string, c.Viewers)}
-	regionOptions := c.listRegionOptions(ctx, client.ViewerOptions{DirectoryURLs: c.URLs, Stream: c.Stream, Transport: transport, OnRetry: progress.recordRetry, FollowRaids: true})
+	regionOptions := c.listRegionOptions(ctx, client.ViewerOptions{DirectoryURLs: c.URLs, Stream: c.Stream, OnRetry: progress.recordRetry, FollowRaids: true})
 	viewers, ctx := errgroup.WithContext(ctx)
 	for index := range c.Viewers {
 		viewers.Go(func() error {

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+)
+
+type requestContextKey struct{}
+
+// viewerTransport passes each request's context to the dialers of its http.Transport.
+type viewerTransport struct{ *http.Transport }
+
+// NewViewerTransport returns a clone of base on which a canceled request also ends its handshake.
+// An http.Transport completes that handshake for later use, which adds load to a slow node.
+func NewViewerTransport(base *http.Transport) http.RoundTripper {
+	transport := base.Clone()
+	dial, dialTLS := transport.DialContext, transport.DialTLSContext
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	if dialTLS == nil {
+		dialTLS = func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			config := cmp.Or(transport.TLSClientConfig.Clone(), &tls.Config{})
+			host, _, _ := net.SplitHostPort(address) // The dial has validated address.
+			config.ServerName = cmp.Or(config.ServerName, host)
+			connection := tls.Client(socket, config)
+			if err := connection.HandshakeContext(ctx); err != nil {
+				socket.Close()
+				return nil, err
+			}
+			return connection, nil
+		}
+	}
+	transport.DialContext, transport.DialTLSContext = bindToRequest(dial), bindToRequest(dialTLS)
+	return viewerTransport{transport}
+}
+
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+func bindToRequest(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dial(ctx.Value(requestContextKey{}).(context.Context), network, address)
+	}
+}
+
+func (t viewerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	return t.Transport.RoundTrip(request.WithContext(context.WithValue(ctx, requestContextKey{}, ctx)))
+}
