@@ -60,7 +60,24 @@ func defineLoadFlags(flags *flag.FlagSet) *traffic.Options {
 	flags.IntVar(&options.RaidViewerCount, "raid-viewers", 400, "number of viewers in each raid")
 	flags.Float64Var(&options.UploadRateRatio, "upload-rate-ratio", 1, "peak rate of the raided stream, as a share of its declared bitrate")
 	flags.DurationVar(&options.UploadStall, "upload-stall", 0, "delay of every 20th upload of the raided stream, which then sends its backlog at once")
+	flags.BoolVar(&options.EntersAtServers, "enter-at-servers", true, "make three viewers in four join from an entry list")
+	flags.BoolVar(&options.HasControlStream, "control-stream", false, "run only two equal streams with --viewers fast viewers each, and compare their lags")
+	flags.Func("adversaries", "kinds of viewers that disturb the raided stream, separated by commas: "+strings.Join(traffic.ListAdversaryNames(), ","),
+		func(list string) (err error) {
+			options.Adversaries, err = parseNames(list, traffic.ListAdversaryNames())
+			return err
+		})
 	return options
+}
+
+func parseNames(list string, validNames []string) ([]string, error) {
+	names := strings.FieldsFunc(list, func(character rune) bool { return character == ',' })
+	for _, name := range names {
+		if !slices.Contains(validNames, name) {
+			return nil, fmt.Errorf("unknown name %q, expected one of %v", name, validNames)
+		}
+	}
+	return names, nil
 }
 
 // runLocal starts a cluster, records a run with faults, and validates it.
@@ -68,18 +85,23 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	options := defineLoadFlags(flags)
 	binary := flags.String("binary", "bin/bitlark", "path of the bitlark binary")
 	outputDirectory := flags.String("output-directory", "bin/blackbox-run", "new directory for data, logs and history.json")
-	port := flags.String("port", "0", "--port of bitlark dev")
-	capacity := flags.String("server-capacity-mbps", "20", "capacity of each of the nine servers")
+	capacity := flags.Int("server-capacity-mbps", 20, "capacity of each of the nine servers")
+	usesTLS := flags.Bool("tls", true, "serve HTTPS")
 	scenarioList := flags.String("faults", strings.Join(faults.ListScenarioNames(), ","), "fault scenarios, separated by commas")
 	parseFlags(flags)
-	scenarios := strings.FieldsFunc(*scenarioList, func(character rune) bool { return character == ',' })
-	for _, name := range scenarios {
-		if !slices.Contains(faults.ListScenarioNames(), name) {
-			return fmt.Errorf("--faults: unknown scenario %q, expected one of %v", name, faults.ListScenarioNames())
-		}
+	scenarios, err := parseNames(*scenarioList, faults.ListScenarioNames())
+	if err != nil {
+		return fmt.Errorf("--faults: %w", err)
+	}
+	if options.Links, err = deployment.EnterNetworkNamespace(); err != nil {
+		return fmt.Errorf("create a network namespace: %w", err)
 	}
 
-	cluster, err := deployment.StartLocal(*binary, *outputDirectory, "--port", *port, "--server-capacity-mbps", *capacity)
+	devFlags := []string{fmt.Sprint("--server-capacity-mbps=", *capacity)}
+	if *usesTLS {
+		devFlags = append(devFlags, "--tls")
+	}
+	cluster, err := deployment.StartLocal(*binary, *outputDirectory, devFlags...)
 	if err != nil {
 		return err
 	}
@@ -94,9 +116,9 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	defer cancel()
 	injected, faultError := faults.InjectFaults(faultContext, cluster, load, scenarios, options.Seed)
 	record := <-recorded
-	record.Faults = injected
+	record.Faults, record.ServerSlotCount = injected, *capacity*1_000_000/options.BitrateBps
 	return errors.Join(faultError, record.WriteFile(filepath.Join(*outputDirectory, "history.json")),
-		deployment.CheckHealth(cluster.Nodes), reportVerdict(record, defaultExampleCount))
+		cluster.CheckHealth(cluster.Nodes), reportVerdict(record, defaultExampleCount))
 }
 
 // recordHistory runs the load against a cluster whose faults are injected by other means.

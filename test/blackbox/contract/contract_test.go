@@ -20,7 +20,7 @@ func TestNodeThatAcceptsEveryRequestFailsEachProbe(t *testing.T) {
 	for _, expected := range []string{
 		"oversized upload", "upload with framing", "other bytes", "backlog of 40 s", "upload with the revoked key",
 		"/v1/admin/status with wrong credentials", "HLS session with a forged token", "poll after the last segment",
-		"switch: Bitlark-Discontinuity", "ffmpeg upload with a wrong key", "poll with Bitlark-Wait",
+		"switch: Bitlark-Discontinuity", "ffmpeg upload with a wrong key", "no Bitlark-Body-Timeout",
 	} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the failures do not include %q", expected)

@@ -63,29 +63,24 @@ func probeLive(p *probe) {
 func probeDeadlineHeaders(p *probe) {
 	p.expectNumber("first upload", p.uploadSegment("a", 0, "zero"), 201, 1)
 	joined := p.expectBody("join", p.sendGet(p.buildPath("/live")), "zero")
-	deadline := joined.header.Get("Bitlark-Deadline")
-	p.checkCondition(strings.Contains(deadline, "next=") && !strings.Contains(deadline, "body="), "join: Bitlark-Deadline is %q, expected next and no body", deadline)
-	startTime := time.Now()
-	p.expectPlayback("poll with Bitlark-Wait", p.sendRequest(http.MethodGet, joined.getLink(), "", "Bitlark-Wait", "200"), 204, "")
-	p.checkCondition(time.Since(startTime) < 1500*time.Millisecond, "poll with Bitlark-Wait: 200 took %v", time.Since(startTime))
+	p.checkCondition(joined.header.Get("Bitlark-Body-Timeout") != "", "join: no Bitlark-Body-Timeout")
 
 	// The documentation allows a malformed hint to be rejected or ignored. It may not lengthen the hold.
 	for _, header := range [][]string{
-		{"Bitlark-Wait", "-1"}, {"Bitlark-Wait", "soon"}, {"Bitlark-Wait", "9223372036854775807"},
+		{"Bitlark-Wait", "9223372036854775807"},
 		{"Bitlark-Transfer", "time=0, size=0"}, {"Bitlark-Transfer", "time=-1, size=9223372036854775807"}, {"Bitlark-Transfer", "=,,time"},
 	} {
-		startTime = time.Now()
+		startTime := time.Now()
 		held := p.sendRequest(http.MethodGet, joined.getLink(), "", header...)
 		p.checkCondition((held.status == 204 || held.status == 400) && time.Since(startTime) < 3*time.Second,
 			"poll with %q: status %d after %v, expected 204 or 400 within the hold time", header, held.status, time.Since(startTime))
 	}
 	p.expectNumber("second upload", p.uploadSegment("a", 1, "one"), 201, 2)
 	second := p.expectBody("poll with an unknown field", p.sendRequest(http.MethodGet, joined.getLink(), "", "Bitlark-Transfer", "time=1, size=4, later=1"), "one")
-	p.checkCondition(strings.Contains(second.header.Get("Bitlark-Deadline"), "body="), "second delivery: Bitlark-Deadline has no body")
 	preflight := p.sendRequest(http.MethodOptions, second.getLink(), "", "Origin", "http://viewer.example",
-		"Access-Control-Request-Method", "GET", "Access-Control-Request-Headers", "bitlark-wait")
+		"Access-Control-Request-Method", "GET", "Access-Control-Request-Headers", "bitlark-transfer")
 	allowed := strings.ToLower(preflight.header.Get("Access-Control-Allow-Headers"))
-	p.checkCondition(allowed == "*" || strings.Contains(allowed, "bitlark-wait"), "preflight: Access-Control-Allow-Headers is %q, expected Bitlark-Wait", allowed)
+	p.checkCondition(allowed == "*" || strings.Contains(allowed, "bitlark-transfer"), "preflight: Access-Control-Allow-Headers is %q, expected Bitlark-Transfer", allowed)
 	p.leaveStream(second)
 }
 

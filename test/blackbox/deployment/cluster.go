@@ -3,9 +3,12 @@ package deployment
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -35,16 +38,10 @@ type Node struct {
 type Cluster struct {
 	AdminToken string `json:"admin_token"`
 	Nodes      []Node `json:"nodes"`
-}
+	// CAFile holds the authority of the nodes' certificates. Without it, the system's authorities apply.
+	CAFile string `json:"ca_file"`
 
-// StreamStatus is the admin API's description of a stream.
-type StreamStatus struct {
-	Owner    string `json:"owner"`
-	Backup   string `json:"backup"`
-	Replicas []struct {
-		Server      string `json:"server"`
-		ViewerCount int    `json:"viewer_count"`
-	} `json:"replicas"`
+	authorities *x509.CertPool
 }
 
 // ReadCluster reads a file in the format of cluster.json.
@@ -56,7 +53,27 @@ func ReadCluster(path string) (*Cluster, error) {
 	if len(cluster.ListNodes(RoleDirectory)) == 0 {
 		return nil, fmt.Errorf("%s has no node with role %q", path, RoleDirectory)
 	}
+	if cluster.CAFile != "" {
+		content, err := os.ReadFile(cluster.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		if cluster.authorities = x509.NewCertPool(); !cluster.authorities.AppendCertsFromPEM(content) {
+			return nil, fmt.Errorf("ca_file %s has no PEM certificate", cluster.CAFile)
+		}
+	}
 	return &cluster, nil
+}
+
+// NewTransport returns a transport with its own connections, which trusts the cluster's certificates.
+func (c *Cluster) NewTransport() *http.Transport {
+	return &http.Transport{MaxIdleConnsPerHost: 8, TLSClientConfig: &tls.Config{RootCAs: c.authorities}}
+}
+
+func (c *Cluster) newSingleUseClient(timeout time.Duration) *http.Client {
+	transport := c.NewTransport()
+	transport.DisableKeepAlives = true
+	return &http.Client{Timeout: timeout, Transport: transport}
 }
 
 // FilterNodes returns the nodes for which isSelected is true.
@@ -98,8 +115,8 @@ func (c *Cluster) RotateKey(ctx context.Context, stream string) (string, error) 
 }
 
 // GetStreamStatus returns the holders and replicas of the stream.
-func (c *Cluster) GetStreamStatus(ctx context.Context, stream string) (StreamStatus, error) {
-	var status StreamStatus
+func (c *Cluster) GetStreamStatus(ctx context.Context, stream string) (history.Placement, error) {
+	var status history.Placement
 	err := c.callAdmin(ctx, http.MethodGet, "/v1/admin/streams/"+stream, &status)
 	return status, err
 }
@@ -110,7 +127,7 @@ func (c *Cluster) callAdmin(ctx context.Context, method, path string, reply any)
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.AdminToken)
-	response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
+	response, err := c.newSingleUseClient(10 * time.Second).Do(request)
 	if err != nil {
 		return err
 	}

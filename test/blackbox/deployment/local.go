@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
-
-	"bitlark.example/bitlark/test/blackbox/history"
 )
 
 // waitTimeout exceeds the 90 s for which a server may drain after SIGTERM.
@@ -38,7 +36,13 @@ func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
 	if local.supervisor, err = startProcess(argv, filepath.Join(dataDirectory, "dev.log")); err != nil {
 		return nil, err
 	}
-	err = waitUntil(func() error { return history.ReadJSON(filepath.Join(dataDirectory, "cluster.json"), &local.Cluster) })
+	err = waitUntil(func() error {
+		cluster, err := ReadCluster(filepath.Join(dataDirectory, "cluster.json"))
+		if err == nil {
+			local.Cluster = *cluster
+		}
+		return err
+	})
 	if err != nil {
 		return nil, errors.Join(err, local.StopCluster())
 	}
@@ -102,12 +106,12 @@ func (l *Local) StartNodes(nodes []Node) error {
 		l.processIDs[node.ID] = command.Process.Pid
 		go command.Wait() //nolint:errcheck // Reaps the process, which always ends by a signal.
 	}
-	return CheckHealth(nodes)
+	return l.CheckHealth(nodes)
 }
 
 // DrainServer runs `bitlark drain` for the server.
 func (l *Local) DrainServer(server Node) error {
-	output, err := exec.Command(l.binary, "drain", server.ID, "--timeout=90s",
+	output, err := exec.Command(l.binary, "drain", server.ID, "--timeout=90s", "--ca-file="+l.CAFile,
 		"--url", l.ListNodes(RoleDirectory)[0].URL,
 		"--admin-token-file", filepath.Join(l.dataDirectory, "admin-token")).CombinedOutput()
 	if err != nil {
@@ -117,8 +121,8 @@ func (l *Local) DrainServer(server Node) error {
 }
 
 // CheckHealth waits until /healthz of each node answers 200.
-func CheckHealth(nodes []Node) error {
-	client := &http.Client{Timeout: time.Second}
+func (l *Local) CheckHealth(nodes []Node) error {
+	client := l.newSingleUseClient(time.Second)
 	for _, node := range nodes {
 		err := waitUntil(func() error {
 			response, err := client.Get(node.URL + "/healthz")

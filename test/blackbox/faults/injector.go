@@ -24,6 +24,8 @@ type Injector struct {
 	load    *traffic.Load
 	random  *rand.Rand
 	faults  []history.Fault
+	// snapshot is the placement of the streams before the current fault.
+	snapshot map[string]history.Placement
 	// attempts joins the intercepted uploads that are in flight at a fault.
 	attempts sync.WaitGroup
 }
@@ -58,7 +60,11 @@ func (i *Injector) drawDuration(minSeconds, maxSeconds float64) time.Duration {
 
 // recordFault runs the steps in order until one fails, and records their interval.
 func (i *Injector) recordFault(name string, scope history.Scope, nodes []deployment.Node, steps ...func() error) error {
-	fault := history.Fault{Name: name, Scope: scope, StartTime: time.Now()}
+	// A fault that continues the previous one keeps its snapshot, because some nodes are already failing.
+	if len(i.faults) == 0 || i.faults[len(i.faults)-1].Scope != history.ScopeHolders || time.Since(i.faults[len(i.faults)-1].EndTime) > time.Second {
+		i.takeSnapshot()
+	}
+	fault := history.Fault{Name: name, Scope: scope, StartTime: time.Now(), Snapshot: i.snapshot}
 	for _, node := range nodes {
 		fault.Nodes = append(fault.Nodes, node.ID)
 	}
@@ -73,6 +79,16 @@ func (i *Injector) recordFault(name string, scope history.Scope, nodes []deploym
 		}
 	}
 	return nil
+}
+
+// takeSnapshot omits a stream that is unknown to the cluster, which can start on any server.
+func (i *Injector) takeSnapshot() {
+	i.snapshot = map[string]history.Placement{}
+	for _, stream := range i.load.ListAllStreams() {
+		if placement, err := i.cluster.GetStreamStatus(context.Background(), stream); err == nil {
+			i.snapshot[stream] = placement
+		}
+	}
 }
 
 // drawServers returns the owner, the backup and a replica with viewers of a random continuous stream.

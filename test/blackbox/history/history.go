@@ -22,6 +22,8 @@ const (
 	KindEntry      Kind = "hls-entry"
 	KindPlaylist   Kind = "hls-playlist"
 	KindHLSSegment Kind = "hls-segment"
+	// KindAdversary is a live request of a viewer that lies or stops reading. Only its content is judged.
+	KindAdversary Kind = "adversary"
 )
 
 // The outcomes that an application sees, each of any number of requests. They have no node and no status.
@@ -47,30 +49,29 @@ type Exchange struct {
 	LinkRatio float64 `json:"link_ratio,omitempty"`
 	// HasSlowLink reports that the link is not adequate, as docs/promises.md defines it.
 	HasSlowLink bool `json:"has_slow_link,omitempty"`
-	// IsLinkBelowUploadRate reports that the stream's real mean rate exceeds the link, whatever it declares.
-	IsLinkBelowUploadRate bool `json:"is_link_below_upload_rate,omitempty"`
-	// HasSmallBuffer reports that TCP flow control shows the limit of the link to the server.
-	HasSmallBuffer bool   `json:"has_small_buffer,omitempty"`
-	Broadcast      string `json:"broadcast,omitempty"`
-	Index          uint64 `json:"index,omitempty"`
+	// Pauses reports that the viewer waits between a delivery and its next request.
+	Pauses    bool   `json:"pauses,omitempty"`
+	Broadcast string `json:"broadcast,omitempty"`
+	Index     uint64 `json:"index,omitempty"`
 	// SegmentDuration is the Bitlark-Duration of an upload.
 	SegmentDuration time.Duration `json:"segment_duration,omitempty"`
+	// TimeAtBitrate is the size of an upload divided by its declared bitrate.
+	TimeAtBitrate time.Duration `json:"time_at_bitrate,omitempty"`
 	// IdleTime is how long the encoder was stopped before this publish call, which is the first of a run.
 	IdleTime time.Duration `json:"idle_time,omitempty"`
 
 	// HasSwitched reports that the viewer came from another stream with its slot, under another Client.
 	HasSwitched bool `json:"has_switched,omitempty"`
-	// AtServer reports that a live request went to a server, not to a directory node.
+	// AtServer reports that the request went to a server, not to a directory node.
 	AtServer bool `json:"at_server,omitempty"`
 	// After is the parameter of a live request.
 	After uint64 `json:"after,omitempty"`
 	// TokenAge is the time since the request that obtained this request's token; 0 without one.
 	TokenAge time.Duration `json:"token_age,omitempty"`
-	// Wait is the request's Bitlark-Wait.
-	Wait *time.Duration `json:"wait,omitempty"`
 
 	StartedAt  time.Duration `json:"started_at"`
 	HeadersAt  time.Duration `json:"headers_at,omitempty"`
+	LastByteAt time.Duration `json:"last_byte_at,omitempty"`
 	FinishedAt time.Duration `json:"finished_at"`
 
 	// Status is 0 if no headers arrived. Error is set unless the whole response arrived.
@@ -90,8 +91,6 @@ type Exchange struct {
 	Gap           string    `json:"gap,omitempty"`
 	Discontinuity bool      `json:"discontinuity,omitempty"`
 	Playlist      *Playlist `json:"playlist,omitempty"`
-	// Deadlines holds the fields of Bitlark-Deadline, which count from StartedAt.
-	Deadlines map[string]time.Duration `json:"deadlines,omitempty"`
 	// HasLink reports a Link header.
 	HasLink bool `json:"has_link,omitempty"`
 }
@@ -125,6 +124,10 @@ const (
 	ScopeServer Scope = "server"
 	// ScopePartition cuts nodes off from other nodes, but not from clients.
 	ScopePartition Scope = "partition"
+	// ScopeShortage limits the CPU time of nodes.
+	ScopeShortage Scope = "shortage"
+	// ScopeTakedown is the takedown of Fault.Stream, from its request to its response.
+	ScopeTakedown Scope = "takedown"
 	// ScopeHolders is the simultaneous failure of both holders of a stream.
 	ScopeHolders Scope = "holders"
 	// ScopeCluster is the failure of all nodes.
@@ -140,6 +143,24 @@ type Fault struct {
 	EndTime   time.Time `json:"end_time"`
 	// IsPermanent reports that Nodes never return. The others must still recover by EndTime.
 	IsPermanent bool `json:"is_permanent,omitempty"`
+	// Snapshot holds each stream's placement before the fault. A stream that it lacks counts as touched.
+	Snapshot map[string]Placement `json:"snapshot,omitempty"`
+	// Stream is set for ScopeTakedown.
+	Stream string `json:"stream,omitempty"`
+}
+
+// Placement is the admin API's description of a stream.
+type Placement struct {
+	Owner    string    `json:"owner"`
+	Backup   string    `json:"backup"`
+	Replicas []Replica `json:"replicas"`
+}
+
+// Replica is one stream on one server.
+type Replica struct {
+	Server      string `json:"server"`
+	Source      string `json:"source,omitempty"`
+	ViewerCount int    `json:"viewer_count"`
 }
 
 // History is the record of one run.
@@ -149,6 +170,10 @@ type History struct {
 	MaxTimerDelay time.Duration `json:"max_timer_delay"`
 	Faults        []Fault       `json:"faults"`
 	Exchanges     []*Exchange   `json:"exchanges"`
+	// ServerSlotCount is a server's capacity divided by the bitrate; 0 if it is unknown.
+	ServerSlotCount int `json:"server_slot_count,omitempty"`
+	// ControlStream, if set, has the encoder schedule of all other streams, and only fast viewers.
+	ControlStream string `json:"control_stream,omitempty"`
 }
 
 // ReadJSON decodes the file at path into value.

@@ -92,7 +92,7 @@ func (b *broadcaster) publishBroadcast(ctx context.Context, publisher segmentPub
 		if !WaitForDuration(ctx, time.Until(completedAt)) {
 			return false
 		}
-		if b.stream == b.streams[0] && index%20 == 19 {
+		if b.stream.stallIndex > 0 && index%20 == b.stream.stallIndex {
 			WaitForDuration(ctx, b.options.UploadStall)
 		}
 		if b.random.IntN(40) == 0 { // The broadcaster loses this segment.
@@ -143,7 +143,7 @@ func (b *broadcaster) describeUpload(purpose string, segment upload) history.Exc
 	return history.Exchange{
 		Kind: history.KindUpload, Client: fmt.Sprintf("%s-%s-%s-%d", purpose, b.stream.name, segment.broadcast, segment.index),
 		Stream: b.stream.name, Broadcast: segment.broadcast, Index: segment.index, Digest: computeDigest(segment.body),
-		SegmentDuration: b.stream.segmentDuration,
+		SegmentDuration: b.stream.segmentDuration, TimeAtBitrate: time.Duration(len(segment.body)) * 8 * time.Second / time.Duration(b.options.BitrateBps),
 	}
 }
 

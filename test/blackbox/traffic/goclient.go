@@ -17,13 +17,13 @@ import (
 )
 
 // runGoViewer watches through the client package until ctx or the broadcast ends.
-func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper, switcher *channelSwitcher) {
+func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, spec viewerSpec, transport http.RoundTripper) {
+	stream := spec.stream
 	var mu sync.Mutex // Guards changes to exchange, which an abandoned lookup may still read.
 	viewer, err := client.NewViewer(client.ViewerOptions{
-		DirectoryURLs: l.orderDirectoryURLs(exchange.Region), Stream: stream.name, Region: exchange.Region,
+		EntryList: l.getEntryList(spec), DirectoryURLs: l.orderDirectoryURLs(exchange.Region), Stream: stream.name, Region: exchange.Region,
 		Transport: &recordingTransport{
 			recorder: &l.recorder, clientContext: ctx, next: transport, tokens: &tokenAges{},
-			linkBps: exchange.LinkRatio * float64(l.options.BitrateBps),
 			describeRequest: func(request *http.Request) history.Exchange {
 				mu.Lock()
 				described := exchange
@@ -53,7 +53,7 @@ func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, strea
 			l.addExchange(call)
 			l.observeSegment(stream, delivery.Number)
 			mu.Lock()
-			next := switcher.drawSwitch(&exchange, stream)
+			next := spec.switcher.drawSwitch(&exchange, stream)
 			mu.Unlock()
 			if next != stream {
 				stream, err = next, viewer.SwitchStream(next.name)

@@ -46,9 +46,6 @@ func findHeaderDefects(result *response) []string {
 	if isLive && result.Status/100 == 2 {
 		nextURL, err := url.Parse(result.nextURL)
 		checkCondition(err == nil && nextURL.Query().Get("token") != "", "no token in Link")
-		_, hasNext := result.Deadlines["next"]
-		checkCondition(hasNext, "no next in Bitlark-Deadline")
-		checkCondition(strings.Contains(header.Get("Access-Control-Expose-Headers"), "Bitlark-Deadline"), "Bitlark-Deadline is not exposed")
 		if result.Status == http.StatusOK {
 			checkCondition(err == nil && nextURL.Query().Get("after") == number, "wrong after in Link")
 			checkCondition(header.Get("Bitlark-Server") == result.Node, "wrong Bitlark-Server")

@@ -23,7 +23,7 @@ type hlsPlayer struct {
 func (l *Load) runHLSPlayers(ctx context.Context, name string, stream *stream, region string) {
 	for sessionIndex := 0; WaitForDuration(ctx, 2*time.Second); sessionIndex++ {
 		player := &hlsPlayer{
-			Load: l, transport: &http.Transport{},
+			Load: l, transport: l.cluster.NewTransport(),
 			exchange: history.Exchange{Client: fmt.Sprintf("%s.%d", name, sessionIndex), Stream: stream.name, Region: region},
 		}
 		directoryURLs := l.orderDirectoryURLs(region)

@@ -1,29 +1,31 @@
 package traffic
 
 import (
-	"errors"
-	"net"
+	"context"
+	"fmt"
 	"net/http"
-	"syscall"
 )
 
-// smallBufferBytes holds less than 1 s of the slowest link.
-const smallBufferBytes = 4096
+// maxAdequateTransferSeconds is the longest that an adequate link takes for one segment.
+const maxAdequateTransferSeconds = 2
 
-// newViewerTransport returns a viewer's own connections. With a small receive buffer, the server's kernel
-// sees the rate of a limited link. Without, it sees a fast link, as it does behind a buffering proxy.
-func newViewerTransport(hasSmallBuffer bool) *http.Transport {
-	if !hasSmallBuffer {
-		return &http.Transport{}
+// isLinkSlow reports whether a link of linkRatio times the declared bitrate is not adequate for the stream.
+func (l *Load) isLinkSlow(stream *stream, linkRatio float64) bool {
+	if stream == l.streams[0] {
+		linkRatio /= max(1, l.options.UploadRateRatio)
 	}
-	dialer := &net.Dialer{Control: func(_, _ string, connection syscall.RawConn) error {
-		var optionError error
-		err := connection.Control(func(descriptor uintptr) {
-			optionError = errors.Join(
-				syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, smallBufferBytes),
-				syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, packetBytes))
-		})
-		return errors.Join(err, optionError)
-	}}
-	return &http.Transport{DialContext: dialer.DialContext}
+	return linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds)
+}
+
+// newViewerTransport returns a viewer's own connections, on a link that is reserved until ctx ends.
+func (l *Load) newViewerTransport(ctx context.Context, linkRatio float64) *http.Transport {
+	transport := l.cluster.NewTransport()
+	if linkRatio > 0 {
+		dialer, err := l.options.Links.OpenLink(ctx, linkRatio*float64(l.options.BitrateBps))
+		if err != nil {
+			panic(fmt.Sprintf("open a link with ratio %g: %v", linkRatio, err))
+		}
+		transport.DialContext = dialer.DialContext
+	}
+	return transport
 }

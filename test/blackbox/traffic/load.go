@@ -28,6 +28,15 @@ type Options struct {
 	UploadRateRatio float64
 	// UploadStall delays every 20th upload of the raided stream, after which it sends its backlog at once.
 	UploadStall time.Duration
+	// EntersAtServers makes viewers join from entry lists.
+	EntersAtServers bool
+	// Adversaries holds names from ListAdversaryNames. They watch the raided stream.
+	Adversaries []string
+	// HasControlStream replaces the load with two streams that have the same encoder schedule and
+	// ViewerCount fast viewers each. The second has no adversaries.
+	HasControlStream bool
+	// Links is nil if no viewer's link can be limited.
+	Links *deployment.Links
 }
 
 // Load is one run of all clients against a cluster.
@@ -40,23 +49,35 @@ type Load struct {
 	transport *http.Transport
 	// clients joins the goroutines that end with the run, and requests those that complete one request.
 	clients, requests sync.WaitGroup
+	entryLists        sync.Map // By region.
 	loadEnded         <-chan struct{}
 }
 
 // NewLoad creates the streams' keys. Stream names are unique, so a cluster can be used for several runs.
 func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) (*Load, error) {
-	load := &Load{recorder: recorder{cluster: cluster}, options: options, transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+	load := &Load{recorder: recorder{cluster: cluster}, options: options, transport: cluster.NewTransport()}
 	for _, node := range cluster.FilterNodes(func(node deployment.Node) bool { return node.Role != deployment.RoleMetadata }) {
 		load.nodeURLs = append(load.nodeURLs, node.URL)
 	}
 	load.streams = []*stream{
-		{profile: "raid", segmentDuration: 2 * time.Second},
+		{profile: "raid", segmentDuration: 2 * time.Second, stallIndex: 19},
 		{profile: "steady", segmentDuration: 2 * time.Second, retriesForever: true},
 		{profile: "short", segmentDuration: time.Second},
 		{profile: "long", segmentDuration: 4 * time.Second},
 		{profile: "restarting", segmentDuration: 2 * time.Second, broadcastLength: 12, idleTime: time.Second},
 		{profile: "ended", segmentDuration: 2 * time.Second, broadcastLength: 12, idleTime: 330 * time.Second},
 		{profile: "abandoned", segmentDuration: 2 * time.Second, broadcastLength: 15, idleTime: 100 * time.Second, omitsDelete: true},
+	}
+	if options.HasControlStream {
+		load.streams = []*stream{
+			{profile: "disturbed", segmentDuration: 2 * time.Second, stallIndex: 4},
+			{profile: "control", segmentDuration: 2 * time.Second, stallIndex: 4},
+		}
+	}
+	if options.EntersAtServers {
+		if err := load.refreshEntryLists(ctx); err != nil {
+			return nil, err
+		}
 	}
 	suffix := "-" + strconv.FormatInt(time.Now().Unix(), 36)
 	for index, stream := range load.streams {
@@ -69,6 +90,9 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 	}
 	return load, nil
 }
+
+// ListAllStreams returns the names of the streams.
+func (l *Load) ListAllStreams() []string { return l.listStreams(func(*stream) bool { return true }) }
 
 // ListContinuousStreams returns the names of the streams that broadcast for the whole run.
 func (l *Load) ListContinuousStreams() []string {
@@ -96,8 +120,46 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 	loadContext, cancel := context.WithTimeout(ctx, l.options.Duration)
 	defer cancel()
 	l.loadEnded = loadContext.Done()
-	for index, stream := range l.streams {
+	for _, stream := range l.streams {
 		l.clients.Go(func() { l.runBroadcaster(loadContext, stream) })
+	}
+	l.clients.Go(func() {
+		for l.options.EntersAtServers && WaitForDuration(loadContext, entryListLifetime) {
+			_ = l.refreshEntryLists(loadContext) // A fault can fail it.
+		}
+	})
+	record := &history.History{StartTime: l.startTime}
+	if l.options.HasControlStream {
+		record.ControlStream = l.streams[1].name
+		l.startFastViewers(loadContext)
+	} else {
+		l.startAudience(loadContext)
+	}
+	l.startAdversaries(loadContext)
+	record.MaxTimerDelay = measureTimerDelay(loadContext)
+	l.clients.Wait()
+	l.requests.Wait()
+	l.fetchWindows(ctx)
+	record.Exchanges = l.listExchanges()
+	return record
+}
+
+func (l *Load) startFastViewers(ctx context.Context) {
+	regions := l.listRegions()
+	for index := range len(l.streams) * l.options.ViewerCount {
+		l.clients.Go(func() {
+			for sessionIndex := 0; WaitForDuration(ctx, time.Second); sessionIndex++ {
+				l.runViewer(ctx, viewerSpec{
+					name: fmt.Sprintf("viewer-%d.%d", index, sessionIndex), index: index,
+					stream: l.streams[index/l.options.ViewerCount], region: regions[index%len(regions)],
+				})
+			}
+		})
+	}
+}
+
+func (l *Load) startAudience(loadContext context.Context) {
+	for index, stream := range l.streams {
 		l.clients.Go(func() { l.runRandomFetches(loadContext, stream) })
 		for _, region := range l.listRegions() {
 			l.clients.Go(func() { l.runHLSPlayers(loadContext, fmt.Sprintf("player-%d-%s", index, region), stream, region) })
@@ -110,11 +172,6 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 		l.clients.Go(func() { l.runSwitcherSessions(loadContext, index) })
 	}
 	l.clients.Go(func() { l.runRaids(loadContext) })
-	maxTimerDelay := measureTimerDelay(loadContext)
-	l.clients.Wait()
-	l.requests.Wait()
-	l.fetchWindows(ctx)
-	return &history.History{StartTime: l.startTime, MaxTimerDelay: maxTimerDelay, Exchanges: l.listExchanges()}
 }
 
 // runViewerSessions runs one background viewer after another. One in three has a limited link.
@@ -124,8 +181,10 @@ func (l *Load) runViewerSessions(ctx context.Context, viewerIndex int) {
 	linkRatios := []float64{0.1, 0.3, 0.5, 0.8, 1.2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
 	for sessionIndex := 0; WaitForDuration(ctx, drawDuration(random, 4*time.Second)); sessionIndex++ {
 		sessionContext, cancel := context.WithTimeout(ctx, 10*time.Second+drawDuration(random, 200*time.Second))
-		l.runViewer(sessionContext, fmt.Sprintf("%s.%d", name, sessionIndex), viewerIndex, drawElement(random, l.streams),
-			drawElement(random, l.listRegions()), drawElement(random, linkRatios), nil)
+		l.runViewer(sessionContext, viewerSpec{
+			name: fmt.Sprintf("%s.%d", name, sessionIndex), index: viewerIndex, stream: drawElement(random, l.streams),
+			region: drawElement(random, l.listRegions()), linkRatio: drawElement(random, linkRatios),
+		})
 		cancel()
 	}
 }
@@ -140,7 +199,7 @@ func (l *Load) runRaids(ctx context.Context) {
 				sessionContext, cancel := context.WithTimeout(ctx, 45*time.Second+2*delay)
 				defer cancel()
 				if WaitForDuration(ctx, delay) {
-					l.runViewer(sessionContext, fmt.Sprintf("raider-%d.%d", index, raidIndex), index, l.streams[0], region, 0, nil)
+					l.runViewer(sessionContext, viewerSpec{name: fmt.Sprintf("raider-%d.%d", index, raidIndex), index: index, stream: l.streams[0], region: region})
 				}
 			})
 		}

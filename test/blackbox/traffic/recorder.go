@@ -45,9 +45,7 @@ type request struct {
 	body     []byte
 	// stallTimeout is the longest wait for the next byte.
 	stallTimeout time.Duration
-	// linkBps limits the rate at which a segment is read; 0 is unlimited.
-	linkBps float64
-	tokens  *tokenAges
+	tokens       *tokenAges
 }
 
 type response struct {
@@ -83,7 +81,7 @@ func (r *recorder) listExchanges() []*history.Exchange {
 func (r *recorder) sendRequest(ctx context.Context, transport http.RoundTripper, request request) *response {
 	var result *response
 	recording := &recordingTransport{
-		recorder: r, clientContext: ctx, next: transport, linkBps: request.linkBps, tokens: request.tokens,
+		recorder: r, clientContext: ctx, next: transport, tokens: request.tokens,
 		describeRequest: func(*http.Request) history.Exchange { return request.exchange },
 		observeResponse: func(finished *response) { result = finished },
 	}
@@ -111,34 +109,14 @@ func (r *recorder) sendRequest(ctx context.Context, transport http.RoundTripper,
 	return result
 }
 
-// parseLiveRequest leaves the field of an absent parameter or header empty.
-func parseLiveRequest(exchange *history.Exchange, request *http.Request) {
-	exchange.After, _ = strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)
-	if wait, err := time.ParseDuration(request.Header.Get("Bitlark-Wait") + "ms"); err == nil {
-		exchange.Wait = &wait
-	}
-}
-
-// parseDeadlines omits malformed fields, which findHeaderDefects reports.
-func parseDeadlines(header string) map[string]time.Duration {
-	deadlines := map[string]time.Duration{}
-	for field := range strings.SplitSeq(header, ",") {
-		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
-		if milliseconds, err := strconv.Atoi(value); err == nil {
-			deadlines[name] = time.Duration(milliseconds) * time.Millisecond
-		}
-	}
-	return deadlines
-}
-
 func parseHeaders(result *response, httpResponse *http.Response) {
 	header := httpResponse.Header
 	result.Status, result.header = httpResponse.StatusCode, header
 	result.Gap = header.Get("Bitlark-Gap")
 	result.Discontinuity = header.Get("Bitlark-Discontinuity") == "1"
-	if result.Kind == history.KindLive {
+	if result.Kind == history.KindLive || result.Kind == history.KindAdversary {
 		result.Number, _ = strconv.ParseUint(header.Get("Bitlark-Segment"), 10, 64) // See findHeaderDefects.
-		result.Deadlines, result.HasLink = parseDeadlines(header.Get("Bitlark-Deadline")), header.Get("Link") != ""
+		result.HasLink = header.Get("Link") != ""
 	}
 	seconds, _ := strconv.Atoi(header.Get("Retry-After")) // See findHeaderDefects.
 	result.retryAfter = time.Duration(seconds) * time.Second

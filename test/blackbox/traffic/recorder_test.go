@@ -18,8 +18,7 @@ import (
 func recordResponse(t *testing.T, status int, overrides map[string]string) *history.Exchange {
 	headers := map[string]string{
 		"Access-Control-Allow-Origin":   "*",
-		"Access-Control-Expose-Headers": "Bitlark-Segment, Bitlark-Gap, Bitlark-Discontinuity, Bitlark-Server, Repr-Digest, Link, Retry-After, Bitlark-Deadline",
-		"Bitlark-Deadline":              "next=6300, body=5700",
+		"Access-Control-Expose-Headers": "Bitlark-Segment, Bitlark-Gap, Bitlark-Discontinuity, Bitlark-Server, Repr-Digest, Link, Retry-After",
 		"Bitlark-Segment":               "7",
 		"Bitlark-Server":                "server-1",
 		"Repr-Digest":                   "sha-256=:" + computeDigest([]byte("body")) + ":",
@@ -66,8 +65,6 @@ func TestPlantedHeaderDefectsAreFound(t *testing.T) {
 		{204, "Link", `</live?after=7>; rel="next"`, "no token in Link"},
 		{200, "Access-Control-Expose-Headers", "Link", "Bitlark-Gap is not exposed"},
 		{307, "Access-Control-Allow-Origin", "", "no Access-Control-Allow-Origin"},
-		{204, "Bitlark-Deadline", "next=soon", "no next in Bitlark-Deadline"},
-		{204, "Access-Control-Expose-Headers", "Link", "Bitlark-Deadline is not exposed"},
 		{307, "Link", "", "no Location"},
 		{503, "Retry-After", "0.5", "no Retry-After in whole seconds"},
 		{404, "Content-Type", "text/plain", "no problem document"},

@@ -15,6 +15,8 @@ type stream struct {
 	segmentDuration    time.Duration
 	// broadcastLength is the number of segments in each broadcast; 0 is unlimited.
 	broadcastLength uint64
+	// stallIndex, unless 0, is the index modulo 20 of the uploads that Options.UploadStall delays.
+	stallIndex uint64
 	// idleTime separates two broadcasts.
 	idleTime time.Duration
 	// omitsDelete makes a broadcast stop without its DELETE request.

@@ -27,7 +27,9 @@ func (l *Load) runSwitcherSessions(ctx context.Context, viewerIndex int) {
 	streams := slices.DeleteFunc(slices.Clone(l.streams), func(stream *stream) bool { return stream.broadcastLength > 0 })
 	for sessionIndex := 0; WaitForDuration(ctx, drawDuration(random, 4*time.Second)); sessionIndex++ {
 		switcher := &channelSwitcher{name: fmt.Sprintf("switcher-%d.%d", viewerIndex, sessionIndex), streams: streams, random: random}
-		l.runViewer(ctx, switcher.name, viewerIndex, drawElement(random, streams), drawElement(random, l.listRegions()), 0, switcher)
+		l.runViewer(ctx, viewerSpec{
+			name: switcher.name, index: viewerIndex, stream: drawElement(random, streams), region: drawElement(random, l.listRegions()), switcher: switcher,
+		})
 	}
 }
 

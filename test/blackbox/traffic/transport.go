@@ -7,14 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
-
-// packetBytes is the unit in which a limited link releases a body.
-const packetBytes = 1460
 
 var (
 	errOutsideCluster = errors.New("the URL names no node of the cluster")
@@ -31,8 +29,6 @@ type recordingTransport struct {
 	describeRequest func(*http.Request) history.Exchange
 	// observeResponse, if set, receives each finished exchange.
 	observeResponse func(*response)
-	// linkBps limits the rate at which a segment is read; 0 is unlimited.
-	linkBps float64
 	// tokens is nil for a client that uses none.
 	tokens *tokenAges
 }
@@ -63,10 +59,10 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	exchange := t.describeRequest(request)
 	exchange.Node, exchange.StartedAt = t.cluster.FindNodeID(request.URL.String()), t.getOffset()
 	if exchange.Kind == history.KindLive {
-		parseLiveRequest(&exchange, request)
+		exchange.After, _ = strconv.ParseUint(request.URL.Query().Get("after"), 10, 64) // An absent parameter gives 0.
 		exchange.TokenAge = t.tokens.getAge(request.URL.Query().Get("token"), exchange.StartedAt)
-		exchange.AtServer = t.cluster.IsServer(exchange.Node)
 	}
+	exchange.AtServer = t.cluster.IsServer(exchange.Node)
 	body := &recordingBody{transport: t, requestContext: request.Context(), result: &response{Exchange: &exchange}}
 	if exchange.Node == "" {
 		return nil, body.finishExchange(errOutsideCluster)
@@ -76,6 +72,7 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 		return nil, body.finishExchange(err)
 	}
 	exchange.HeadersAt = t.getOffset()
+	exchange.LastByteAt = exchange.HeadersAt
 	parseHeaders(body.result, httpResponse)
 	t.tokens.addToken(body.result.nextURL, exchange.StartedAt)
 	body.source, body.contentLength, httpResponse.Body = httpResponse.Body, httpResponse.ContentLength, body
@@ -91,7 +88,7 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	return httpResponse, nil
 }
 
-// recordingBody limits the rate of a response body, and records the exchange when the body ends.
+// recordingBody records the exchange when a response body ends.
 type recordingBody struct {
 	transport      *recordingTransport
 	requestContext context.Context
@@ -102,17 +99,10 @@ type recordingBody struct {
 }
 
 func (b *recordingBody) Read(buffer []byte) (int, error) {
-	isLimited := b.transport.linkBps > 0 && b.result.Status == http.StatusOK
-	if isLimited {
-		buffer = buffer[:min(len(buffer), packetBytes)]
-	}
 	byteCount, err := b.source.Read(buffer)
 	b.result.body = append(b.result.body, buffer[:byteCount]...)
-	if isLimited {
-		transferTime := time.Duration(float64(len(b.result.body)*8) / b.transport.linkBps * float64(time.Second))
-		if !WaitForDuration(b.requestContext, b.result.HeadersAt+transferTime-b.transport.getOffset()) {
-			return 0, b.finishExchange(context.Cause(b.requestContext))
-		}
+	if byteCount > 0 {
+		b.result.LastByteAt = b.transport.getOffset()
 	}
 	if errors.Is(err, io.EOF) || int64(len(b.result.body)) == b.contentLength {
 		_ = b.finishExchange(nil) // It returns its argument.

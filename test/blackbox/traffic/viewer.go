@@ -18,39 +18,60 @@ const (
 	directoryStallTimeout = 700 * time.Millisecond
 )
 
-// maxAdequateTransferSeconds is the longest that an adequate link takes for one segment.
-const maxAdequateTransferSeconds = 2.8
+// viewerSpec describes one viewer.
+type viewerSpec struct {
+	name string
+	// index is odd for a viewer that uses the client package.
+	index  int
+	stream *stream
+	region string
+	// linkRatio is the link's rate divided by the declared bitrate; 0 is unlimited.
+	linkRatio float64
+	// pause is how long a stock viewer waits after each delivery.
+	pause    time.Duration
+	switcher *channelSwitcher
+}
 
-// runViewer watches until ctx or the broadcast ends. Viewers with an odd index use the client package.
-func (l *Load) runViewer(ctx context.Context, name string, viewerIndex int, stream *stream, region string, linkRatio float64, switcher *channelSwitcher) {
-	exchange := history.Exchange{
-		Kind: history.KindLive, Client: name, Stream: stream.name, Region: region, LinkRatio: linkRatio, UsesGoClient: viewerIndex%2 == 1,
-		HasSlowLink:           linkRatio > 0 && linkRatio < max(1, stream.segmentDuration.Seconds()/maxAdequateTransferSeconds),
-		HasSmallBuffer:        linkRatio > 0 && viewerIndex%4 >= 2,
-		IsLinkBelowUploadRate: stream == l.streams[0] && linkRatio > 0 && linkRatio < l.options.UploadRateRatio*(minSizeRatio+1)/2,
+// runViewer watches until ctx or the broadcast ends.
+func (l *Load) runViewer(ctx context.Context, viewer viewerSpec) {
+	if l.options.Links == nil {
+		viewer.linkRatio = 0
 	}
-	transport := newViewerTransport(exchange.HasSmallBuffer)
+	exchange := history.Exchange{
+		Kind: history.KindLive, Client: viewer.name, Stream: viewer.stream.name, Region: viewer.region, UsesGoClient: viewer.index%2 == 1,
+		LinkRatio: viewer.linkRatio, HasSlowLink: l.isLinkSlow(viewer.stream, viewer.linkRatio), Pauses: viewer.pause > 0,
+	}
+	linkContext, releaseLink := context.WithCancel(context.WithoutCancel(ctx))
+	defer releaseLink()
+	transport := l.newViewerTransport(linkContext, viewer.linkRatio)
 	defer transport.CloseIdleConnections()
 	if exchange.UsesGoClient {
-		l.runGoViewer(ctx, exchange, stream, transport, switcher)
+		l.runGoViewer(ctx, exchange, viewer, transport)
 	} else {
-		l.runStockViewer(ctx, exchange, stream, transport, switcher)
+		l.runStockViewer(ctx, exchange, viewer, transport)
 	}
 }
 
-// runStockViewer does not de-duplicate, and ignores Bitlark-Deadline and the Link of a 503.
-func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, stream *stream, transport http.RoundTripper, switcher *channelSwitcher) {
-	directoryURLs, tokens := l.orderDirectoryURLs(exchange.Region), &tokenAges{}
-	resumePath := "/v1/streams/" + stream.name + "/live?region=" + url.QueryEscape(exchange.Region)
+func buildJoinPath(stream, region string) string {
+	return "/v1/streams/" + stream + "/live?region=" + url.QueryEscape(region)
+}
+
+// runStockViewer does not de-duplicate, and uses the Link of a complete 200 or 204 only.
+func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, viewer viewerSpec, transport http.RoundTripper) {
+	stream, entryURLs, tokens := viewer.stream, l.orderEntryURLs(viewer), &tokenAges{}
+	resumePath := buildJoinPath(stream.name, viewer.region)
 	var nextURL, linkURL string
-	var directoryIndex, failureCount int
+	var entryIndex, failureCount int
 	for ctx.Err() == nil {
 		poll := request{
 			exchange: exchange, method: http.MethodGet, url: nextURL,
-			stallTimeout: serverStallTimeout, linkBps: exchange.LinkRatio * float64(l.options.BitrateBps), tokens: tokens,
+			stallTimeout: serverStallTimeout, tokens: tokens,
 		}
 		if nextURL == "" {
-			poll.url, poll.stallTimeout = directoryURLs[directoryIndex%len(directoryURLs)]+resumePath, directoryStallTimeout
+			poll.url = entryURLs[entryIndex%len(entryURLs)] + resumePath
+		}
+		if !l.cluster.IsServer(l.cluster.FindNodeID(poll.url)) && !exchange.HasSlowLink {
+			poll.stallTimeout = directoryStallTimeout
 		}
 		result := l.sendRequest(ctx, transport, poll)
 		switch {
@@ -62,7 +83,8 @@ func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, st
 			nextURL, linkURL = result.nextURL, result.nextURL
 			if result.Status == http.StatusOK {
 				l.observeSegment(stream, result.Number)
-				if next := switcher.drawSwitch(&exchange, stream); next != stream {
+				WaitForDuration(ctx, viewer.pause)
+				if next := viewer.switcher.drawSwitch(&exchange, stream); next != stream {
 					stream, nextURL = next, buildSwitchURL(linkURL, next.name, exchange.Region)
 				}
 			}
@@ -72,7 +94,7 @@ func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, st
 			failureCount = 0
 		default:
 			if failureCount++; failureCount > 1 || nextURL == "" {
-				directoryIndex++
+				entryIndex++
 			}
 			nextURL = ""
 			WaitForDuration(ctx, max(result.retryAfter, time.Duration(min(failureCount-1, 10))*50*time.Millisecond))

@@ -35,10 +35,11 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 			v.checkCondition(saved != nil && saved.digest == call.Digest, "client/wrong-number", call, "number %d has other bytes", call.Number)
 			firstSuccess, lastSuccess = cmp.Or(firstSuccess, call), call
 		}
-		// Only a new broadcast depends on etcd. A paced upload that its publisher must drop is a lost segment.
+		// Only a new broadcast depends on etcd.
 		isRunning := firstSuccess != nil && firstSuccess.FinishedAt < call.StartedAt
-		if !call.Canceled && !v.hasServerFault(call.StartedAt, call.FinishedAt) && (isRunning || !v.hasFault(call.StartedAt, call.FinishedAt)) {
-			v.checkCondition(call.Error == "", "api/upload-dropped", call, "index %d, and no server is failing", call.Index)
+		if !call.Canceled {
+			isExcused := v.hasUpstreamFault(call.Stream, "", call.StartedAt, call.FinishedAt) || !isRunning && v.hasFault(call.StartedAt, call.FinishedAt)
+			v.checkExcusable(call.Error == "", isExcused, "isolation/upload-dropped", call, "index %d, and no holder is failing", call.Index)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (v *validator) validatePublishing(attempts []*history.Exchange, saved map[u
 			break
 		}
 	}
-	if last.Canceled || v.hasOutage(first.StartedAt, last.FinishedAt) {
+	if last.Canceled || v.hasOutage(first.Stream, first.StartedAt, last.FinishedAt) {
 		return
 	}
 	v.checkCondition(last.Problem != "broadcast-ended", "target/broadcast-ended", last, "number %d of it was saved at %v", previous.number, previous.availableAt)

@@ -52,7 +52,7 @@ func (f *fixture) addExchange(kind history.Kind, client string, status int, numb
 
 func (f *fixture) addUpload(client string, status int, number uint64, finishedAt float64) *history.Exchange {
 	e := f.addExchange(history.KindUpload, client, status, number, finishedAt)
-	e.Broadcast, e.Index = "run", number
+	e.Broadcast, e.Index, e.AtServer, e.TimeAtBitrate = "run", number, true, 2*time.Second
 	return e
 }
 
@@ -61,8 +61,11 @@ func (f *fixture) addResponse(status int, problem string, finishedAt float64) *h
 	if f.Exchanges[len(f.Exchanges)-1].Client != "second" {
 		f.addExchange(history.KindLive, "second", 200, 1, 2.1)
 	}
+	previous := f.Exchanges[len(f.Exchanges)-1]
 	e := f.addExchange(history.KindLive, "second", status, 0, finishedAt)
-	e.Problem = problem
+	if e.Problem = problem; previous.Status != 503 && previous.Status != 0 || previous.Error == "silence" {
+		e.StartedAt = previous.FinishedAt
+	}
 	return e
 }
 
@@ -75,7 +78,7 @@ func (f *fixture) addFault(scope history.Scope, node string, from, to float64) {
 
 // skipDelivery removes the viewer's delivery of the number, and marks the gap correctly.
 func (f *fixture) skipDelivery(number uint64) {
-	f.deliveries[number].Client = "another"
+	f.deliveries[number].Client, f.deliveries[number+1].StartedAt = "another", f.deliveries[number-1].FinishedAt
 	f.deliveries[number+1].Gap, f.deliveries[number+1].Discontinuity = fmt.Sprintf("%d-%d", number, number), true
 }
 
@@ -84,13 +87,80 @@ func (f *fixture) addNumberJump() {
 	f.addExchange(history.KindLive, "joiner", 200, fixtureSegmentCount, 90)
 	f.addUpload("publish-2001", 201, 2001, 91)
 	delivery := f.addExchange(history.KindLive, "joiner", 200, 2001, 91.1)
-	delivery.Gap, delivery.Discontinuity = "21-2000", true
+	delivery.Gap, delivery.Discontinuity, delivery.StartedAt = "21-2000", true, convertSeconds(90)
 }
 
-// addBacklog saves the first three segments within 0.2 s, at 2 s.
-func (f *fixture) addBacklog() {
-	moveExchange(f.uploads[2], 2.1)
-	moveExchange(f.uploads[3], 2.2)
+// addBacklog saves the first four segments within 60 ms, at 2 s, and adds a viewer that receives number
+// 4 after those before firstSkipped.
+func (f *fixture) addBacklog(firstSkipped uint64) {
+	for number := uint64(1); number <= 4; number++ {
+		moveExchange(f.uploads[number], 1.92+0.02*float64(number))
+		if number < firstSkipped {
+			f.addBody(number, "", 2*float64(number)-0.05, 2*float64(number)+1.9)
+		}
+	}
+	f.addBody(4, fmt.Sprintf("%d-3", firstSkipped), 2*float64(firstSkipped), 7.9)
+}
+
+// addBody adds a delivery to the second viewer, which asked for it as soon as its previous exchange ended.
+func (f *fixture) addBody(number uint64, gap string, headersAt, finishedAt float64) *history.Exchange {
+	previous := f.Exchanges[len(f.Exchanges)-1]
+	e := f.addExchange(history.KindLive, "second", 200, number, finishedAt)
+	e.Gap, e.Discontinuity, e.StartedAt, e.HeadersAt = gap, gap != "", convertSeconds(headersAt-0.01), convertSeconds(headersAt)
+	if previous.Client == "second" {
+		e.StartedAt = previous.FinishedAt
+	}
+	return e
+}
+
+// addReset is addBody for a body that does not complete.
+func (f *fixture) addReset(number uint64, gap string, headersAt, finishedAt float64) {
+	e := f.addBody(number, gap, headersAt, finishedAt)
+	e.Error, e.Digest = "connection reset", ""
+}
+
+// setLink sets the link and the client of the second viewer.
+func (f *fixture) setLink(linkRatio float64, usesGoClient bool) {
+	for _, e := range f.Exchanges {
+		if e.Client == "second" {
+			e.LinkRatio, e.HasSlowLink, e.UsesGoClient = linkRatio, linkRatio > 0 && linkRatio < 1, usesGoClient
+			if usesGoClient && e.HasStatus(200) {
+				call := *e
+				call.Kind, call.Status = history.KindReceiveCall, 0
+				f.Exchanges = append(f.Exchanges, &call)
+			}
+		}
+	}
+}
+
+// addResume adds a viewer of the client package whose server stops in the body of number 2, which is
+// saved at 4 s. Another server sends number 4.
+func (f *fixture) addResume(linkRatio, failedAt, resumedAt float64) {
+	f.addBody(1, "", 2.1, 2.2)
+	f.addReset(2, "", 4, failedAt)
+	f.addBody(4, "2-3", resumedAt, resumedAt).Node = "server-2"
+	f.setLink(linkRatio, true)
+	f.addFault(history.ScopeServer, "server-1", failedAt, 20)
+}
+
+// addLostMarker adds a viewer whose marker for numbers 2 and 3 is in time, and whose number 4 is reset at 13 s.
+func (f *fixture) addLostMarker() {
+	f.addBody(1, "", 2.1, 8.4)
+	f.addReset(4, "2-3", 8.5, 13)
+}
+
+// addRelayFault adds the failure of a replica. source is where server-1 pulls the stream.
+func (f *fixture) addRelayFault(source string) {
+	f.addFault(history.ScopeServer, "relay", 0, 9)
+	f.Faults[0].Snapshot = map[string]history.Placement{"show": {
+		Owner: "owner", Backup: "backup", Replicas: []history.Replica{{Server: "relay", Source: "owner"}, {Server: "server-1", Source: source}},
+	}}
+}
+
+// addTakedown takes the stream down at the given second.
+func (f *fixture) addTakedown(at float64) {
+	f.addFault(history.ScopeTakedown, "", at, at)
+	f.Faults[0].Stream = "show"
 }
 
 // loseUpload renumbers the broadcaster's indexes so that the one before the last segment is missing.
@@ -136,15 +206,14 @@ func (f *fixture) addGoExchange(kind history.Kind, status int, number uint64, fi
 func (f *fixture) addLateResume(scope history.Scope, usesGoClient bool) {
 	failure, refusal := f.addResponse(0, "", 5), f.addResponse(503, "", 10.1)
 	failure.Error, failure.UsesGoClient, refusal.UsesGoClient = "silence", usesGoClient, usesGoClient
+	refusal.StartedAt = failure.FinishedAt
 	f.addFault(scope, "server-1", 4, 20)
 }
 
 // addPausedResponse adds a response at 10.1 s, which is too late, of a server that was paused until the given second.
 func (f *fixture) addPausedResponse(status int, pauseEnd float64) *history.Exchange {
 	f.addFault(history.ScopeServer, "server-1", 7, pauseEnd)
-	e := f.addResponse(status, "", 10.1)
-	e.StartedAt = convertSeconds(7.5)
-	return e
+	return f.addResponse(status, "", 10.1)
 }
 
 // addRefusedResume adds a viewer of the client package that is refused after its server fails, and receives

@@ -1,80 +1,181 @@
 package validate
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
-// validateFreshness checks promise 4 on the exchanges of one viewer. A viewer's lag rises between two
-// responses, so checking it just before each response covers every instant.
-func (v *validator) validateFreshness(exchanges []*history.Exchange) {
-	var (
-		position uint64 // The highest number that was delivered or covered by a marker.
-		server   string // The node that serves the viewer; "" after a redirect or refusal.
-		// lagLimitedFrom is the end of the segment with which a viewer on a slow link became served.
-		lagLimitedFrom time.Duration
-		redirect       *history.Exchange // A redirect by the viewer's server that has no outcome yet.
-		// isResuming is true from the crash or pause of the viewer's server to its next complete response.
-		isResuming bool
-	)
-	checkLag := func(e *history.Exchange, instant time.Duration) {
-		if server == "" || len(v.listFaults(e.StartedAt, instant, history.ScopeCluster)) > 0 {
-			return
-		}
-		lag := min(v.measureLag(e.Stream, position, instant), instant-lagLimitedFrom)
-		check := "freshness/late"
-		if (isResuming || e.Node == server && v.isHeldByPause(e, instant)) && !e.UsesGoClient {
-			check = "target/stock-resume-late" // Promise 4 covers this resume only for the client package.
-		} else if e.HasSlowLink && v.isNodeFailing(server, instant, instant) {
-			check = "freshness/slow-resume-late" // Its transfer time leaves no room for the stall timeout.
-		}
-		v.checkCondition(lag <= freshnessBound, check, e, "the viewer of %s is at number %d, and a newer one is %v old", server, position, lag)
-	}
-	for _, e := range exchanges {
-		if e.Error != "" && e.Node == server && v.isNodeDown(server, e.StartedAt, e.FinishedAt) {
-			isResuming = true
-		}
-		if e.Status == http.StatusOK {
-			lag := v.measureLag(e.Stream, e.Number, e.HeadersAt)
-			v.checkCondition(lag <= freshnessBound, "freshness/stale-response", e, "sent number %d, and a newer one is %v old", e.Number, lag)
-			if e.Gap != "" {
-				checkLag(e, e.HeadersAt)
-				position = e.Number - 1
-			}
-		}
-		checkLag(e, e.FinishedAt)
+// freshnessValidator checks promise 4 on the exchanges of one viewer. A viewer's lag rises between two
+// outcomes, so checking it just before each outcome covers every instant.
+type freshnessValidator struct {
+	*validator
+	exchanges []*history.Exchange
+	// position is the highest number that a delivery, a valid marker or a first body has covered.
+	position uint64
+	// served is the last exchange with the headers of a 200 or 204; nil after a redirect or refusal.
+	served *history.Exchange
+	// redirect is a redirect by the viewer's server that has no outcome yet.
+	redirect *history.Exchange
+	// isResuming is true from the crash or pause of the viewer's server to its next complete response.
+	isResuming bool
+}
 
-		hasOutcome := e.Status != 0 && e.Status != http.StatusTemporaryRedirect
-		if redirect != nil && (hasOutcome || e.Canceled) {
-			delay := e.HeadersAt - redirect.FinishedAt
-			if !hasOutcome {
-				delay = e.FinishedAt - redirect.FinishedAt
-			}
-			if !v.hasOutage(redirect.StartedAt, e.FinishedAt) {
-				v.checkCondition(delay <= freshnessBound, "freshness/redirect-unanswered", e, "%s redirected the viewer %v ago", redirect.Node, delay)
-			}
-			redirect = nil
+func (v *validator) validateFreshness(exchanges []*history.Exchange) {
+	f := freshnessValidator{validator: v, exchanges: exchanges}
+	for index, e := range exchanges {
+		if e.Error != "" && f.isOwnServer(e) && v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) {
+			f.isResuming = true
 		}
-		switch {
-		case e.HasStatus(http.StatusOK):
-			if server == "" && e.HasSlowLink {
-				lagLimitedFrom = e.FinishedAt
-			}
-			position, server = e.Number, e.Node
-		case e.HasStatus(http.StatusNoContent) && position > 0:
-			server = e.Node
-			checkLag(e, e.FinishedAt)
-		case e.HasStatus(http.StatusTemporaryRedirect) && e.Node == server:
-			server, redirect = "", e
-		case e.HasStatus(http.StatusServiceUnavailable):
-			server = ""
+		isLast := index == len(exchanges)-1
+		if e.Status != 0 && (e.Status != http.StatusTemporaryRedirect || f.isOwnServer(e)) || isLast {
+			f.validateHeaderTime(e)
+			f.validateOutcome(index)
 		}
-		if e.HasStatus(http.StatusOK, http.StatusNoContent, http.StatusServiceUnavailable) {
-			isResuming = false
+		if isLast && e.Error != "" {
+			f.checkLag(e, e.FinishedAt)
 		}
 	}
+}
+
+func (f *freshnessValidator) isOwnServer(e *history.Exchange) bool {
+	return f.served != nil && f.served.Node == e.Node
+}
+
+// validateHeaderTime checks the bounds that replace the 6 s after a redirect or the failure of a server.
+func (f *freshnessValidator) validateHeaderTime(e *history.Exchange) {
+	instant := cmp.Or(e.HeadersAt, e.FinishedAt)
+	if redirect := f.redirect; redirect != nil {
+		delay := instant - redirect.FinishedAt
+		f.checkExcusable(delay <= freshnessBound, f.hasOutage(e.Stream, redirect.StartedAt, instant) || f.isLatenessExcused(e.Node, instant),
+			"freshness/redirect-unanswered", e, "%s redirected the viewer %v ago", redirect.Node, delay)
+		f.redirect = nil
+	}
+	if f.hasResumeBound(instant) {
+		silence := instant - cmp.Or(f.served.LastByteAt, f.served.FinishedAt)
+		f.checkExcusable(silence <= resumeBound, f.isLatenessExcused(e.Node, instant),
+			"freshness/resume-late", e, "the last byte from %s is %v old", f.served.Node, silence)
+		f.served = nil
+	}
+}
+
+// hasResumeBound reports whether the viewer's server has failed by the instant, with too little time left for the 6 s.
+func (f *freshnessValidator) hasResumeBound(instant time.Duration) bool {
+	if f.served == nil || !f.served.UsesGoClient {
+		return false
+	}
+	failedAt, hasFailed := f.findNodeStop(f.served.Node, f.served.StartedAt, instant)
+	return hasFailed && !f.keepsFreshnessBound(f.exchanges, failedAt)
+}
+
+func (f *freshnessValidator) validateOutcome(index int) {
+	e := f.exchanges[index]
+	switch e.Status {
+	case 0:
+	case http.StatusOK:
+		f.validateBody(index)
+	case http.StatusNoContent:
+		if f.checkLag(e, e.FinishedAt); f.position > 0 {
+			f.checkResponseAge(e, f.position)
+			f.served, f.isResuming = e, false
+		}
+	case http.StatusTemporaryRedirect:
+		f.checkLag(e, e.FinishedAt)
+		if next := f.findNextOutcome(index); f.isOwnServer(e) && (next == nil || next.Node != e.Node) {
+			f.served, f.redirect = nil, e
+		}
+	default:
+		instant := e.FinishedAt
+		if f.isResetRefusal(index) {
+			instant = f.served.FinishedAt
+		}
+		f.checkLag(e, instant)
+		f.served, f.isResuming = nil, false
+	}
+}
+
+func (f *freshnessValidator) validateBody(index int) {
+	e := f.exchanges[index]
+	f.checkResponseAge(e, e.Number)
+	if f.served == nil { // A first body has the deadline of its successor.
+		f.served, f.position, f.isResuming = e, e.Number, f.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) && e.Error != ""
+	} else if e.Gap != "" && f.isMarkerValid(index) {
+		f.checkLag(e, e.HeadersAt)
+		f.position = max(f.position, e.Number-1)
+	}
+	if e.Error == "" {
+		f.checkLag(e, e.FinishedAt)
+		f.position, f.isResuming = e.Number, false
+	} else if f.isResuming && !f.isOwnServer(e) {
+		f.checkLag(e, e.FinishedAt)
+		f.position, f.isResuming = e.Number, f.isNodeDown(e.Node, e.StartedAt, e.FinishedAt)
+	}
+	f.served = e
+}
+
+func (f *freshnessValidator) checkResponseAge(e *history.Exchange, number uint64) {
+	lag := f.measureLag(e.Stream, number, e.HeadersAt)
+	f.checkExcusable(lag <= freshnessBound, f.hasShortage(e.Node, e.HeadersAt),
+		"freshness/stale-response", e, "number %d is not current: a newer one is %v old", number, lag)
+}
+
+// findNextOutcome returns the first response after exchanges[index] that is not another node's redirect, or nil.
+func (f *freshnessValidator) findNextOutcome(index int) *history.Exchange {
+	for _, e := range f.exchanges[index+1:] {
+		if e.Status != 0 && (e.Status != http.StatusTemporaryRedirect || e.Node == f.exchanges[index].Node) {
+			return e
+		}
+	}
+	return nil
+}
+
+// isMarkerValid reports whether the marker is followed by its segment, a redirect or a refusal, or its server
+// fails. checkLag then applies the deadline of that segment.
+func (f *freshnessValidator) isMarkerValid(index int) bool {
+	e, next := f.exchanges[index], f.findNextOutcome(index)
+	return e.Error == "" || f.isNodeDown(e.Node, e.HeadersAt, e.FinishedAt) || next == nil || next.Status != http.StatusOK ||
+		next.Error == "" && f.measureLag(e.Stream, e.Number-1, next.FinishedAt) <= freshnessBound
+}
+
+// isResetRefusal reports whether exchanges[index] refuses the request that follows a reset on an inadequate link.
+func (f *freshnessValidator) isResetRefusal(index int) bool {
+	e := f.exchanges[index]
+	for _, previous := range slices.Backward(f.exchanges[:index]) {
+		if previous.Status != http.StatusTemporaryRedirect {
+			return previous == f.served && previous.Error != "" && e.HasSlowLink && e.Status == http.StatusServiceUnavailable && len(e.HeaderDefects) == 0
+		}
+	}
+	return false
+}
+
+func (f *freshnessValidator) checkLag(e *history.Exchange, instant time.Duration) {
+	if f.served == nil || f.hasResumeBound(instant) {
+		return
+	}
+	lag := f.measureLag(e.Stream, f.position, instant)
+	if lag > freshnessBound {
+		lag -= measureIdleTime(f.exchanges, instant-lag, instant)
+	}
+	check := "freshness/late"
+	if (f.isResuming || f.isOwnServer(e) && f.isHeldByPause(e, instant)) && !e.UsesGoClient {
+		check = "target/stock-resume-late" // Promise 4 covers this resume only for the client package.
+	}
+	f.checkExcusable(lag <= freshnessBound, f.isLatenessExcused(f.served.Node, instant), check, e,
+		"the viewer of %s is at number %d, and a newer one is %v old", f.served.Node, f.position, lag)
+}
+
+// measureIdleTime returns the part of [from, to] in which the viewer neither read nor asked. The client
+// package's waits after a failure are inside a call of the application, so they are not idle.
+func measureIdleTime(exchanges []*history.Exchange, from, to time.Duration) (idleTime time.Duration) {
+	for index, e := range exchanges[1:] {
+		if previous := exchanges[index]; !e.UsesGoClient || previous.HasStatus(http.StatusOK) && previous.Node == e.Node {
+			idleTime += max(0, min(to, e.StartedAt)-max(from, previous.FinishedAt))
+		}
+	}
+	return idleTime
 }
 
 // isHeldByPause reports whether the instant is that of a redirect, refusal or marker that a server sent
@@ -83,19 +184,4 @@ func (v *validator) isHeldByPause(e *history.Exchange, instant time.Duration) bo
 	isOutcome := e.HasStatus(http.StatusTemporaryRedirect, http.StatusServiceUnavailable) || e.Gap != "" && instant == e.HeadersAt
 	return isOutcome && v.isNodeDown(e.Node, max(e.StartedAt, instant-roundTripAllowance), instant) &&
 		!v.isNodeDown(e.Node, instant+roundTripAllowance, instant+roundTripAllowance)
-}
-
-// validateSelfRedirects checks that a server redirects a viewer to itself at most once after each lookup.
-// A redirect stops the viewer's 6 s, so a server could otherwise repeat it in place of every late segment.
-func (v *validator) validateSelfRedirects(exchanges []*history.Exchange) {
-	redirectCount := 0
-	for index, e := range exchanges[1:] {
-		switch previous := exchanges[index]; {
-		case !e.AtServer:
-			redirectCount = 0
-		case previous.HasStatus(http.StatusTemporaryRedirect) && previous.Node == e.Node:
-			redirectCount++
-			v.checkCondition(redirectCount == 1, "freshness/self-redirect", previous, "%d redirects to the same server since the last lookup", redirectCount)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"net/http"
 
 	"bitlark.example/bitlark/test/blackbox/history"
@@ -16,11 +17,13 @@ func (v *validator) validatePlayer(exchanges []*history.Exchange) {
 			}
 			continue
 		}
-		if !e.Canceled && !v.hasServerFault(e.StartedAt, e.FinishedAt) && (previous != nil && v.isBroadcastRunning(e) || e.Kind == history.KindHLSSegment) {
-			v.checkCondition(e.Error == "" && e.Status < http.StatusBadRequest, "hls/dropped", e, "no server is failing")
+		if !e.Canceled && (previous != nil && v.isBroadcastRunning(e) || e.Kind == history.KindHLSSegment) {
+			server := cmp.Or(previous, e).Node
+			isExcused := v.isNodeFailing(server, e.StartedAt, e.FinishedAt) || v.isDropExcused(server, e)
+			v.checkExcusable(e.Error == "" && e.Status < http.StatusBadRequest, isExcused, "hls/dropped", e, "the player was served by %s", server)
 		}
 		if duration := e.FinishedAt - e.StartedAt; !v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) {
-			v.checkCondition(duration <= freshnessBound, "hls/late", e, "a running server took %v", duration)
+			v.checkExcusable(duration <= freshnessBound, v.hasShortage(e.Node, e.FinishedAt), "hls/late", e, "a running server took %v", duration)
 		}
 		if e.Kind == history.KindHLSSegment {
 			v.checkCondition(!e.HasStatus(http.StatusNotFound, http.StatusGone), "hls/listed-segment-missing", e, "the playlist lists number %d", e.Number)
@@ -49,7 +52,7 @@ func (v *validator) validatePlaylist(e, previous *history.Exchange) {
 	}
 	last := entries[len(entries)-1]
 	lag := v.measureLag(e.Stream, last.Number, e.HeadersAt)
-	v.checkCondition(lag <= freshnessBound, "hls/stale-playlist", e, "it ends with number %d, and a newer one is %v old", last.Number, lag)
+	v.checkExcusable(lag <= freshnessBound, v.hasShortage(e.Node, e.HeadersAt), "hls/stale-playlist", e, "it ends with number %d, and a newer one is %v old", last.Number, lag)
 	if e.Playlist.Ended {
 		v.checkCondition(!v.isBroadcastRunning(e), "hls/false-end", e, "a broadcast saved segments before and after EXT-X-ENDLIST")
 	}

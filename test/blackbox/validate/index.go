@@ -13,8 +13,6 @@ import (
 const (
 	windowDuration = 300 * time.Second
 	freshnessBound = 6 * time.Second
-	// recoveryTime extends each fault, as docs/promises.md states.
-	recoveryTime = 10 * time.Second
 )
 
 // segment is a number that some client saw acknowledged or delivered.
@@ -37,12 +35,17 @@ type validator struct {
 	// admissions holds the first delivery of each new viewer, and each admitting response to an HLS player.
 	admissions []*history.Exchange
 	// viewerCounts holds the number of viewers with a delivery in each interval of countInterval.
-	viewerCounts []int
+	viewerCounts       []int
+	serverViewerCounts map[serverInterval]int
 }
 
 func newValidator(record *history.History) *validator {
 	v := &validator{
-		History: record, report: &Report{EvaluationCounts: map[string]ClientCounts{}},
+		History: record, serverViewerCounts: map[serverInterval]int{},
+		report: &Report{
+			EvaluationCounts: map[string]ClientCounts{}, ExcusedCounts: map[string]int{},
+			AcknowledgementLags: map[string][]time.Duration{}, DeliveryLags: map[string][]time.Duration{},
+		},
 		segments: map[string][]*segment{}, uploads: map[streamDigest]*history.Exchange{},
 	}
 	slices.SortStableFunc(v.Exchanges, func(a, b *history.Exchange) int { return cmp.Compare(a.FinishedAt, b.FinishedAt) })
@@ -141,61 +144,6 @@ func (v *validator) isBroadcastRunning(e *history.Exchange) bool {
 		}
 	}
 	return false
-}
-
-// listFaults returns the faults with one of the scopes that overlap [from, to], recoveryTime included.
-func (v *validator) listFaults(from, to time.Duration, scopes ...history.Scope) []history.Fault {
-	var faults []history.Fault
-	for _, fault := range v.Faults {
-		if slices.Contains(scopes, fault.Scope) && fault.StartTime.Sub(v.StartTime) <= to && from <= fault.EndTime.Sub(v.StartTime)+recoveryTime {
-			faults = append(faults, fault)
-		}
-	}
-	return faults
-}
-
-// hasOutage reports whether both holders of some stream were failing in [from, to].
-func (v *validator) hasOutage(from, to time.Duration) bool {
-	return len(v.listFaults(from, to, history.ScopeHolders, history.ScopeCluster)) > 0
-}
-
-// hasServerFault reports whether any server was failing or cut off in [from, to].
-func (v *validator) hasServerFault(from, to time.Duration) bool {
-	return v.hasOutage(from, to) || len(v.listFaults(from, to, history.ScopeServer, history.ScopePartition)) > 0
-}
-
-// hasFault reports whether a fault of any scope overlaps [from, to].
-func (v *validator) hasFault(from, to time.Duration) bool {
-	return v.hasServerFault(from, to) || len(v.listFaults(from, to, history.ScopeTransparent)) > 0
-}
-
-// isNodeFailing reports whether a fault of any scope but transparent names the node in [from, to].
-func (v *validator) isNodeFailing(node string, from, to time.Duration) bool {
-	faults := v.listFaults(from, to, history.ScopeServer, history.ScopePartition, history.ScopeHolders, history.ScopeCluster)
-	return slices.ContainsFunc(faults, func(fault history.Fault) bool { return slices.Contains(fault.Nodes, node) })
-}
-
-// isNodeDown reports whether the server was killed or paused in [from, to]. A node that is cut off is running.
-func (v *validator) isNodeDown(node string, from, to time.Duration) bool {
-	return slices.ContainsFunc(v.Faults, func(fault history.Fault) bool {
-		return fault.Scope != history.ScopePartition && fault.Scope != history.ScopeTransparent && slices.Contains(fault.Nodes, node) &&
-			fault.StartTime.Sub(v.StartTime) <= to && (fault.IsPermanent || from <= fault.EndTime.Sub(v.StartTime))
-	})
-}
-
-// removeLostHedges removes each lookup that a viewer abandoned because a concurrent one was answered.
-func removeLostHedges(exchanges []*history.Exchange) []*history.Exchange {
-	var result []*history.Exchange
-	var answered *history.Exchange
-	for _, e := range exchanges {
-		if e.Status != 0 {
-			answered = e
-		} else if !e.AtServer && answered != nil && e.StartedAt < answered.HeadersAt {
-			continue
-		}
-		result = append(result, e)
-	}
-	return result
 }
 
 // groupByClient returns each client's exchanges of the kinds, in the order of their completion.

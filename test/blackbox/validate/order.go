@@ -3,7 +3,6 @@ package validate
 import (
 	"fmt"
 	"net/http"
-	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
@@ -41,32 +40,6 @@ func (v *validator) validateSuccessor(previous, e *history.Exchange) {
 	} else if known {
 		v.checkCondition(!e.Discontinuity, "api/false-discontinuity", e, "number %d continues %d", e.Number, previous.Number)
 	}
-	// An outage between the two saves makes the numbering jump, which skips no segment.
-	later := v.listSegmentsAbove(e.Stream, previous.Number)
-	isNumberJump := len(later) > 0 && later[0].number == e.Number &&
-		v.hasOutage(v.findSegment(e.Stream, previous.Number).availableAt, later[0].availableAt)
-	if !e.HasSlowLink && !isNumberJump && !v.hasServerFault(previous.StartedAt, e.FinishedAt) {
-		check := "order/skipped"
-		if e.IsLinkBelowUploadRate {
-			check = "target/over-rate-skipped"
-		} else if v.hasBacklog(e.Stream, e.StartedAt-recoveryTime, e.FinishedAt) {
-			check = "order/backlog-skipped"
-		}
-		v.checkCondition(expectedGap == "", check, e, "skipped %s, and no server is failing", expectedGap)
-	}
-}
-
-// hasBacklog reports whether the stream saved three segments within one second, ending in [from, to].
-// No stream of the load has segments shorter than one second.
-func (v *validator) hasBacklog(stream string, from, to time.Duration) bool {
-	segments := v.segments[stream]
-	for index := 2; index < len(segments); index++ {
-		savedAt := segments[index].availableAt
-		if from <= savedAt && savedAt <= to && savedAt-segments[index-2].availableAt < time.Second {
-			return true
-		}
-	}
-	return false
 }
 
 // validateEnd checks a 404 or 410 of the live endpoint. previous is the viewer's last delivery, or nil.
@@ -79,7 +52,7 @@ func (v *validator) validateEnd(e, previous *history.Exchange) {
 	lacksSegment := len(later) > 0 && last.upload != nil && later[0].upload != nil && later[0].upload.Broadcast == last.upload.Broadcast
 	if e.Status == http.StatusGone {
 		v.checkCondition(!lacksSegment, "order/false-end", e, "the viewer has number %d, which is not its broadcast's last", previous.Number)
-	} else if !v.hasOutage(previous.StartedAt, e.FinishedAt) {
+	} else if !v.hasOutage(previous.Stream, previous.StartedAt, e.FinishedAt) {
 		v.checkCondition(!lacksSegment, "order/false-end", e, "the viewer has number %d, and gets no marker for the rest", previous.Number)
 	}
 }

@@ -29,13 +29,9 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 			return
 		}
 		isDropped := e.Error != "" || e.Status == http.StatusServiceUnavailable
-		if served != nil && !e.HasSlowLink && !v.isNodeFailing(served.Node, served.StartedAt, e.FinishedAt) && !v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) {
-			// Another server's fault may leave this one unable to prove freshness, but is no reason to make room.
-			if e.Problem == "no-capacity" && e.Node == served.Node || !v.hasServerFault(served.StartedAt, e.FinishedAt) {
-				v.checkCondition(!isDropped, "overload/dropped", e, "the viewer was served by %s", served.Node)
-			} else if !v.hasOutage(served.StartedAt, e.FinishedAt) {
-				v.checkCondition(!isDropped, "target/bystander-dropped", e, "the viewer was served by %s, which is not failing", served.Node)
-			}
+		if served != nil && !e.HasSlowLink {
+			isExcused := v.isNodeFailing(served.Node, served.StartedAt, e.FinishedAt) || v.isDropExcused(served.Node, e)
+			v.checkExcusable(!isDropped, isExcused, "overload/dropped", e, "the viewer was served by %s", served.Node)
 		}
 		switch {
 		case e.HasStatus(http.StatusOK) || (renewal != nil && e.HasStatus(http.StatusNoContent)):
@@ -54,6 +50,12 @@ func (v *validator) validateAdmission(exchanges []*history.Exchange) {
 			served, firstRefusal = nil, nil
 		}
 	}
+}
+
+// isDropExcused reports whether e went to a failing node, or got stale-replica from a fault upstream of server.
+func (v *validator) isDropExcused(server string, e *history.Exchange) bool {
+	return v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) ||
+		e.Problem == "stale-replica" && v.hasUpstreamFault(e.Stream, server, e.StartedAt, e.FinishedAt)
 }
 
 // validateRank checks that no new viewer of the region was admitted between two refusals of a displaced one.

@@ -15,6 +15,33 @@ const countInterval = 5 * time.Second
 // slotIdleTime is how long a slot outlasts a viewer that does not leave.
 const slotIdleTime = 10 * time.Second
 
+const (
+	// resumeBound is the time from the last byte of a failed server to another server's headers or a refusal.
+	resumeBound = 4 * time.Second
+	// maxOutstandingAge is the age up to which a segment keeps freshnessBound when its server fails.
+	maxOutstandingAge = 2 * time.Second
+)
+
+type serverInterval struct {
+	server string
+	index  int
+}
+
+// keepsFreshnessBound reports whether the viewer of exchanges has a link of twice the bitrate, and
+// nothing outstanding that is older than maxOutstandingAge at failedAt.
+func (v *validator) keepsFreshnessBound(exchanges []*history.Exchange, failedAt time.Duration) bool {
+	var position uint64
+	for _, e := range exchanges {
+		if e.HasStatus(http.StatusOK) && e.FinishedAt <= failedAt {
+			position = e.Number
+		} else if position == 0 && e.Status == http.StatusOK {
+			position = e.Number - 1
+		}
+	}
+	viewer := exchanges[0]
+	return (viewer.LinkRatio == 0 || viewer.LinkRatio >= 2) && v.measureLag(viewer.Stream, position, failedAt) <= maxOutstandingAge
+}
+
 func (v *validator) countViewers() {
 	type viewerInterval struct {
 		client string
@@ -28,6 +55,7 @@ func (v *validator) countViewers() {
 		}
 		if e.Kind == history.KindLive && e.HasStatus(http.StatusOK) && !isCounted[key] {
 			v.viewerCounts[key.index]++
+			v.serverViewerCounts[serverInterval{e.Node, key.index}]++
 			isCounted[key] = true
 		}
 	}
@@ -40,8 +68,8 @@ func (v *validator) hasCapacity(instant time.Duration) bool {
 	return slices.Max(v.viewerCounts[first:last])*10 <= slices.Max(v.viewerCounts)*6
 }
 
-// validateResume checks the last sentence of promise 4: after the crash or pause of one server, a refusal
-// does not stop the 6 s of a viewer that uses the client package on an adequate link, if there is capacity.
+// validateResume checks a part of promise 4: after the crash or pause of one server, a refusal
+// does not stop the 6 s of a viewer that uses the client package and keeps them, if there is capacity.
 func (v *validator) validateResume(exchanges []*history.Exchange) {
 	var delivery, failure, refusal *history.Exchange
 	for _, e := range exchanges {
@@ -49,8 +77,10 @@ func (v *validator) validateResume(exchanges []*history.Exchange) {
 			return
 		}
 		switch {
-		case delivery != nil && failure == nil && e.Error != "" && e.AtServer && v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt):
-			failure = e
+		case delivery != nil && failure == nil && e.Error != "" && e.AtServer:
+			if failedAt, found := v.findNodeStop(e.Node, e.StartedAt, e.FinishedAt); found && v.keepsFreshnessBound(exchanges, failedAt) {
+				failure = e
+			}
 		case failure != nil && refusal == nil && e.HasStatus(http.StatusServiceUnavailable):
 			refusal = e
 		case e.Canceled || e.HasStatus(http.StatusOK, http.StatusNoContent, http.StatusNotFound, http.StatusGone):

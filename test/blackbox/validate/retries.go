@@ -30,7 +30,7 @@ func (v *validator) validateRetries() {
 	for _, attempts := range v.groupByClient(history.KindUpload) {
 		first, last := attempts[0], attempts[len(attempts)-1]
 		evidence := saved[streamDigest{first.Stream, first.Digest}]
-		if strings.HasPrefix(first.Client, "final-") && evidence != nil && last.FinishedAt < evidence.FinishedAt+windowDuration && !v.hasOutage(first.StartedAt, last.FinishedAt) {
+		if strings.HasPrefix(first.Client, "final-") && evidence != nil && last.FinishedAt < evidence.FinishedAt+windowDuration && !v.hasOutage(first.Stream, first.StartedAt, last.FinishedAt) {
 			v.checkCondition(last.HasStatus(http.StatusOK, http.StatusConflict), "one-content/retry-unanswered", last,
 				"number %d: no answer in %d attempts and %v", evidence.Number, len(attempts), last.FinishedAt-first.StartedAt)
 		}
@@ -43,7 +43,7 @@ func (v *validator) validateBroadcastChanges() {
 		for index := 1; index < len(segments); index++ {
 			replaced, next := segments[index-1].upload, segments[index]
 			if replaced == nil || next.upload == nil || replaced.Broadcast == next.upload.Broadcast ||
-				v.isDeleteSent(replaced, next.availableAt) || v.hasOutage(replaced.StartedAt, next.availableAt) {
+				v.isDeleteSent(replaced, next.availableAt) || v.hasOutage(replaced.Stream, replaced.StartedAt, next.availableAt) {
 				continue
 			}
 			silence := next.availableAt - replaced.StartedAt

@@ -38,6 +38,11 @@ type Report struct {
 	Findings []Finding
 	// EvaluationCounts says how often each check applied, so that a vacuous pass is visible.
 	EvaluationCounts map[string]ClientCounts
+	// ExcusedCounts says how often each check failed under a fault that excuses it.
+	ExcusedCounts map[string]int
+	// AcknowledgementLags and DeliveryLags hold, by stream, the times from the encoder's completion of a
+	// segment to its acknowledgement, and to its last byte at each prompt viewer on an unlimited link.
+	AcknowledgementLags, DeliveryLags map[string][]time.Duration
 }
 
 // ValidateHistory runs all checks.
@@ -49,6 +54,8 @@ func ValidateHistory(record *history.History) *Report {
 	v.validateBroadcastChanges()
 	v.validateFetches()
 	v.validateResponses()
+	v.validateIsolation()
+	v.validateTakedowns()
 	for _, calls := range v.groupByClient(history.KindPublishCall) {
 		v.validatePublishCalls(calls)
 		v.validateLossMarkers(calls)
@@ -57,11 +64,11 @@ func ValidateHistory(record *history.History) *Report {
 		v.validateReceiveCalls(exchanges)
 	}
 	for _, exchanges := range v.groupByClient(history.KindLive) {
-		exchanges = removeLostHedges(exchanges)
+		exchanges = removeLostAttempts(exchanges)
 		v.validateOrder(exchanges)
 		v.validateFreshness(exchanges)
 		v.validateResume(exchanges)
-		v.validateSelfRedirects(exchanges)
+		v.validateSkips(exchanges)
 		v.validateAdmission(exchanges)
 		v.validateSwitch(exchanges)
 	}
@@ -92,22 +99,49 @@ func (r *Report) WriteSummary(output io.Writer, exampleCount int) {
 			failureCounts = failureCounts.addExchange(finding.Exchange)
 		}
 		evaluationCounts := r.EvaluationCounts[check]
-		fmt.Fprintf(output, "%-34s %6d failed; stock %5d of %6d, Go client %5d of %6d\n", check, len(findings),
+		fmt.Fprintf(output, "%-34s %6d failed, %6d excused; stock %5d of %6d, Go client %5d of %6d\n", check, len(findings), r.ExcusedCounts[check],
 			failureCounts.Stock, evaluationCounts.Stock, failureCounts.Go, evaluationCounts.Go)
 		printedCount := min(exampleCount, len(findings))
 		for index := range printedCount {
 			finding := findings[index*len(findings)/printedCount]
 			e := finding.Exchange
-			fmt.Fprintf(output, "    %.2f-%.2f s %s %s (link ratio %g, small buffer %t, Go client %t) at %s: %d %s%s %q: %s\n", e.StartedAt.Seconds(), e.FinishedAt.Seconds(),
-				e.Client, e.Stream, e.LinkRatio, e.HasSmallBuffer, e.UsesGoClient, e.Node, e.Status, e.Problem, e.Error, e.Detail, finding.Message)
+			fmt.Fprintf(output, "    %.2f-%.2f s %s %s (link ratio %g, Go client %t) at %s: %d %s%s %q: %s\n", e.StartedAt.Seconds(), e.FinishedAt.Seconds(),
+				e.Client, e.Stream, e.LinkRatio, e.UsesGoClient, e.Node, e.Status, e.Problem, e.Error, e.Detail, finding.Message)
 		}
 	}
+	for _, stream := range slices.Sorted(maps.Keys(r.AcknowledgementLags)) {
+		fmt.Fprintf(output, "%s, from the encoder: acknowledgement %s; delivery %s\n", stream, formatLags(r.AcknowledgementLags[stream]), formatLags(r.DeliveryLags[stream]))
+	}
+	excusedCount := 0
+	for check, count := range r.ExcusedCounts {
+		if !strings.HasPrefix(check, "target/") {
+			excusedCount += count
+		}
+	}
+	fmt.Fprintf(output, "violation_count %d, excused_violation_count %d\n", r.CountViolations(), excusedCount)
+}
+
+func formatLags(lags []time.Duration) string {
+	if len(lags) == 0 {
+		return "none"
+	}
+	sorted := slices.Sorted(slices.Values(lags))
+	return fmt.Sprintf("p50 %.2f, p99 %.2f, max %.2f s", sorted[len(sorted)/2].Seconds(), sorted[len(sorted)*99/100].Seconds(), sorted[len(sorted)-1].Seconds())
 }
 
 // checkCondition counts one evaluation of the check, and reports the exchange unless isSatisfied.
 func (v *validator) checkCondition(isSatisfied bool, check string, exchange *history.Exchange, format string, arguments ...any) {
+	v.checkExcusable(isSatisfied, false, check, exchange, format, arguments...)
+}
+
+// checkExcusable is checkCondition for a check that a fault can excuse.
+func (v *validator) checkExcusable(isSatisfied, isExcused bool, check string, exchange *history.Exchange, format string, arguments ...any) {
 	v.report.EvaluationCounts[check] = v.report.EvaluationCounts[check].addExchange(exchange)
-	if !isSatisfied {
+	switch {
+	case isSatisfied:
+	case isExcused || v.isOverriddenByTakedown(check, exchange):
+		v.report.ExcusedCounts[check]++
+	default:
 		for index, argument := range arguments {
 			if duration, isDuration := argument.(time.Duration); isDuration {
 				arguments[index] = duration.Round(time.Millisecond)

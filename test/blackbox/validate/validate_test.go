@@ -39,7 +39,7 @@ func listPlantedViolations() []plantedViolation {
 		{"order/skipped", func(f *fixture) { f.addNumberJump() }},
 		{"order/skipped", func(f *fixture) {
 			f.addNumberJump()
-			f.addUpload("unseen", 201, 21, 42)
+			f.addUpload("unseen", 201, 21, 90.9)
 			f.addFault(history.ScopeCluster, "server-1", 50, 51)
 		}},
 		{"order/false-offline", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 404, 0, 9) }},
@@ -50,7 +50,7 @@ func listPlantedViolations() []plantedViolation {
 		{"freshness/late", func(f *fixture) { f.deliveries[20].FinishedAt = convertSeconds(46.1) }},
 		{"freshness/late", func(f *fixture) { f.addResponse(307, "", 5).Node = "directory"; f.addResponse(503, "", 10.1) }},
 		{"freshness/stale-response", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 200, 1, 10.1) }},
-		{"freshness/redirect-unanswered", func(f *fixture) { f.addResponse(307, "", 3); f.addResponse(503, "", 9.1) }},
+		{"freshness/redirect-unanswered", func(f *fixture) { f.addResponse(307, "", 3); f.addResponse(503, "", 9.1).Node = "server-2" }},
 		{"overload/dropped", func(f *fixture) { f.addResponse(503, "no-capacity", 3) }},
 		{"overload/dropped", func(f *fixture) { f.addResponse(0, "", 3).Error = "connection reset" }},
 		{"overload/dropped", func(f *fixture) { f.addResponse(307, "", 3); f.addResponse(503, "no-capacity", 3.1).Node = "server-2" }},
@@ -85,13 +85,33 @@ func listPlantedViolations() []plantedViolation {
 		{"api/rate-refused", func(f *fixture) { f.addUpload("retry", 429, 21, 41) }},
 		{"api/saved-after-end", func(f *fixture) { f.addExchange(history.KindEnd, "end", 204, 0, 9).Broadcast = "run" }},
 		{"api/undocumented-status", func(f *fixture) { f.fetches[3].Status = 500 }},
-		{"target/over-rate-skipped", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].IsLinkBelowUploadRate = true }},
-		{"order/backlog-skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(4) }},
-		{"order/skipped", func(f *fixture) { f.addBacklog(); f.skipDelivery(8) }},
-		{"freshness/slow-resume-late", func(f *fixture) {
-			f.addResponse(503, "", 10.1).HasSlowLink = true
-			f.addFault(history.ScopeServer, "server-1", 5, 20)
+		{"order/skipped", func(f *fixture) { f.addBacklog(2) }},
+		{"order/skipped", func(f *fixture) { f.skipDelivery(3); f.deliveries[4].LinkRatio = 0.6 }},
+		{"order/skipped", func(f *fixture) { f.skipDelivery(3); f.addRelayFault("owner") }},
+		{"order/backlog-skipped", func(f *fixture) { f.addBacklog(3); f.ServerSlotCount = 100 }},
+		{"freshness/resume-late", func(f *fixture) { f.addResume(0, 7, 11.1) }},
+		{"freshness/resume-late", func(f *fixture) { f.addResume(1.2, 5, 9.1) }},
+		{"freshness/late", func(f *fixture) { f.addResume(2, 5.9, 10.1) }},
+		{"freshness/late", func(f *fixture) { f.addBody(1, "", 2.1, 10.1); f.setLink(0.25, false) }},
+		{"freshness/late", func(f *fixture) { f.addReset(1, "", 2.1, 9); f.addBody(4, "", 9.1, 12); f.setLink(0.25, false) }},
+		{"freshness/late", func(f *fixture) { f.addLostMarker(); f.addBody(6, "2-5", 13.1, 16); f.setLink(0.25, false) }},
+		{"freshness/late", func(f *fixture) { f.addReset(1, "", 2.1, 9); f.addResponse(503, "", 11) }},
+		{"freshness/late", func(f *fixture) { f.addResponse(307, "", 9); f.addBody(5, "2-4", 10.5, 11) }},
+		{"freshness/late", func(f *fixture) { f.addResponse(503, "", 10.1); f.addFault(history.ScopeShortage, "server-1", 3, 5) }},
+		{"order/wrong-gap", func(f *fixture) { f.deliveries[4].Gap = "3-3"; f.addFault(history.ScopeShortage, "server-1", 0, 40) }},
+		{"overload/dropped", func(f *fixture) { f.addResponse(503, "stale-replica", 3); f.addRelayFault("owner") }},
+		{"overload/dropped", func(f *fixture) { f.addResponse(0, "", 3).Error = "connection reset"; f.addRelayFault("relay") }},
+		{"hls/dropped", func(f *fixture) { f.playlists[3].Status = 503; f.addRelayFault("relay") }},
+		{"isolation/save-delayed", func(f *fixture) { f.uploads[3].StartedAt = convertSeconds(4.9); f.addRelayFault("relay") }},
+		{"isolation/behind-control", func(f *fixture) {
+			f.addCall(0, 1, 0.5, 2)
+			f.ControlStream = "control"
+			f.addUpload("control", 201, 1, 0.9).Stream = f.ControlStream
+			call := f.addCall(0, 1, 0.5, 0.9)
+			call.Client, call.Stream = "control-encoder", f.ControlStream
 		}},
+		{"takedown/served", func(f *fixture) { f.addTakedown(34) }},
+		{"one-content/conflict", func(f *fixture) { f.addTakedown(39); f.fetches[20].Digest = "digest-4" }},
 		{"freshness/late", func(f *fixture) {
 			f.addResponse(503, "", 10.1).HasSlowLink = true
 			f.addFault(history.ScopeServer, "server-2", 5, 20)
@@ -114,16 +134,13 @@ func listPlantedViolations() []plantedViolation {
 			f.addServerResponse(0, 5).Error = "silence"
 			f.addFault(history.ScopePartition, "server-1", 0, 9)
 		}},
-		{"api/wait-exceeded", func(f *fixture) { f.addServerResponse(204, 3).Wait = new(500 * time.Millisecond) }},
-		{"api/deadline-overstated", func(f *fixture) { f.deliveries[3].Deadlines = map[string]time.Duration{"body": 6 * time.Second} }},
-		{"api/deadline-overstated", func(f *fixture) { f.deliveries[3].Deadlines = map[string]time.Duration{"next": 8 * time.Second} }},
 		{"api/token-not-renewed", func(f *fixture) { f.addResponse(503, "stale-replica", 3).TokenAge = time.Second }},
 		{"api/idle-broadcast-live", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 200, 20, 141) }},
 		{"api/first-upload-as-retry", func(f *fixture) { f.uploads[3].Status = 200 }},
 		{"api/false-interruption", func(f *fixture) { f.addUpload("retry", 503, 21, 41).Problem = "broadcast-interrupted" }},
 		{"api/saved-after-end", func(f *fixture) { f.addUpload("retry", 503, 21, 9).Problem = "broadcast-interrupted" }},
-		{"api/upload-dropped", func(f *fixture) { f.addCall(0, 0, 2, 17) }},
-		{"api/upload-dropped", func(f *fixture) {
+		{"isolation/upload-dropped", func(f *fixture) { f.addCall(0, 0, 2, 17) }},
+		{"isolation/upload-dropped", func(f *fixture) {
 			f.addCall(0, 1, 1.9, 2)
 			f.addCall(1, 0, 4, 19)
 			f.addFault(history.ScopeTransparent, "etcd", 0, 40)
@@ -147,11 +164,6 @@ func listPlantedViolations() []plantedViolation {
 			f.addOutrankedViewer()
 			f.addResponse(503, "no-capacity", 11)
 			f.addExchange(history.KindLive, "joiner", 200, 5, 10.1)
-		}},
-		{"freshness/self-redirect", func(f *fixture) {
-			for _, finishedAt := range []float64{2.5, 3, 3.5} {
-				f.addServerResponse(307, finishedAt)
-			}
 		}},
 		{"target/stock-resume-late", func(f *fixture) { f.addPausedResponse(307, 10.05) }},
 		{"freshness/late", func(f *fixture) { f.addPausedResponse(307, 10.05).UsesGoClient = true }},
@@ -184,12 +196,8 @@ func listPlantedViolations() []plantedViolation {
 			f.addGoExchange(history.KindLive, 200, 1, 2.1)
 			f.addGoExchange(history.KindLive, 200, 2, 4.1)
 		}},
-		{"target/false-slow-link", func(f *fixture) { f.addResponse(503, "slow-link", 3) }},
+		{"overload/false-slow-link", func(f *fixture) { f.addResponse(503, "slow-link", 3) }},
 		{"target/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
-		{"target/bystander-dropped", func(f *fixture) {
-			f.addResponse(503, "stale-replica", 3)
-			f.addFault(history.ScopeServer, "server-2", 0, 9)
-		}},
 		{"target/fetch-refused", func(f *fixture) { f.addExchange(history.KindFetch, "fetch-3", 503, 3, 6.06) }},
 		{"target/upload-latency", func(f *fixture) { f.uploads[20].FinishedAt = convertSeconds(43.1) }},
 	}
@@ -223,9 +231,24 @@ func TestEachCheckHasAPlantedViolation(t *testing.T) {
 
 func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 	for name, modifyHistory := range map[string]func(*fixture){
-		"unchanged":                            func(*fixture) {},
-		"skip in a fault":                      func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
-		"skip on a slow link":                  func(f *fixture) { f.skipDelivery(3); f.deliveries[4].HasSlowLink = true },
+		"unchanged":                           func(*fixture) {},
+		"skip in a fault":                     func(f *fixture) { f.skipDelivery(3); f.addFault(history.ScopeServer, "server-1", 5, 6) },
+		"skip on a slow link":                 func(f *fixture) { f.skipDelivery(3); f.deliveries[4].LinkRatio = 0.4 },
+		"skip in a backlog":                   func(f *fixture) { f.addBacklog(3) },
+		"skip downstream of a fault":          func(f *fixture) { f.skipDelivery(3); f.addRelayFault("relay") },
+		"stale-replica downstream of a fault": func(f *fixture) { f.addResponse(503, "stale-replica", 3); f.addRelayFault("relay") },
+		"late refusal in a shortage":          func(f *fixture) { f.addResponse(503, "", 10.1); f.addFault(history.ScopeShortage, "server-1", 3, 6) },
+		"resume of an old segment within 4 s": func(f *fixture) { f.addResume(0, 7, 10.9) },
+		"first body in time":                  func(f *fixture) { f.addBody(1, "", 2.1, 9.9) },
+		"reset and then a refusal":            func(f *fixture) { f.addReset(1, "", 2.1, 9); f.addResponse(503, "", 11); f.setLink(0.2, false) },
+		"marker and then a refusal":           func(f *fixture) { f.addLostMarker(); f.addResponse(503, "", 13.1); f.setLink(0.3, false) },
+		"viewer that does not ask":            func(f *fixture) { f.addBody(1, "", 2.1, 2.2); moveExchange(f.addBody(6, "2-5", 0, 0), 12.1) },
+		"lost window after a takedown":        func(f *fixture) { f.addTakedown(39); f.fetches[20].Status = 410 },
+		"join that cancels its other attempt": func(f *fixture) {
+			f.addBody(1, "", 2.1, 2.2)
+			lost := f.addResponse(0, "", 2.3)
+			lost.Node, lost.Error, lost.StartedAt, lost.AtServer = "server-2", "canceled", convertSeconds(1.9), true
+		},
 		"jump after an outage":                 func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
 		"410 after the window":                 func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
 		"404 before the save":                  func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },

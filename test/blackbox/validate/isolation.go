@@ -1,0 +1,68 @@
+package validate
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// maxSaveTime is the longest save of a running broadcast without a fault. It is also the longest time by
+// which a stream may trail History.ControlStream.
+const maxSaveTime = time.Second
+
+// validateIsolation checks promise 6, and collects the times from the encoder.
+func (v *validator) validateIsolation() {
+	calls := map[streamDigest]*history.Exchange{}
+	for _, e := range v.Exchanges {
+		if e.Kind == history.KindPublishCall {
+			calls[streamDigest{e.Stream, e.Digest}] = e
+		} else if e.Kind == history.KindUpload && e.HasStatus(http.StatusCreated) {
+			v.validateSaveTime(e)
+		}
+	}
+	type controlKey struct {
+		kind  history.Kind
+		index uint64
+	}
+	controlLags := map[controlKey]time.Duration{}
+	var compared []*history.Exchange
+	for _, e := range v.Exchanges {
+		call := calls[streamDigest{e.Stream, e.Digest}]
+		switch {
+		case call == nil:
+			continue
+		case e.Kind == history.KindUpload && e.HasStatus(http.StatusCreated):
+			v.report.AcknowledgementLags[e.Stream] = append(v.report.AcknowledgementLags[e.Stream], e.FinishedAt-call.StartedAt)
+		case e.Kind == history.KindLive && e.HasStatus(http.StatusOK) && e.LinkRatio == 0 && e.After > 0 && !e.Pauses:
+			v.report.DeliveryLags[e.Stream] = append(v.report.DeliveryLags[e.Stream], e.FinishedAt-call.StartedAt)
+		default:
+			continue
+		}
+		if key := (controlKey{e.Kind, call.Index}); e.Stream == v.ControlStream {
+			controlLags[key] = max(controlLags[key], e.FinishedAt-call.StartedAt)
+		} else {
+			compared = append(compared, e)
+		}
+	}
+	for _, e := range compared {
+		call := calls[streamDigest{e.Stream, e.Digest}]
+		if controlLag, found := controlLags[controlKey{e.Kind, call.Index}]; found {
+			lag := e.FinishedAt - call.StartedAt
+			v.checkCondition(lag <= controlLag+maxSaveTime, "isolation/behind-control", e,
+				"the %s of encoder index %d ended after %v, and on the control stream after %v", e.Kind, call.Index, lag, controlLag)
+		}
+	}
+}
+
+func (v *validator) validateSaveTime(e *history.Exchange) {
+	previous := v.findSegment(e.Stream, e.Number-1)
+	if !strings.HasPrefix(e.Client, "publish-") || previous == nil || previous.upload == nil || previous.upload.Broadcast != e.Broadcast {
+		return
+	}
+	saveTime := e.FinishedAt - e.StartedAt
+	isForwarderFailing := v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) || !e.AtServer && v.hasFault(e.StartedAt, e.FinishedAt)
+	v.checkExcusable(saveTime <= maxSaveTime, isForwarderFailing || v.hasUpstreamFault(e.Stream, "", e.StartedAt, e.FinishedAt),
+		"isolation/save-delayed", e, "acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
+}
