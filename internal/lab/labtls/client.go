@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http/httptrace"
 
 	"bitlark.example/bitlark/internal/lab/linksim"
 )
@@ -18,15 +19,35 @@ type clientConn struct {
 
 func (c *clientConn) Write(plaintext []byte) (int, error) { return c.writer.Write(plaintext) }
 
-// StartClient performs the client's handshake on socket, which it closes if that fails.
-func (i *Identity) StartClient(ctx context.Context, socket net.Conn) (net.Conn, error) {
-	encrypted := tls.Client(socket, i.ClientConfig)
-	if err := encrypted.HandshakeContext(ctx); err != nil {
-		socket.Close()
-		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)
+// DialFunc opens a connection to a host:port address.
+type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
+
+// WrapDialer adds a TLS handshake to dialSocket, unless identity is nil. It reports both steps to
+// the context's httptrace.ClientTrace.
+func WrapDialer(dialSocket DialFunc, identity *Identity) DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := dialSocket(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		hooks := httptrace.ContextClientTrace(ctx)
+		if hooks != nil && hooks.ConnectDone != nil {
+			hooks.ConnectDone("tcp", address, nil)
+		}
+		if identity == nil {
+			return socket, nil
+		}
+		encrypted := tls.Client(socket, identity.ClientConfig)
+		if err := encrypted.HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+		}
+		if hooks != nil && hooks.TLSHandshakeDone != nil {
+			hooks.TLSHandshakeDone(encrypted.ConnectionState(), nil)
+		}
+		if emulated, isEmulated := socket.(linksim.PlaintextWrapper); isEmulated {
+			return &clientConn{Conn: encrypted, writer: emulated.WrapPlaintext(encrypted)}, nil
+		}
+		return encrypted, nil
 	}
-	if emulated, isEmulated := socket.(linksim.PlaintextWrapper); isEmulated {
-		return &clientConn{Conn: encrypted, writer: emulated.WrapPlaintext(encrypted)}, nil
-	}
-	return encrypted, nil
 }

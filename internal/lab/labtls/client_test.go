@@ -2,11 +2,9 @@ package labtls
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"strconv"
 	"testing"
@@ -50,13 +48,7 @@ func TestEncryptedBodiesAreChargedAtFullSizeInBothDirections(t *testing.T) {
 		})
 	}()
 	t.Cleanup(func() { requireNoError(t, <-served) })
-	transport := wire.NewPooledTransport(func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := emulators[1].Dial(ctx, address)
-		if err != nil {
-			return nil, err
-		}
-		return identities[1].StartClient(ctx, socket)
-	})
+	transport := wire.NewPooledTransport(WrapDialer(emulators[1].Dial, identities[1]))
 	defer transport.CloseIdleConnections()
 
 	for index, realBytes := range []int{1500, 300_000} {

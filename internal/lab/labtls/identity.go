@@ -6,11 +6,8 @@ import (
 	"crypto/elliptic"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"math/big"
-	"os"
-	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/credentials"
@@ -52,16 +49,4 @@ func DeriveIdentity(secret string) (*Identity, error) {
 		Certificate:  tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf},
 		ClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, ServerName: serverName, RootCAs: roots, DynamicRecordSizingDisabled: true},
 	}, nil
-}
-
-// WriteFile saves the certificate and its key in one PEM file.
-func (i *Identity) WriteFile(path string) error {
-	key, err := x509.MarshalPKCS8PrivateKey(i.Certificate.PrivateKey)
-	if err != nil {
-		return fmt.Errorf("encode the lab's key: %w", err)
-	}
-	return os.WriteFile(path, slices.Concat(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.Certificate.Leaf.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
-	), 0o600)
 }

@@ -68,10 +68,11 @@ func (r *Report) addSeries(scenario *workload.Scenario, m *Measurements, samples
 		measured := &m.Seconds[index]
 		second := Second{
 			ClusterSample: sample, RaidJoin: measured.RaidJoin.ComputePercentiles(), BackgroundJoin: measured.BackgroundJoin.ComputePercentiles(),
-			RefusedJoinCount: measured.RefusedJoinCount, DeliveryCount: measured.DeliveryCount,
+			RefusedJoinCount: measured.RefusedJoinCount, DeliveryCount: measured.DeliveryCount, ConnectionCount: measured.ConnectionCount,
 		}
 		r.Series = append(r.Series, second)
 		r.RaidJoinWorstSecondP99 = max(r.RaidJoinWorstSecondP99, second.RaidJoin.P99)
+		r.InitialSlotCount, r.PeakSlotCount = r.Series[0].ViewerCount, max(r.PeakSlotCount, sample.ViewerCount)
 		r.DeliveryCount += measured.DeliveryCount
 		deliveredBytes += measured.DeliveredBytes
 		windowBytes += measured.DeliveredBytes

@@ -61,6 +61,8 @@ type SecondMeasurements struct {
 	RefusedJoinCount int64
 	DeliveryCount    int64
 	DeliveredBytes   int64
+	// ConnectionCount is the number of connections that viewers began to open.
+	ConnectionCount int64
 }
 
 // Join is the outcome of one arrival or channel switch.
@@ -183,7 +185,7 @@ func (m *Measurements) listFields() (histograms []*Histogram, counters []*int64)
 	for index := range m.Seconds {
 		second := &m.Seconds[index]
 		histograms = append(histograms, &second.RaidJoin, &second.BackgroundJoin)
-		counters = append(counters, &second.RefusedJoinCount, &second.DeliveryCount, &second.DeliveredBytes)
+		counters = append(counters, &second.RefusedJoinCount, &second.DeliveryCount, &second.DeliveredBytes, &second.ConnectionCount)
 	}
 	return histograms, counters
 }

@@ -79,6 +79,8 @@ type Report struct {
 	CopyBytesPerDeliveredByte float64 `json:"copy_bytes_per_delivered_byte"`
 	// PeakGoodputShare is the highest delivery rate over 10 s, as a share of the fleet's capacity.
 	PeakGoodputShare float64 `json:"peak_goodput_share"`
+	InitialSlotCount int     `json:"initial_occupied_slot_count"`
+	PeakSlotCount    int     `json:"peak_occupied_slot_count"`
 	ReplicaFigures
 
 	Scaling workload.Scaling `json:"scaling"`
@@ -88,8 +90,10 @@ type Report struct {
 // ClusterSample is the state of the cluster at the end of one second. The raid fields are for
 // Scenario.FindRaidStream.
 type ClusterSample struct {
-	Second           int `json:"second"`
+	Second int `json:"second"`
+	// ViewerCount is the number of occupied slots, and AudienceSize that of the viewers who watch or join.
 	ViewerCount      int `json:"viewer_count"`
+	AudienceSize     int `json:"audience_size,omitzero"`
 	ReplicaCount     int `json:"replica_count"`
 	RaidViewerCount  int `json:"raid_viewer_count"`
 	RaidReplicaCount int `json:"raid_replica_count"`
@@ -104,6 +108,7 @@ type Second struct {
 	BackgroundJoin   Percentiles `json:"background_join_ms,omitzero"`
 	RefusedJoinCount int64       `json:"refused_join_count"`
 	DeliveryCount    int64       `json:"delivery_count"`
+	ConnectionCount  int64       `json:"new_connection_count,omitzero"`
 }
 
 // WriteFile saves the report as JSON.
@@ -142,19 +147,22 @@ func (r *Report) FormatSummary() string {
   raid join         %s; worst second %v, worst region %v
   background join   %s; p99 %v during a surge, %v outside
   spill above floor %s
-  saved to viewer   %s
+  saved to viewer   %s; p99 %v from the encoder
   joins             %.3f%% refused, %d redirects at p99
-  viewers           %d dropped, %d moved, %d segments skipped
+  viewers           %d dropped, %d moved, %d segments skipped; %d slots at first, %d at peak
   traffic           %d deliveries, %.4f copy bytes per byte, peak goodput %.1f%%
   replicas          %.0f on average; raid stream %d at peak, %d at the end, %d reversals
 `, r.Workload, r.Mode, r.Policy, r.Scheduler, r.Scale, r.Seed, r.WallSeconds,
 		r.Transport, r.Entry, r.InitialWindow, r.HLSShare, r.ViolationCount, r.CheckedPromises, r.ExcusedViolationCount,
 		formatPercentiles(r.RaidJoin), r.RaidJoinWorstSecondP99, r.RaidJoinWorstRegionP99,
 		formatPercentiles(r.BackgroundJoin), r.BackgroundJoinInSurge.P99, r.BackgroundJoinQuiet.P99,
-		formatPercentiles(r.SpilledJoinAboveFloor), formatPercentiles(r.SavedToDelivered),
-		100*r.RefusedShare, r.RedirectsPerJoinP99, r.DroppedViewerCount, r.MovedViewerCount, r.SkippedSegmentCount,
+		formatPercentiles(r.SpilledJoinAboveFloor), formatPercentiles(r.SavedToDelivered), r.EncodedToDelivered.P99,
+		100*r.RefusedShare, r.RedirectsPerJoinP99, r.DroppedViewerCount, r.MovedViewerCount, r.SkippedSegmentCount, r.InitialSlotCount, r.PeakSlotCount,
 		r.DeliveryCount, r.CopyBytesPerDeliveredByte, 100*r.PeakGoodputShare,
 		r.MeanReplicaCount, r.PeakRaidReplicaCount, r.FinalRaidReplicaCount, r.RaidReplicaReversalCount)
+	if r.FailedRegionJoinAboveFloor.Count > 0 {
+		summary += "  failed region     " + formatPercentiles(r.FailedRegionJoinAboveFloor) + " above the floor\n"
+	}
 	for _, reason := range r.InvalidReasons {
 		summary += "  INVALID: " + reason + "\n"
 	}

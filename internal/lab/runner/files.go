@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"bitlark.example/bitlark/internal/credentials"
 )
 
 func (h *host) createDirectories() error {
@@ -22,8 +24,10 @@ func (h *host) createDirectories() error {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	h.directory = directory
-	h.files.SecretFile, h.files.CertificateFile = filepath.Join(directory, "secret"), filepath.Join(directory, "certificate.pem")
-	return errors.Join(os.WriteFile(h.files.SecretFile, []byte(h.options.Secret), 0o600), h.identity.WriteFile(h.files.CertificateFile))
+	h.files.SecretFile = filepath.Join(directory, "secret")
+	h.files.CertificateFile, h.files.KeyFile = filepath.Join(directory, "public.crt"), filepath.Join(directory, "public.key")
+	return errors.Join(os.WriteFile(h.files.SecretFile, []byte(h.options.Secret), 0o600),
+		credentials.WriteKeyPair(h.files.CertificateFile, h.files.KeyFile, &h.identity.Certificate))
 }
 
 // releaseResources kills every process, saves the logs and removes the data.

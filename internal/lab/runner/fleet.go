@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/labnode"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
 // fleet holds the node processes of this host. It implements fault.Fleet.
@@ -93,6 +95,33 @@ func (f *fleet) GetReservedShare(id cluster.NodeID) float64 {
 		return 0
 	}
 	return samples[len(samples)-1].ReservedShare
+}
+
+func (f *fleet) GetRecentCores(id cluster.NodeID) float64 {
+	const period = 2 * workload.SegmentDuration
+	node, now := f.nodesByID[id], time.Now()
+	return node.summarizeUsage(node.Host, node.series.ListSamples(now.Add(-period), now), period).MeanCores
+}
+
+func (f *fleet) ReadCPUTime(id cluster.NodeID) time.Duration {
+	if child := f.nodesByID[id].getRunningChild(); child != nil {
+		return child.ReadCPUTime()
+	}
+	return 0
+}
+
+// sampleCPUTime returns the CPU time of all nodes in each second from time 0 to duration. Nodes that
+// lack CPU time would report their own too late.
+func (f *fleet) sampleCPUTime(ctx context.Context, clock plan.Clock, duration time.Duration) []time.Duration {
+	usages, totals := make([]time.Duration, duration/time.Second+1), make([]time.Duration, len(f.nodes))
+	for second := 0; second < len(usages) && clock.SleepUntil(ctx, time.Duration(second)*time.Second); second++ {
+		for index, node := range f.nodes {
+			total := f.ReadCPUTime(node.ID)
+			usages[second] += max(total-totals[index], 0)
+			totals[index] = total
+		}
+	}
+	return usages[1:]
 }
 
 func (n *fleetNode) updateLinks(update func(*labnode.LinkState)) error {

@@ -134,6 +134,7 @@ func (h *host) startWorkers() error {
 // runLoad injects the faults and observes the cluster until the workers have exited.
 func (h *host) runLoad(ctx context.Context) *result.Part {
 	part := &result.Part{Spec: h.plan.Spec, Hosts: []int{h.options.HostIndex}}
+	part.Seconds = make([]telemetry.Load, (h.plan.Scenario.Duration+time.Second-1)/time.Second)
 	monitor := &monitor{host: h}
 	injector := &fault.Injector{
 		Plan: h.plan, Host: h.options.HostIndex, Fleet: h.fleet, GetStream: h.controller.getStream, OnChange: monitor.printEvent,
@@ -142,6 +143,11 @@ func (h *host) runLoad(ctx context.Context) *result.Part {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { monitor.printProgress(loadContext) })
 	tasks.Go(func() { part.RaidSamples = monitor.sampleRaidStream(loadContext) })
+	tasks.Go(func() {
+		for second, cpuTime := range h.fleet.sampleCPUTime(loadContext, h.clock, h.plan.Scenario.Duration) {
+			part.Seconds[second].NodeCPUTime = cpuTime
+		}
+	})
 	usage := result.HostUsage{Host: h.options.HostIndex}
 	var faultErr, counterErr, clockErr error
 	tasks.Go(func() { part.Faults, faultErr = injector.Run(loadContext) })
@@ -187,15 +193,14 @@ func (h *host) measureClockOffset(ctx context.Context) (telemetry.ClockOffset, e
 func (h *host) mergeResults(part *result.Part) (*result.Merger, error) {
 	merger := result.NewMerger(h.plan)
 	// The sample that a process takes in the first half of a second describes the previous second.
-	secondCount := int((h.plan.Scenario.Duration + time.Second - 1) / time.Second)
 	from := h.clock.ConvertToTime(time.Second)
-	part.Seconds = make([]telemetry.Load, secondCount)
+	period := time.Duration(len(part.Seconds)) * time.Second
 	for _, supervised := range h.processes {
-		samples := supervised.series.ListSamples(from, from.Add(time.Duration(secondCount)*time.Second))
+		samples := supervised.series.ListSamples(from, from.Add(period))
 		for _, sample := range samples {
 			part.Seconds[sample.At.Sub(from)/time.Second].AddLoad(sample.Load)
 		}
-		part.Processes = append(part.Processes, supervised.summarizeUsage(h.options.HostIndex, samples))
+		part.Processes = append(part.Processes, supervised.summarizeUsage(h.options.HostIndex, samples, period))
 		part.Failures = append(part.Failures, supervised.listCrashes()...)
 	}
 	for _, worker := range h.workers {

@@ -114,13 +114,14 @@ func (s *supervisedProcess) listCrashesLocked() []string {
 	return append(s.crashes[:len(s.crashes):len(s.crashes)], crash)
 }
 
-// summarizeUsage returns the resource use that samples show.
-func (s *supervisedProcess) summarizeUsage(host int, samples []telemetry.Sample) result.ProcessUsage {
+// summarizeUsage returns the resource use that the samples of period show. A process that is
+// short of CPU time sends fewer samples, each of which covers more time.
+func (s *supervisedProcess) summarizeUsage(host int, samples []telemetry.Sample, period time.Duration) result.ProcessUsage {
 	usage := result.ProcessUsage{ID: s.name, Role: s.role, Host: host}
 	for _, sample := range samples {
 		cores := float64(sample.CPUTime) / float64(time.Second)
-		usage.MeanCores += cores / float64(len(samples))
-		usage.ControlBytesPerSecond += float64(sample.ControlBytes) / float64(len(samples))
+		usage.MeanCores += cores / period.Seconds()
+		usage.ControlBytesPerSecond += float64(sample.ControlBytes) / period.Seconds()
 		usage.PeakCores, usage.PeakMemoryBytes = max(usage.PeakCores, cores), max(usage.PeakMemoryBytes, sample.MemoryBytes)
 	}
 	return usage

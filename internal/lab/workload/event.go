@@ -56,6 +56,11 @@ type Target struct {
 	Count int
 }
 
+// IsWholeRegion reports whether t selects every node of t.Region.
+func (t Target) IsWholeRegion() bool {
+	return t == Target{Region: t.Region, Host: None, Of: None, Holding: None}
+}
+
 // IsFault reports whether the event disturbs a node, a link or a broadcaster.
 func (e Event) IsFault() bool {
 	return e.Type != EventRaid && e.Type != EventLeave && e.Type != EventLookups

@@ -31,6 +31,10 @@ type Fleet interface {
 	SetPartition(id cluster.NodeID, partition linksim.Partition) error
 	SetRoundTrips(roundTrips plan.RoundTrips) error
 	GetReservedShare(id cluster.NodeID) float64
+	// GetRecentCores returns the node's CPU time per second during the last seconds.
+	GetRecentCores(id cluster.NodeID) float64
+	// ReadCPUTime returns the CPU time since the node's start, or 0 if it is not running.
+	ReadCPUTime(id cluster.NodeID) time.Duration
 }
 
 // Injector runs the fault schedule. Set its exported fields, then call Run once.
@@ -43,7 +47,7 @@ type Injector struct {
 	OnChange func(description string)
 
 	mu sync.Mutex // Guards the fields below.
-	// activeEvents holds, for each node, the indexes of its pauses and partitions in effect.
+	// activeEvents holds, for each node, the indexes of its pauses, exhausted CPU quotas and partitions in effect.
 	activeEvents map[cluster.NodeID][]int
 	faults       []result.Fault
 	failures     []error
@@ -108,7 +112,11 @@ func (i *Injector) runEvent(ctx context.Context, clock plan.Clock, index int) er
 	fault.Start = clock.GetElapsed()
 	fault.End = fault.Start + max(event.For, event.RestartAfter)
 	i.OnChange(fmt.Sprintf("%s starts on %v", event.Type, fault.Nodes))
-	err = i.setFault(index, fault.Nodes, true)
+	if event.Type == workload.EventCPULimit {
+		err = i.limitCPU(ctx, clock, fault)
+	} else {
+		err = i.setFault(index, fault.Nodes, true)
+	}
 	isUndone := event.Type != workload.EventKill || event.RestartAfter > 0
 	if isUndone && clock.SleepUntil(ctx, fault.End) {
 		i.OnChange(fmt.Sprintf("%s ends on %v", event.Type, fault.Nodes))
@@ -160,21 +168,17 @@ func (i *Injector) updateNode(id cluster.NodeID, index int, isActive bool) error
 	var partition linksim.Partition
 	for _, active := range i.activeEvents[id] {
 		event := i.Plan.Scenario.Events[active]
-		if event.Type == workload.EventPause {
+		if event.Type != workload.EventPartition {
 			isPaused = true
 			continue
 		}
 		partition.Inbound = partition.Inbound || event.Direction != workload.DirectionOutbound
 		partition.Outbound = partition.Outbound || event.Direction != workload.DirectionInbound
-		isIsolated = isIsolated || !isWholeRegion(event.Target)
+		isIsolated = isIsolated || !event.Target.IsWholeRegion()
 		partition.ExceptOwnRegion = !isIsolated
 	}
-	if i.Plan.Scenario.Events[index].Type == workload.EventPause {
+	if i.Plan.Scenario.Events[index].Type != workload.EventPartition {
 		return i.Fleet.SetPaused(id, isPaused)
 	}
 	return i.Fleet.SetPartition(id, partition)
-}
-
-func isWholeRegion(target workload.Target) bool {
-	return target == workload.Target{Region: target.Region, Host: workload.None, Of: workload.None, Holding: workload.None}
 }

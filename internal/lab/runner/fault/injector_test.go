@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
@@ -51,6 +52,10 @@ func (f *fakeFleet) SetRoundTrips(roundTrips plan.RoundTrips) error {
 func (f *fakeFleet) GetReservedShare(id cluster.NodeID) float64 {
 	return map[cluster.NodeID]float64{"server-ashburn-1": 0.9}[id]
 }
+
+func (*fakeFleet) GetRecentCores(cluster.NodeID) float64 { return 0.5 }
+
+func (*fakeFleet) ReadCPUTime(cluster.NodeID) time.Duration { return 0 }
 
 func getFakeStream(context.Context, string) (client.StreamStatus, error) {
 	return client.StreamStatus{Owner: "server-ashburn-0", Backup: "server-chicago-1", Replicas: []client.ReplicaStatus{

@@ -45,8 +45,7 @@ type Command struct {
 // Files names the files of one node. SecretFile holds the cluster secret, which is also the admin token.
 type Files struct {
 	DataDirectory, SecretFile string
-	// CertificateFile holds the public listener's certificate and its key.
-	CertificateFile string
+	CertificateFile, KeyFile  string
 }
 
 // BuildConfig returns the configuration of node, with healthy links.
@@ -78,7 +77,7 @@ func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common, fil
 	settings.Latitude, settings.Longitude = region.Coordinates.Latitude, region.Coordinates.Longitude
 	settings.PublicURL = node.GetURL(plan.PortPublic)
 	if node.UsesTLS {
-		settings.PublicTLS = config.TLSFiles{CertFile: files.CertificateFile, KeyFile: files.CertificateFile}
+		settings.PublicTLS = config.TLSFiles{CertFile: files.CertificateFile, KeyFile: files.KeyFile}
 	}
 	settings.PeerListen, settings.PeerAddress = node.GetListenAddress(plan.PortPeer), node.GetAddress(plan.PortPeer)
 	settings.PeerPlaintext = true // The link emulator must recognize segment bodies.

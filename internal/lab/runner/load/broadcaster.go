@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -37,26 +36,25 @@ func (w *worker) runBroadcaster(ctx context.Context, streamIndex int, fetcher *f
 	defer connections.CloseIdleConnections()
 	b := &broadcaster{worker: w, index: streamIndex, stream: stream, fetcher: fetcher, transport: w.recorder.WrapPublisherTransport(connections)}
 
-	startAt, keyAt := stream.StartAt, stream.StartAt-keyLeadTime
+	series, keyAt := w.plan.GetBroadcastSeries(streamIndex, workload.None), stream.StartAt-keyLeadTime
 	if stream.StartAt == 0 {
-		startAt = spreadEvenly(streamIndex, w.plan.Timeline.LoadStart, w.plan.Timeline.BroadcastRampEnd)
-		keyAt = startAt
+		keyAt = w.plan.ComputeEncodingTime(series, 0)
 	}
 	key, hasKey := b.requestKey(publishContext, connections, keyAt)
 	if !hasKey {
 		return
 	}
-	for _, event := range w.scenario.Events {
+	for eventIndex, event := range w.scenario.Events {
 		if event.Type == workload.EventBroadcasterRestart && event.Stream == streamIndex {
 			// The broadcaster crashes: it abandons its upload and does not end the broadcast.
 			crashContext, crash := context.WithDeadline(publishContext, w.clock.ConvertToTime(event.At))
-			b.publishSegments(crashContext, key, startAt)
+			b.publishSegments(crashContext, key, series)
 			crash()
 			connections.CloseIdleConnections()
-			startAt = event.At + event.Gap
+			series = w.plan.GetBroadcastSeries(streamIndex, eventIndex)
 		}
 	}
-	b.publishSegments(publishContext, key, startAt)
+	b.publishSegments(publishContext, key, series)
 }
 
 func (b *broadcaster) listDirectoryURLs() []string {
@@ -80,9 +78,9 @@ func (b *broadcaster) requestKey(ctx context.Context, transport http.RoundTrippe
 	return "", false
 }
 
-// publishSegments runs one broadcast from startAt until ctx or the stream ends. Segments complete
+// publishSegments runs one broadcast until ctx or the stream ends. Segments complete
 // on schedule however late the earlier ones are acknowledged.
-func (b *broadcaster) publishSegments(ctx context.Context, key string, startAt time.Duration) {
+func (b *broadcaster) publishSegments(ctx context.Context, key string, series uint32) {
 	w := b.worker
 	publisher, err := client.NewPublisher(client.PublisherOptions{
 		URLs: b.listDirectoryURLs(), Stream: b.stream.Name, Key: key, BitrateBps: w.plan.ShrinkSize(b.stream.BitrateBps),
@@ -93,8 +91,8 @@ func (b *broadcaster) publishSegments(ctx context.Context, key string, startAt t
 		return
 	}
 	fullBytes := b.stream.GetSegmentBytes()
-	body := linksim.BodySpec{Series: rand.Uint32(), Bytes: int(w.plan.ShrinkSize(fullBytes)), FullBytes: int(fullBytes)}
-	for at := startAt; at < b.stream.EndAt; at = b.computeNextUploadTime(at) {
+	body := linksim.BodySpec{Series: series, Bytes: int(w.plan.ShrinkSize(fullBytes)), FullBytes: int(fullBytes)}
+	for at := w.plan.ComputeEncodingTime(series, 0); at < b.stream.EndAt; at = w.plan.ComputeEncodingTime(series, body.Index) {
 		if !w.clock.SleepUntil(ctx, at) {
 			return
 		}
@@ -106,12 +104,6 @@ func (b *broadcaster) publishSegments(ctx context.Context, key string, startAt t
 			w.meter.recordError("end broadcast", err)
 		}
 	}
-}
-
-// computeNextUploadTime returns the first time after at that has the stream's phase.
-func (b *broadcaster) computeNextUploadTime(at time.Duration) time.Duration {
-	sincePhase := ((at-b.stream.Phase)%workload.SegmentDuration + workload.SegmentDuration) % workload.SegmentDuration
-	return at - sincePhase + workload.SegmentDuration
 }
 
 func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publisher, completedAt time.Duration, body linksim.BodySpec) {

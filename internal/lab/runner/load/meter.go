@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,10 +27,12 @@ type meter struct {
 	scenario *workload.Scenario
 	clock    plan.Clock
 	logger   *slog.Logger
-	// nodeRegions maps a node ID to its region, and nearestRegions a region to its nearest other one.
-	nodeRegions    map[string]int
+	host     int
+	// nodeIndexes maps a node ID to its index, and nearestRegions a region to its nearest other one.
+	nodeIndexes    map[string]int
 	nearestRegions []int
 	waitingCount   atomic.Int64
+	audienceSize   atomic.Int64
 
 	mu      sync.Mutex // Guards the fields below.
 	figures *result.ClientFigures
@@ -43,6 +46,8 @@ type measuredDelivery struct {
 	// lag is the time since the segment was saved. It stands for lagWeight deliveries.
 	lag       time.Duration
 	lagWeight int64
+	// encoderLag is the time since the encoder had the segment, or 0 if it is not measured.
+	encoderLag time.Duration
 }
 
 type measuredUpload struct {
@@ -54,13 +59,13 @@ type measuredUpload struct {
 	outageEvent int
 }
 
-func newMeter(p *plan.Plan, logger *slog.Logger) *meter {
+func newMeter(p *plan.Plan, host int, logger *slog.Logger) *meter {
 	m := &meter{
-		plan: p, scenario: p.Scenario, clock: p.NewClock(), logger: logger,
-		nodeRegions: make(map[string]int), figures: result.NewClientFigures(p.Scenario),
+		plan: p, scenario: p.Scenario, clock: p.NewClock(), logger: logger, host: host,
+		nodeIndexes: make(map[string]int), figures: result.NewClientFigures(p.Scenario),
 	}
-	for _, node := range p.Nodes {
-		m.nodeRegions[string(node.ID)] = node.Region
+	for index, node := range p.Nodes {
+		m.nodeIndexes[string(node.ID)] = index
 	}
 	for region := range p.Scenario.Regions {
 		regions := p.ListNearestRegions(region)
@@ -76,7 +81,7 @@ func (m *meter) readLoad() (telemetry.Load, error) {
 	defer m.mu.Unlock()
 	load := m.load
 	m.load = telemetry.Load{}
-	load.WaitingViewerCount = int(m.waitingCount.Load())
+	load.WaitingViewerCount, load.AudienceSize = int(m.waitingCount.Load()), int(m.audienceSize.Load())
 	return load, nil
 }
 
@@ -87,22 +92,58 @@ func (m *meter) recordLag(lag time.Duration) {
 }
 
 // recordJoin records the end of a join. server is "" if the viewer was never served.
-func (m *meter) recordJoin(join report.Join, server string, fullBytes int64) {
+func (m *meter) recordJoin(join report.Join, stages result.JoinStages, server string, fullBytes int64) {
 	m.waitingCount.Add(-1)
-	if serverRegion, found := m.nodeRegions[server]; found && serverRegion != join.Region {
-		// The floor of the nearest other region is at most that of the nearest region with room.
-		join.SpillFloor = linksim.ComputeJoinFloor(linksim.ClientRoundTrip+workload.LocalRoundTrip, linksim.Path{
-			RoundTrip: linksim.ClientRoundTrip + m.scenario.ComputeRoundTrip(join.Region, m.nearestRegions[join.Region]),
-			RateBps:   linksim.ReferenceRateBps, InitialWindow: m.plan.Access.InitialWindow, TLS: m.plan.Access.UsesTLS(),
-		}, fullBytes)
+	// The floor of the nearest other region is at most that of the nearest region with room.
+	spillPath := linksim.Path{
+		RoundTrip: linksim.ClientRoundTrip + m.scenario.ComputeRoundTrip(join.Region, m.nearestRegions[join.Region]),
+		RateBps:   linksim.ReferenceRateBps, InitialWindow: m.plan.Access.InitialWindow, TLS: m.plan.Access.UsesTLS(),
+	}
+	serverIndex, isServed := m.nodeIndexes[server]
+	if isRegionDown(m.scenario, join.Region, join.ArrivedAt) {
+		join.FailedRegionFloor = linksim.ComputeJoinFloor(0, spillPath, fullBytes)
+	} else if isServed && m.plan.Nodes[serverIndex].Region != join.Region {
+		join.SpillFloor = linksim.ComputeJoinFloor(linksim.ClientRoundTrip+workload.LocalRoundTrip, spillPath, fullBytes)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if join.ArrivedAt >= 0 {
-		m.figures.Measurements.RecordJoin(m.scenario, join)
-	} else if !join.Slow && join.Latency > -join.ArrivedAt {
-		m.figures.LateInitialViewerCount++
+	if join.ArrivedAt < 0 {
+		if !join.Slow && join.Latency > -join.ArrivedAt {
+			m.figures.LateInitialViewerCount++
+		}
+		return
 	}
+	m.figures.Measurements.RecordJoin(m.scenario, join)
+	switch {
+	case !isServed || join.Slow:
+	case join.Raid:
+		m.figures.RaidJoins.RecordJoin(stages, m.host, serverIndex)
+	default:
+		m.figures.BackgroundJoins.RecordJoin(stages, m.host, serverIndex)
+	}
+}
+
+// isRegionDown reports whether one event has paused or killed every node of region at time at.
+func isRegionDown(scenario *workload.Scenario, region int, at time.Duration) bool {
+	return slices.ContainsFunc(scenario.Events, func(event workload.Event) bool {
+		isPaused := event.Type == workload.EventPause && at < event.At+event.For
+		isKilled := event.Type == workload.EventKill && (event.RestartAfter == 0 || at < event.At+event.RestartAfter)
+		return (isPaused || isKilled) && at >= event.At && event.Target.IsWholeRegion() && event.Target.Region == region
+	})
+}
+
+func (m *meter) recordConnection(at time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.isMeasured(at) {
+		m.figures.Measurements.Seconds[at/time.Second].ConnectionCount++
+	}
+}
+
+func (m *meter) recordMissingEntryList() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.figures.MissingEntryListCount++
 }
 
 func (m *meter) recordDelivery(delivery measuredDelivery) {
@@ -116,6 +157,9 @@ func (m *meter) recordDelivery(delivery measuredDelivery) {
 	measurements.RecordDeliveries(delivery.at, 1, delivery.fullBytes)
 	if delivery.lagWeight > 0 {
 		measurements.SavedToDelivered.RecordDuration(delivery.lag, delivery.lagWeight)
+	}
+	if delivery.encoderLag > 0 {
+		measurements.EncodedToDelivered.RecordDuration(delivery.encoderLag, 1)
 	}
 	if delivery.isSlow {
 		measurements.SlowViewerSkippedSegmentCount += delivery.skippedCount

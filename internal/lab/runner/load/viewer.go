@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
@@ -20,14 +22,16 @@ import (
 // silentConnectionTime is how long a viewer that has gone silent keeps its connection open.
 const silentConnectionTime = 30 * time.Second
 
-// viewerSession is the state of one viewer. Its goroutine owns every field except hasLeft.
+// viewerSession is the state of one viewer. Its goroutine owns every field except the atomic ones.
 type viewerSession struct {
 	worker   *worker
 	schedule workload.Viewer
-	viewer   *client.Viewer
+	viewer   player
 	// transport records each exchange in the history.
 	transport http.RoundTripper
 	hasLeft   atomic.Bool
+	// trace is nil unless a join is in progress.
+	trace atomic.Pointer[joinTrace]
 	// countMutex orders RoundTrip and observeRetry, which can overlap during a hedged lookup.
 	countMutex sync.Mutex
 
@@ -50,18 +54,19 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	if schedule.Slow {
 		rateBps = stream.BitrateBps / 2
 	}
-	connection := wire.NewTransport(w.newDialer(schedule.Region, rateBps))
+	w.meter.audienceSize.Add(1)
+	dial := w.newDialer(schedule.Region, rateBps)
+	connection := wire.NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
+		w.meter.recordConnection(w.clock.GetElapsed())
+		return dial(ctx, address)
+	})
 	defer connection.Close()
 	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
 	defer record.Close()
 	session := &viewerSession{worker: w, schedule: schedule, transport: record.WrapTransport(connection), displacingEvent: workload.None}
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
 	var err error
-	session.viewer, err = client.NewViewer(client.ViewerOptions{
-		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index), Stream: stream.Name,
-		Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
-	})
-	if err != nil {
+	if session.viewer, err = session.newPlayer(); err != nil {
 		w.meter.recordError("create viewer", err)
 		return
 	}
@@ -78,6 +83,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	defer leaveTimer.Stop()
 	session.watchStreams(watchContext, leaveTimer)
 	session.recordIncomplete()
+	w.meter.audienceSize.Add(-1)
 	record.Close()
 	switch {
 	case !session.isLeavingEarly():
@@ -128,19 +134,25 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 func (s *viewerSession) beginJoin(at time.Duration, stream int, isRaid bool) {
 	s.stream, s.isJoining = stream, true
 	s.join = report.Join{ArrivedAt: at, Region: s.schedule.Region, Raid: isRaid, Slow: s.schedule.Slow}
+	s.trace.Store(newJoinTrace(s.worker.clock.ConvertToTime(at)))
 	s.worker.meter.waitingCount.Add(1)
 }
 
 // RoundTrip counts the redirects and refusals that the client handles by itself.
-func (s *viewerSession) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := s.transport.RoundTrip(request)
+func (s *viewerSession) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	if trace := s.trace.Load(); trace != nil {
+		response, err = trace.traceRoundTrip(s.transport, request)
+	} else {
+		response, err = s.transport.RoundTrip(request)
+	}
+	isRedirect := err == nil && (response.StatusCode == http.StatusTemporaryRedirect || response.StatusCode == http.StatusMovedPermanently)
 	s.countMutex.Lock()
 	defer s.countMutex.Unlock()
 	switch {
 	case err != nil:
-	case response.StatusCode == http.StatusTemporaryRedirect && s.isJoining:
+	case isRedirect && s.isJoining:
 		s.join.RedirectCount++
-	case response.StatusCode == http.StatusTemporaryRedirect && !s.isMoving:
+	case isRedirect && !s.isMoving:
 		s.isMoving = true
 		s.worker.meter.recordMove(s.worker.clock.GetElapsed())
 	case response.StatusCode == http.StatusServiceUnavailable && s.isJoining:
@@ -172,8 +184,14 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 	measured := measuredDelivery{
 		at: now, fullBytes: stream.GetSegmentBytes(), skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
 	}
+	// The segments that existed when the viewer arrived say nothing about the cluster's lag.
+	if body, isIntact := linksim.ParseBody(delivery.Body); isIntact && !s.isJoining && !s.schedule.Slow {
+		if encodedAt := w.plan.ComputeEncodingTime(body.Series, body.Index); encodedAt > s.join.ArrivedAt {
+			measured.encoderLag = now - encodedAt
+		}
+	}
 	// Only the broadcaster's worker knows when a segment was saved. Its viewers stand for all shards.
-	if shards.GetHome() == w.config.Index && !s.isJoining && !s.schedule.Slow {
+	if shards.GetHome() == w.config.Index && measured.encoderLag > 0 {
 		if availableAt, found := w.recorder.GetAvailableAt(stream.Name, delivery.Number); found {
 			measured.lag, measured.lagWeight = now-w.clock.ConvertToElapsed(availableAt), int64(shards.Count)
 		}
@@ -181,7 +199,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 	w.meter.recordDelivery(measured)
 	if s.isJoining {
 		s.join.Latency = now - s.join.ArrivedAt
-		w.meter.recordJoin(s.join, delivery.Server, stream.GetSegmentBytes())
+		w.meter.recordJoin(s.join, s.trace.Swap(nil).finishJoin(), delivery.Server, stream.GetSegmentBytes())
 	}
 	if s.displacingEvent != workload.None {
 		w.meter.recordResume(s.displacingEvent, now)
@@ -195,7 +213,7 @@ func (s *viewerSession) recordIncomplete() {
 	w := s.worker
 	if s.isJoining {
 		s.join.Latency = workload.Never
-		w.meter.recordJoin(s.join, "", 0)
+		w.meter.recordJoin(s.join, result.JoinStages{}, "", w.scenario.Streams[s.stream].GetSegmentBytes())
 	}
 	if s.displacingEvent != workload.None && w.clock.GetElapsed() > w.scenario.Events[s.displacingEvent].At+outageEffectTime {
 		w.meter.recordResume(s.displacingEvent, workload.Never)

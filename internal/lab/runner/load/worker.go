@@ -53,7 +53,8 @@ type worker struct {
 	shards      []plan.Shards
 	directories plan.DirectoryLists
 	emulator    *linksim.Emulator
-	identity    *labtls.Identity
+	identity    *labtls.Identity // Nil for plain HTTP.
+	entryLists  []entryListCache // Indexed by region.
 	recorder    *history.Recorder
 	meter       *meter
 	logger      *slog.Logger
@@ -73,11 +74,13 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips()}); err != nil {
 		return err
 	}
-	if w.identity, err = labtls.DeriveIdentity(w.config.AdminToken); err != nil {
-		return err
+	if w.plan.Access.UsesTLS() {
+		if w.identity, err = labtls.DeriveIdentity(w.config.AdminToken); err != nil {
+			return err
+		}
 	}
 	w.scenario, w.clock, w.directories = w.plan.Scenario, w.plan.NewClock(), w.plan.BuildDirectoryLists()
-	w.meter = newMeter(w.plan, logger)
+	w.meter, w.entryLists = newMeter(w.plan, w.plan.GetWorkerHost(w.config.Index), logger), make([]entryListCache, len(w.scenario.Regions))
 	recorderOptions := history.Options{Now: w.clock.GetTime}
 	if w.config.HistoryPath != "" {
 		file, createErr := os.Create(w.config.HistoryPath)
@@ -116,7 +119,15 @@ func (w *worker) runClients(ctx context.Context) {
 			w.clients.Go(func() { w.runBroadcaster(ctx, stream, fetcher) })
 		}
 	}
+	if w.plan.Access.EntersAtServers() {
+		for region := range w.scenario.Regions {
+			w.clients.Go(func() { w.refreshEntryLists(ctx, region) })
+		}
+	}
 	for _, event := range w.scenario.Events {
+		if event.Notice > 0 && w.config.Index == 0 {
+			w.clients.Go(func() { w.announceRaid(ctx, event) })
+		}
 		if event.Type == workload.EventLookups && w.config.Index < w.plan.BackgroundWorkers.Count {
 			w.clients.Go(func() { w.sendLookups(ctx, event) })
 		}
@@ -130,7 +141,7 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 	timeline := w.plan.Timeline
 	for index := range viewers {
 		if viewer := &viewers[index]; viewer.Origin == workload.OriginInitial {
-			viewer.JoinAt = spreadEvenly(viewer.Index, timeline.ViewerRampStart, timeline.ViewerRampEnd)
+			viewer.JoinAt = plan.SpreadEvenly(viewer.Index, timeline.ViewerRampStart, timeline.ViewerRampEnd)
 		}
 	}
 	slices.SortFunc(viewers, func(a, b workload.Viewer) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
@@ -140,12 +151,6 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 		}
 		w.clients.Go(func() { w.runViewer(ctx, viewer) })
 	}
-}
-
-// spreadEvenly maps consecutive indexes to times that cover [from, to) evenly, by Fibonacci hashing.
-func spreadEvenly(index int, from, to time.Duration) time.Duration {
-	fraction := float64(uint32(index)*0x9e3779b9) / (1 << 32)
-	return from + time.Duration(fraction*float64(to-from))
 }
 
 // probeLag shows an overloaded worker even while no arrival is scheduled.
@@ -158,13 +163,9 @@ func (w *worker) probeLag(ctx context.Context) {
 // newDialer returns the dialer of a client in region whose link has rateBps at full size.
 func (w *worker) newDialer(region int, rateBps int64) wire.DialFunc {
 	endpoint := linksim.Endpoint{Kind: linksim.KindClient, Region: region, RateBps: rateBps}
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := w.emulator.DialAs(ctx, endpoint, address)
-		if err != nil || !w.plan.Access.UsesTLS() {
-			return socket, err
-		}
-		return w.identity.StartClient(ctx, socket)
-	}
+	return labtls.WrapDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return w.emulator.DialAs(ctx, endpoint, address)
+	}, w.identity)
 }
 
 // newPooledTransport returns a transport for concurrent requests of a reference client in region.

@@ -130,5 +130,5 @@ func (p *Plan) ShrinkSize(fullSize int64) int64 {
 
 // HasNodeTarget reports whether event is a fault that hits nodes.
 func HasNodeTarget(event workload.Event) bool {
-	return event.Type == workload.EventKill || event.Type == workload.EventPause || event.Type == workload.EventPartition
+	return slices.Contains([]workload.EventType{workload.EventKill, workload.EventPause, workload.EventPartition, workload.EventCPULimit}, event.Type)
 }

@@ -27,11 +27,14 @@ func (p *Plan) countWorkerHosts() int { return cmp.Or(p.LoadHostCount, p.countSh
 // GetWorkerCount returns the number of workers on all hosts.
 func (p *Plan) GetWorkerCount() int { return p.BackgroundWorkers.Count + p.raidWorkers.Count }
 
+// GetWorkerHost returns the index of the host that runs worker.
+func (p *Plan) GetWorkerHost(worker int) int { return worker % p.countWorkerHosts() }
+
 // ListWorkers returns the indexes of the workers of host.
 func (p *Plan) ListWorkers(host int) []int {
 	var workers []int
 	for worker := range p.GetWorkerCount() {
-		if worker%p.countWorkerHosts() == host {
+		if p.GetWorkerHost(worker) == host {
 			workers = append(workers, worker)
 		}
 	}

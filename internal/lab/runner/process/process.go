@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"bitlark.example/bitlark/internal/subprocess"
 )
 
@@ -73,6 +75,14 @@ func (c *Child) PauseProcess() error { return c.process.Signal(syscall.SIGSTOP) 
 
 // ResumeProcess continues a paused child.
 func (c *Child) ResumeProcess() error { return c.process.Signal(syscall.SIGCONT) }
+
+// ReadCPUTime returns the CPU time of the child, or 0 if it has exited.
+func (c *Child) ReadCPUTime() time.Duration {
+	const schedulerClock = 2
+	var value unix.Timespec
+	_ = unix.ClockGettime(^int32(c.process.Pid)<<3|schedulerClock, &value) // The ID is that of clock_getcpuclockid(3).
+	return time.Duration(value.Nano())
+}
 
 // KillProcess sends SIGKILL and returns after the child has exited.
 func (c *Child) KillProcess() {

@@ -7,7 +7,8 @@ import (
 
 // ClientFigures holds what the clients of one or more workers measured.
 type ClientFigures struct {
-	Measurements *report.Measurements
+	Measurements               *report.Measurements
+	RaidJoins, BackgroundJoins JoinSamples
 	// ScheduleLag is how late the workers' timers fired.
 	ScheduleLag report.Histogram
 	// Recoveries is indexed like Scenario.Events.
@@ -20,6 +21,8 @@ type ClientFigures struct {
 	LateInitialViewerCount int64
 	// ResourceFailureCount counts the requests for which a worker had no file descriptor or port.
 	ResourceFailureCount int64
+	// MissingEntryListCount counts the arrivals that should have had an entry list.
+	MissingEntryListCount int64
 }
 
 // Recovery holds the recovery times of one kill or pause.
@@ -34,6 +37,7 @@ type Recovery struct {
 func NewClientFigures(scenario *workload.Scenario) *ClientFigures {
 	return &ClientFigures{
 		Measurements: report.NewMeasurements(scenario), Recoveries: make(map[int]*Recovery),
+		RaidJoins: newJoinSamples(), BackgroundJoins: newJoinSamples(),
 		RetryCounts: make(map[string]int64), ErrorCounts: make(map[string]int64), AdmittedRefusalCounts: make(map[string]int64),
 	}
 }
@@ -49,6 +53,8 @@ func (f *ClientFigures) GetRecovery(event int) *Recovery {
 // MergeFigures adds other, which must belong to the same scenario.
 func (f *ClientFigures) MergeFigures(other *ClientFigures) {
 	f.Measurements.MergeMeasurements(other.Measurements)
+	f.RaidJoins.mergeSamples(other.RaidJoins)
+	f.BackgroundJoins.mergeSamples(other.BackgroundJoins)
 	f.ScheduleLag.MergeSamples(&other.ScheduleLag)
 	for event, recovery := range other.Recoveries {
 		f.GetRecovery(event).Resume.MergeSamples(&recovery.Resume)
@@ -59,9 +65,10 @@ func (f *ClientFigures) MergeFigures(other *ClientFigures) {
 	addCounts(f.AdmittedRefusalCounts, other.AdmittedRefusalCounts)
 	f.LateInitialViewerCount += other.LateInitialViewerCount
 	f.ResourceFailureCount += other.ResourceFailureCount
+	f.MissingEntryListCount += other.MissingEntryListCount
 }
 
-func addCounts(sums, counts map[string]int64) {
+func addCounts[Key comparable](sums, counts map[Key]int64) {
 	for key, count := range counts {
 		sums[key] += count
 	}

@@ -25,6 +25,7 @@ type FaultFigures struct {
 	// RepairTime is from the fault until no server reports a segment without a second copy. It
 	// is 0 if no sample showed one, and infinite if the run ended first.
 	RepairTime report.Milliseconds `json:"repair_ms,omitzero"`
+	Shortage   *ShortageFigures    `json:"shortage,omitempty"`
 	// UnknownStreamCount counts the live streams that the admin snapshot before the fault lacks.
 	UnknownStreamCount int `json:"unknown_stream_count"`
 }
@@ -42,6 +43,9 @@ func (m *Merger) listFaultFigures() []FaultFigures {
 			Resume: recovery.Resume.ComputePercentiles(), Acknowledgement: recovery.Acknowledgement.ComputePercentiles(),
 			RepairTime: m.computeRepairTime(fault.Start), UnknownStreamCount: len(m.listUnknownStreams(fault.Snapshot, fault.Start, fault.End)),
 		})
+		if event.Type == workload.EventCPULimit {
+			figures[len(figures)-1].Shortage = m.computeShortageFigures(event)
+		}
 	}
 	return figures
 }

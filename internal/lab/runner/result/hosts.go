@@ -2,8 +2,10 @@ package result
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 )
 
@@ -12,6 +14,27 @@ type HostUsage struct {
 	Host        int                    `json:"host"`
 	ClockOffset telemetry.ClockOffset  `json:"clock_offset"`
 	Seconds     []telemetry.HostSample `json:"seconds"`
+	// RaidJoins and BackgroundJoins are set in the report only.
+	RaidJoins       HostJoins `json:"raid_join_ms,omitzero"`
+	BackgroundJoins HostJoins `json:"background_join_ms,omitzero"`
+}
+
+// HostJoins holds the times of the served joins that involved one host.
+type HostJoins struct {
+	OfViewers report.Percentiles `json:"of_its_viewers,omitzero"`
+	AtServers report.Percentiles `json:"at_its_servers,omitzero"`
+}
+
+// listHosts returns the counters of each host, with its join times.
+func (m *Merger) listHosts() []HostUsage {
+	hosts := slices.SortedFunc(slices.Values(m.sum.HostUsages), func(a, b HostUsage) int { return a.Host - b.Host })
+	raid, background := m.sum.Client.RaidJoins, m.sum.Client.BackgroundJoins
+	servedRaid, servedBackground := m.groupByServerHost(raid), m.groupByServerHost(background)
+	for index, usage := range hosts {
+		hosts[index].RaidJoins = HostJoins{raid.ByLoadHost[usage.Host].computePercentiles(), servedRaid[usage.Host].computePercentiles()}
+		hosts[index].BackgroundJoins = HostJoins{background.ByLoadHost[usage.Host].computePercentiles(), servedBackground[usage.Host].computePercentiles()}
+	}
+	return hosts
 }
 
 // computeClockError returns the largest possible difference between the clocks of two hosts.

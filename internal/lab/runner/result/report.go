@@ -38,6 +38,9 @@ type Details struct {
 	ErrorCounts           map[string]int64 `json:"client_error_counts"`
 	AdmittedRefusalCounts map[string]int64 `json:"admitted_viewer_refusals_by_region"`
 
+	RaidJoins       *JoinBreakdown `json:"raid_join_breakdown,omitempty"`
+	BackgroundJoins *JoinBreakdown `json:"background_join_breakdown,omitempty"`
+
 	Phases    []Phase                    `json:"phases"`
 	Faults    []FaultFigures             `json:"faults,omitempty"`
 	Roles     map[cluster.Role]RoleUsage `json:"usage_by_role"`
@@ -79,8 +82,10 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.ComputePercentiles(), Failures: m.sum.Failures,
 		History: m.checker.CheckPromises(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
-		Phases: m.listPhases(), Faults: m.listFaultFigures(), Roles: summarizeRoles(m.sum.Processes), Processes: m.sum.Processes,
-		Hosts: m.sum.HostUsages, MeasuredClockError: report.ConvertDuration(computeClockError(m.sum.HostUsages)),
+		Phases: m.listPhases(), Faults: m.listFaultFigures(), Processes: m.sum.Processes,
+		Roles:     summarizeRoles(m.sum.Processes, m.summarizePeriod(0, len(m.sum.Seconds)).deliveryCount),
+		RaidJoins: m.buildBreakdown(client.RaidJoins), BackgroundJoins: m.buildBreakdown(client.BackgroundJoins),
+		Hosts: m.listHosts(), MeasuredClockError: report.ConvertDuration(computeClockError(m.sum.HostUsages)),
 	}
 
 	m.describeViewers(details.History.Violations)
@@ -129,7 +134,7 @@ func (m *Merger) listClusterSamples() []report.ClusterSample {
 		}
 		samples[second] = report.ClusterSample{
 			Second: second, ViewerCount: load.ViewerCount, ReplicaCount: load.ReplicaCount, BusiestServerShare: load.ReservedShare,
-			RaidViewerCount: raid.ViewerCount, RaidReplicaCount: raid.ReplicaCount,
+			AudienceSize: load.AudienceSize, RaidViewerCount: raid.ViewerCount, RaidReplicaCount: raid.ReplicaCount,
 		}
 	}
 	return samples

@@ -8,6 +8,8 @@ import (
 type RoleUsage struct {
 	ProcessCount int     `json:"process_count"`
 	MeanCores    float64 `json:"mean_cores"`
+	// CPUPerDelivery is the CPU time of all of the role's processes, divided by the deliveries.
+	CPUPerDelivery float64 `json:"cpu_microseconds_per_delivery"`
 	// MaxMeanCores is the MeanCores of the busiest process, and PeakCores the highest of any second.
 	MaxMeanCores              float64 `json:"max_mean_cores"`
 	PeakCores                 float64 `json:"peak_cores"`
@@ -17,11 +19,14 @@ type RoleUsage struct {
 	MaxControlBytesPerSecond  float64 `json:"max_control_bytes_per_second"`
 }
 
-func summarizeRoles(processes []ProcessUsage) map[cluster.Role]RoleUsage {
+func summarizeRoles(processes []ProcessUsage, deliveriesPerSecond float64) map[cluster.Role]RoleUsage {
 	roles := make(map[cluster.Role]RoleUsage)
 	for _, process := range processes {
 		usage := roles[process.Role]
 		usage.ProcessCount++
+		if deliveriesPerSecond > 0 {
+			usage.CPUPerDelivery += 1e6 * process.MeanCores / deliveriesPerSecond
+		}
 		updateMean := func(mean *float64, value float64) { *mean += (value - *mean) / float64(usage.ProcessCount) }
 		updateMean(&usage.MeanCores, process.MeanCores)
 		updateMean(&usage.MeanPeakMemoryBytes, float64(process.PeakMemoryBytes))

@@ -24,6 +24,19 @@ func (o *Outcome) FormatSummary() string {
 	}
 	details := o.Details
 	text.WriteString(o.Report.FormatSummary())
+	printBreakdown := func(label string, joins *JoinBreakdown) {
+		if joins == nil {
+			return
+		}
+		printLine(label+" stages", "%s", formatStages(joins.MeanStages))
+		printLine("  slowest 1%", "%s", formatStages(joins.SlowestMeanStages))
+		printLine("  their servers", "%s", formatGroups(joins.Servers))
+		if details.HostCount > 1 {
+			printLine("  their hosts", "serving: %s; watching: %s", formatGroups(joins.ServerHosts), formatGroups(joins.LoadHosts))
+		}
+	}
+	printBreakdown("raid", details.RaidJoins)
+	printBreakdown("background", details.BackgroundJoins)
 	printLine("uploads", "%s", formatPercentiles(o.Report.UploadAcknowledgement))
 	if o.Report.Lookup.Count > 0 {
 		printLine("lookups", "%s", formatPercentiles(o.Report.Lookup))
@@ -37,8 +50,8 @@ func (o *Outcome) FormatSummary() string {
 	}
 	for _, role := range slices.Sorted(maps.Keys(details.Roles)) {
 		usage := details.Roles[role]
-		printLine(fmt.Sprintf("%d x %s", usage.ProcessCount, role), "%.2f cores (busiest %.2f, peak %.2f), %.0f MB, %.0f kB/s of control traffic",
-			usage.MeanCores, usage.MaxMeanCores, usage.PeakCores, usage.MeanPeakMemoryBytes/1e6, usage.MeanControlBytesPerSecond/1e3)
+		printLine(fmt.Sprintf("%d x %s", usage.ProcessCount, role), "%.2f cores (busiest %.2f, peak %.2f), %.0f µs a delivery, %.0f MB, %.0f kB/s of control traffic",
+			usage.MeanCores, usage.MaxMeanCores, usage.PeakCores, usage.CPUPerDelivery, usage.MeanPeakMemoryBytes/1e6, usage.MeanControlBytesPerSecond/1e3)
 	}
 	for _, phase := range details.Phases {
 		printLine(fmt.Sprintf("%d-%d s", phase.FromSecond, phase.ToSecond), "%s: join p99 %v ms in the raid, %v ms in the background; %d refused",
@@ -48,6 +61,10 @@ func (o *Outcome) FormatSummary() string {
 		printLine(fmt.Sprintf("%s at %.1f s", fault.Type, fault.StartSeconds), "%s %v (%d nodes) to %.1f s; resume %s; failover %s; repair %v ms; %d streams not in the snapshot",
 			fault.Role, fault.Nodes[:min(len(fault.Nodes), maxPrintedNodes)], len(fault.Nodes), fault.EndSeconds,
 			formatPercentiles(fault.Resume), formatPercentiles(fault.Acknowledgement), fault.RepairTime, fault.UnknownStreamCount)
+		if shortage := fault.Shortage; shortage != nil {
+			printLine("  shortage", "%.0f%% of the CPU time, %.1f%% of the deliveries, %.2f new connections a viewer; deliveries recover in %v ms, joins in %v ms",
+				100*shortage.CPUShare, 100*shortage.DeliveryShare, shortage.ConnectionsPerViewer, shortage.DeliveryRecovery, shortage.JoinRecovery)
+		}
 	}
 	printCounts := func(label string, counts map[string]int64) {
 		for _, key := range slices.Sorted(maps.Keys(counts)) {

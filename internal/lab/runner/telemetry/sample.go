@@ -35,8 +35,11 @@ type Load struct {
 	UnrepairedCount int `json:",omitempty"`
 	// ReservedShare is the ratio of reserved viewer bitrate to capacity. AddLoad keeps the highest.
 	ReservedShare float64 `json:",omitempty"`
+	// NodeCPUTime is measured by the nodes' parent.
+	NodeCPUTime time.Duration `json:",omitempty"`
 
 	// The remaining fields are those of a worker.
+	AudienceSize       int   `json:",omitempty"`
 	WaitingViewerCount int   `json:",omitempty"`
 	DeliveryCount      int64 `json:",omitempty"`
 	UploadCount        int64 `json:",omitempty"`
@@ -51,6 +54,8 @@ func (l *Load) AddLoad(other Load) {
 	l.ReplicaCount += other.ReplicaCount
 	l.UnrepairedCount += other.UnrepairedCount
 	l.ReservedShare = max(l.ReservedShare, other.ReservedShare)
+	l.NodeCPUTime += other.NodeCPUTime
+	l.AudienceSize += other.AudienceSize
 	l.WaitingViewerCount += other.WaitingViewerCount
 	l.DeliveryCount += other.DeliveryCount
 	l.UploadCount += other.UploadCount

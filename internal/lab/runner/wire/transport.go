@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 )
 
@@ -25,7 +26,8 @@ const (
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // Transport is an http.RoundTripper for requests without a body. It keeps one idle connection, to
-// the host of its newest response. It is safe for concurrent use.
+// the host of its newest response. It calls the httptrace hooks GetConn and GotConn for new
+// connections only. It is safe for concurrent use.
 type Transport struct {
 	dial DialFunc
 	idle atomic.Pointer[connection]
@@ -85,9 +87,16 @@ func (t *Transport) acquireConnection(ctx context.Context, address string) (acqu
 		}
 		idle.Close()
 	}
+	hooks := httptrace.ContextClientTrace(ctx)
+	if hooks != nil && hooks.GetConn != nil {
+		hooks.GetConn(address)
+	}
 	opened, err := t.dial(ctx, address)
 	if err != nil {
 		return nil, false, err
+	}
+	if hooks != nil && hooks.GotConn != nil {
+		hooks.GotConn(httptrace.GotConnInfo{Conn: opened})
 	}
 	return &connection{Conn: opened, address: address, reader: bufio.NewReaderSize(opened, readBufferBytes)}, false, nil
 }

@@ -1,0 +1,180 @@
+// Package hlsplayer sends the requests of a stock HLS player, without decoding any media.
+package hlsplayer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	// startSegmentCount is how far from a playlist's end a player starts (RFC 8216, 6.3.3).
+	startSegmentCount = 3
+	// reopenDelay is the least time after a failure at which a person or a page reopens the stream.
+	reopenDelay = time.Second
+	// A stock player waits 10 s or more for each file. The watch page leaves a silent server sooner.
+	fileTimeout     = 10 * time.Second
+	playlistTimeout = 3 * time.Second
+)
+
+// Options configures a Player.
+type Options struct {
+	// EntryURLs are base URLs of nodes. Each failure moves the player to the next one.
+	EntryURLs      []string
+	Stream, Region string
+	Transport      http.RoundTripper
+	// OnRetry is called with each failure, and the delay until the player reopens the stream.
+	OnRetry func(cause error, delay time.Duration)
+}
+
+// Player has the methods of client.Viewer. It is not safe for concurrent use.
+type Player struct {
+	options      Options
+	failureCount int
+	// entryURL is the base URL of the next entry request, which is due while playlistURL is nil.
+	entryURL    string
+	playlistURL *url.URL
+	// pending holds the listed segments that follow lastNumber, the newest one received.
+	pending    []listedSegment
+	lastNumber uint64
+	hasEnded   bool
+	// requestAt is the earliest time of the next entry or playlist request.
+	requestAt time.Time
+}
+
+type listedSegment struct {
+	number uint64
+	url    *url.URL
+}
+
+// NewPlayer returns a Player that has sent no request.
+func NewPlayer(options Options) *Player {
+	return &Player{options: options, entryURL: options.EntryURLs[0]}
+}
+
+// ReceiveSegment returns the next segment. It retries until ctx ends, the stream is offline or its
+// playlist has ended.
+func (p *Player) ReceiveSegment(ctx context.Context) (client.Delivery, error) {
+	for {
+		var err error
+		switch {
+		case len(p.pending) > 0:
+			var delivery client.Delivery
+			if delivery, err = p.fetchSegment(ctx); err == nil {
+				return delivery, nil
+			}
+		case p.hasEnded:
+			p.hasEnded, p.playlistURL = false, nil
+			return client.Delivery{}, client.ErrBroadcastEnded
+		case !timing.SleepFor(ctx, time.Until(p.requestAt)):
+		case p.playlistURL == nil:
+			err = p.openEntry(ctx)
+		default:
+			err = p.reloadPlaylist(ctx)
+		}
+		if ctx.Err() != nil {
+			return client.Delivery{}, ctx.Err()
+		}
+		if err != nil && !p.scheduleReopening(err) {
+			return client.Delivery{}, client.ErrStreamOffline
+		}
+	}
+}
+
+// scheduleReopening returns false if cause says that the stream is offline.
+func (p *Player) scheduleReopening(cause error) bool {
+	delay := reopenDelay + rand.N(reopenDelay)
+	p.failureCount++
+	p.entryURL = p.options.EntryURLs[p.failureCount%len(p.options.EntryURLs)]
+	p.playlistURL, p.pending, p.requestAt = nil, nil, time.Now().Add(delay)
+	if problem, isProblem := errors.AsType[*client.Problem](cause); isProblem && problem.Type == api.ProblemStreamOffline {
+		return false
+	}
+	p.options.OnRetry(cause, delay)
+	return true
+}
+
+// SwitchStream opens stream at the player's current server, if it has one.
+func (p *Player) SwitchStream(stream string) error {
+	if p.playlistURL != nil {
+		p.entryURL = p.playlistURL.Scheme + "://" + p.playlistURL.Host
+	}
+	p.options.Stream = stream
+	*p = Player{options: p.options, entryURL: p.entryURL}
+	return nil
+}
+
+// Close sends no request, because a stock player leaves silently.
+func (*Player) Close(context.Context) error { return nil }
+
+func (p *Player) openEntry(ctx context.Context) error {
+	target, err := url.Parse(fmt.Sprintf("%s/hls/%s/index.m3u8?%s=%s", p.entryURL, p.options.Stream, api.QueryRegion, p.options.Region))
+	if err != nil {
+		return err
+	}
+	fetched, err := p.fetchFile(ctx, target, fileTimeout)
+	if err != nil {
+		return err
+	}
+	var multivariant playlist.Multivariant
+	if err := multivariant.Unmarshal(fetched.body); err != nil {
+		return fmt.Errorf("parse %s: %w", fetched.finalURL, err)
+	}
+	p.lastNumber = 0
+	p.playlistURL, err = fetched.finalURL.Parse(multivariant.Variants[0].URI)
+	return err
+}
+
+// reloadPlaylist times the next reload as RFC 8216, 6.3.4 requires.
+func (p *Player) reloadPlaylist(ctx context.Context) error {
+	startedAt := time.Now()
+	fetched, err := p.fetchFile(ctx, p.playlistURL, playlistTimeout)
+	if err != nil {
+		return err
+	}
+	var media playlist.Media
+	if err := media.Unmarshal(fetched.body); err != nil {
+		return fmt.Errorf("parse %s: %w", fetched.finalURL, err)
+	}
+	for index, listed := range media.Segments {
+		number := uint64(media.MediaSequence + index)
+		if number <= p.lastNumber || (p.lastNumber == 0 && index < len(media.Segments)-startSegmentCount) {
+			continue
+		}
+		segmentURL, err := fetched.finalURL.Parse(listed.URI)
+		if err != nil {
+			return err
+		}
+		p.pending = append(p.pending, listedSegment{number, segmentURL})
+	}
+	interval := time.Duration(media.TargetDuration) * time.Second
+	if len(p.pending) == 0 {
+		interval /= 2
+	}
+	p.playlistURL, p.hasEnded, p.requestAt = fetched.permanentURL, media.Endlist, startedAt.Add(interval)
+	return nil
+}
+
+func (p *Player) fetchSegment(ctx context.Context) (client.Delivery, error) {
+	next := p.pending[0]
+	fetched, err := p.fetchFile(ctx, next.url, fileTimeout)
+	if err != nil {
+		return client.Delivery{}, err
+	}
+	delivery := client.Delivery{Stream: p.options.Stream, Number: next.number, Server: fetched.server, Body: fetched.body}
+	if p.lastNumber != 0 && next.number > p.lastNumber+1 { // The player has fallen behind the playlist.
+		delivery.Gap, delivery.Discontinuity = client.Gap{First: p.lastNumber + 1, Last: next.number - 1}, true
+	}
+	p.pending, p.lastNumber = p.pending[1:], next.number
+	return delivery, nil
+}
