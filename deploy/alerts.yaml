@@ -12,6 +12,10 @@ groups:
         expr: bitlark_node_etcd_contact_age_seconds > 30
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot use etcd, so new broadcasts and takeovers wait."}
+      - alert: BitlarkEtcdHistoryLost
+        expr: max(bitlark_node_etcd_history_lost) == 1
+        labels: {severity: critical}
+        annotations: {summary: "etcd was emptied or rolled back. New broadcasts and takeovers need bitlark etcd restore."}
       - alert: BitlarkEtcdHasNoLeader
         expr: etcd_server_has_leader{job="bitlark"} == 0
         for: 30s

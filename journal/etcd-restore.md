@@ -49,3 +49,5 @@ An empty etcd or a disk image would bypass the floor without any symptom. Two gu
 
 The guards are not a proof. A rolled-back etcd that has passed a node's revision before that node's
 next request goes unnoticed, and so does the loss of etcd together with every server's disk.
+
+Both guards failed in practice. [A fence](etcd-rollback.md) has replaced them, and a restore now keeps the window.

@@ -68,9 +68,9 @@ type RestoreCommand struct {
 
 // Help is shown by --help.
 func (*RestoreCommand) Help() string {
-	return "Stop all servers and directory nodes, start the etcd members, run this command, and start the nodes again. " +
-		"It ends all broadcasts and discards the 5-minute window. Every stream then continues above all numbers that it " +
-		"has ever used. The numbers come from this host's clock, which must be correct."
+	return "Run this command once etcd is running. If the nodes have detected the loss, they may stay running, and restart by " +
+		"themselves. Otherwise stop all servers and directory nodes first. Every stream then continues above all numbers " +
+		"that it has ever used. The numbers come from this host's clock, which must be correct."
 }
 
 // Run restores the backup.
@@ -92,7 +92,7 @@ func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
 		generation, err := etcd.RestoreBackup(ctx, time.Now(), backup)
 		if err == nil {
-			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start the servers and directory nodes.\n",
+			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start any stopped servers and directory nodes.\n",
 				len(backup.KeyDigests), generation.NumberFloor)
 		}
 		return err

@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 
 	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
 )
 
@@ -21,6 +23,16 @@ type processFlags struct {
 func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
 	return node.Environment{Logger: logger, StopRequested: terminated}
+}
+
+// runNode calls run again after each restore of etcd.
+func runNode[Settings any](ctx context.Context, run func(context.Context, Settings, node.Environment) error, settings Settings, environment node.Environment) error {
+	for {
+		if err := run(ctx, settings, environment); !errors.Is(err, metadata.ErrRestored) {
+			return err
+		}
+		environment.Logger.Warn("etcd was restored; the node starts again")
+	}
 }
 
 // ServerCommand runs a server.
@@ -37,7 +49,7 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 	if c.Process.Check {
 		return printSettings(parsed, checkNodeFiles(c.Settings.Node, nil))
 	}
-	return node.RunServer(ctx, c.Settings, c.Process.newEnvironment(terminated))
+	return runNode(ctx, node.RunServer, c.Settings, c.Process.newEnvironment(terminated))
 }
 
 // DirectoryCommand runs a directory node.
@@ -54,7 +66,7 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 	if c.Process.Check {
 		return checkDirectory(parsed, c.Settings)
 	}
-	return node.RunDirectory(ctx, c.Settings, c.Process.newEnvironment(terminated))
+	return runNode(ctx, node.RunDirectory, c.Settings, c.Process.newEnvironment(terminated))
 }
 
 // MetadataCommand runs an embedded etcd member.

@@ -137,6 +137,10 @@ func (e effects) SwapRecord(record metadata.StreamRecord) {
 	})
 }
 
+func (e effects) RequireCheckpoint(checkpoint metadata.Checkpoint) {
+	e.service.options.Metadata.RequireCheckpoint(checkpoint)
+}
+
 func (e effects) ReportEpoch(record metadata.StreamRecord, reason ownership.Reason) {
 	s := e.service
 	s.metrics.epochs.WithLabelValues(string(reason)).Inc()

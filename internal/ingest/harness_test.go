@@ -128,6 +128,19 @@ func (m *fakeMetadata) VerifyKey(_ context.Context, _, key string) error {
 	return nil
 }
 
+// The fake loses no history.
+
+func (*fakeMetadata) GetPosition() metadata.Position        { return metadata.Position{} }
+func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
+func (*fakeMetadata) GetFenceID() string                    { return "" }
+
+func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
+func (*fakeMetadata) PublishWindows(context.Context, []string, time.Duration) error   { return nil }
+
+func (*fakeMetadata) ListWindowServers(context.Context, string) ([]cluster.NodeID, error) {
+	return nil, nil
+}
+
 func (m *fakeMetadata) getRecord(stream string) metadata.StreamRecord {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -49,6 +50,13 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 	defer cancel()
 
 	answers, startedAt := make(chan readAnswer), time.Now()
+	if s.mayBeDetached(request.Number) {
+		response, err := s.readByHints(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return decodeStored(response, startedAt), nil
+	}
 	inFlight, asked := make(map[string]bool), make(map[string]bool)
 	aboveTailEpochs := make(map[string]uint64)
 	route, round := s.findRoute(ctx, request.Stream), 0
@@ -88,8 +96,7 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 		}
 		switch response := answer.response; response.GetStatus() {
 		case ingestpb.ReadStatus_READ_STATUS_STORED:
-			savedAt := answer.askedAt.Add(-time.Duration(response.AgeNanos))
-			return &segment.Segment{Info: ingestpb.DecodeSegment(response.Segment).Info, SavedAt: savedAt, Body: response.Body}, nil
+			return decodeStored(response, answer.askedAt), nil
 		case ingestpb.ReadStatus_READ_STATUS_EXPIRED:
 			return nil, segment.ErrExpired
 		case ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
@@ -101,6 +108,11 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 			}
 		}
 	}
+}
+
+func decodeStored(response *ingestpb.ReadResponse, askedAt time.Time) *segment.Segment {
+	savedAt := askedAt.Add(-time.Duration(response.AgeNanos))
+	return &segment.Segment{Info: ingestpb.DecodeSegment(response.Segment).Info, SavedAt: savedAt, Body: response.Body}
 }
 
 func (s *Service) isInOwnRegion(id string) bool {
@@ -118,6 +130,11 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *ing
 		return answer
 	}
 	record, err := s.lookUpRecord(ctx, request.Stream)
+	if errors.Is(err, metadata.ErrHistoryLost) {
+		if answer.response, err = s.readByHints(ctx, request); err == nil {
+			return answer
+		}
+	}
 	if err != nil {
 		s.locateRoute(ctx, request.Stream)
 		return answer

@@ -34,6 +34,13 @@ type Metadata interface {
 	SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error)
 	ListStreams(ctx context.Context) ([]metadata.StreamRecord, error)
 	VerifyKey(ctx context.Context, stream, key string) error
+
+	GetPosition() metadata.Position
+	RequireCheckpoint(checkpoint metadata.Checkpoint)
+	GetFenceID() string
+	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
+	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
+	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
 }
 
 // Locator finds the holders of a stream without the metadata store.
@@ -69,10 +76,11 @@ type Options struct {
 
 // Service drives the ownership state machine of one server with real I/O.
 type Service struct {
-	options Options
-	metrics *metrics
-	routes  *routeCache
-	holders *holderPool
+	options   Options
+	startedAt time.Time
+	metrics   *metrics
+	routes    *routeCache
+	holders   *holderPool
 
 	suspensions *suspension.Detector
 
@@ -97,6 +105,7 @@ type Service struct {
 func New(options Options) (*Service, error) {
 	s := &Service{
 		options:       options,
+		startedAt:     time.Now(),
 		suspensions:   suspension.NewDetector(nil),
 		routes:        newRouteCache(),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
@@ -127,7 +136,15 @@ func New(options Options) (*Service, error) {
 
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	var detachedStreams []string
+	s.useNode(func(node *ownership.Node, _ time.Time) {
+		detachedStreams = node.DetachEntries(s.options.Metadata.GetPosition().Generation.NumberFloor)
+	})
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		s.publishHints(ctx, detachedStreams)
+		return nil
+	})
 	for _, messenger := range []*peer.Messenger{s.control, s.saves, s.repairs} {
 		group.Go(func() error { return messenger.Run(ctx) })
 	}

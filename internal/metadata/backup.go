@@ -76,7 +76,8 @@ func (b Backup) checkContents(now time.Time) error {
 }
 
 // RestoreBackup starts a new generation. It deletes all stream records and members, and adds the
-// keys of backup for the streams that have none. It refuses while a node holds its lease.
+// keys of backup for the streams that have none. Unless etcd is fenced, it refuses while a node
+// holds its lease.
 //
 // The number floor is now in microseconds, and no stream uses a million numbers a second. So the
 // floor is above every earlier number without knowledge of any: also for streams that backup
@@ -93,8 +94,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		var writes []clientv3.Op
 		for _, stream := range streams {
 			key := digestPrefix + stream
-			isAbsent := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", 0)}
-			writes = append(writes, clientv3.OpTxn(isAbsent, []clientv3.Op{clientv3.OpPut(key, encodeValue(backup.KeyDigests[stream]))}, nil))
+			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, encodeValue(backup.KeyDigests[stream]))))
 		}
 		if _, err := m.client.endpoints.commitOperations(ctx, writes...); err != nil {
 			return Generation{}, fmt.Errorf("write stream keys; repeat the restore: %w", err)
@@ -112,11 +112,16 @@ func (m *Maintenance) clearRecords(ctx context.Context, next Generation) error {
 		return err
 	}
 	// A generation that cannot be decoded is what an interrupted restore leaves.
-	if previous, err := decodeRead[Generation](current.Responses[0]); err == nil && previous.NumberFloor >= next.NumberFloor {
+	previous, err := decodeRead[fence](current.Responses[0])
+	var conditions []clientv3.Cmp
+	if err == nil && previous.Loss == "" {
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix())
+	}
+	if previous.NumberFloor >= next.NumberFloor {
 		return fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
 	}
 	response, err := callEtcd(ctx, m.client.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix()).Then(
+		return client.Txn(ctx).If(conditions...).Then(
 			clientv3.OpPut(generationKey, restoringGenerationValue),
 			clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
 			clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -41,7 +42,7 @@ func newWatchBarrier() *watchBarrier {
 }
 
 // WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
-// before the call.
+// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost.
 func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	batch := c.barrier.joinBatch()
 	select {
@@ -82,15 +83,18 @@ func (c *Client) serveBarrier(ctx context.Context) {
 func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := c.endpoints.readKey(ctx, revocationKey, clientv3.WithCountOnly())
+	result, err := c.commitVerified(ctx, readAccess)
+	if errors.Is(err, ErrHistoryLost) {
+		result, err = c.commitMembership(ctx, readAccess, clientv3.OpGet(generationKey))
+	}
 	if err != nil {
 		return err
 	}
 	select {
-	case <-c.barrier.setTarget(response.Header.Revision):
-		return nil
+	case <-c.barrier.setTarget(result.revision):
+		return c.history.getHistory().loss
 	case <-ctx.Done():
-		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", response.Header.Revision, ctx.Err())
+		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.revision, ctx.Err())
 	}
 }
 

@@ -5,24 +5,23 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
 	// batchDelay collects the takeovers that one timeout or one burst of replies starts.
 	batchDelay = 5 * time.Millisecond
-	// maxBatchSize requests of up to three operations stay below etcd's default limit of 128.
+	// maxBatchSize requests of up to two operations stay below etcd's default limit of 128.
 	maxBatchSize = 32
 )
 
 // batcher sends concurrent requests in one transaction. When a region fails, each survivor takes
 // over dozens of streams at one instant.
 type batcher struct {
-	endpoints *endpointSet
+	client *Client
+	mode   accessMode
 
 	mu   sync.Mutex // Guards open, and the fields of a batch that say so.
 	open *batch     // Nil if no batch accepts requests.
@@ -37,21 +36,13 @@ type batch struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	// Valid once done is closed.
-	result batchResult
+	result transactionResult
 	err    error
-}
-
-// batchResult is the outcome of a batch, or one request's part of it.
-type batchResult struct {
-	responses []*etcdserverpb.ResponseOp
-	revision  int64
-	// isRepeated is true if the transaction may have been applied more than once.
-	isRepeated bool
 }
 
 // commitOperations applies operations in a transaction that starts after the call. Requests with
 // one key never share a transaction, because etcd refuses two writes of a key.
-func (b *batcher) commitOperations(ctx context.Context, key string, operations ...clientv3.Op) (batchResult, error) {
+func (b *batcher) commitOperations(ctx context.Context, key string, operations ...clientv3.Op) (transactionResult, error) {
 	b.mu.Lock()
 	if b.open == nil || len(b.open.keys) == maxBatchSize || slices.Contains(b.open.keys, key) {
 		b.open = b.startBatch(ctx)
@@ -65,7 +56,7 @@ func (b *batcher) commitOperations(ctx context.Context, key string, operations .
 	select {
 	case <-joined.done:
 	case <-ctx.Done():
-		return batchResult{}, fmt.Errorf("etcd is unavailable: %w", ctx.Err())
+		return transactionResult{}, fmt.Errorf("etcd is unavailable: %w", ctx.Err())
 	}
 	result := joined.result
 	if joined.err == nil {
@@ -83,14 +74,7 @@ func (b *batcher) startBatch(ctx context.Context) *batch {
 		b.mu.Lock()
 		b.closeBatch(started)
 		b.mu.Unlock()
-		var attemptCount atomic.Int32
-		response, err := callEtcd(ctx, b.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-			attemptCount.Add(1)
-			return client.Txn(ctx).Then(started.operations...).Commit()
-		})
-		if started.err = err; err == nil {
-			started.result = batchResult{response.Responses, response.Header.Revision, attemptCount.Load() > 1}
-		}
+		started.result, started.err = b.client.commitVerified(ctx, b.mode, started.operations...)
 	})
 	return started
 }

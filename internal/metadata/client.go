@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/suspension"
 )
@@ -26,6 +28,9 @@ const (
 	digestPrefix  = keyRoot + "keys/"
 	revocationKey = keyRoot + "revocation" // Names the stream whose key was last replaced.
 	generationKey = keyRoot + "generation"
+	writerPrefix  = keyRoot + "writers/" // Empty values; see Writer.
+	lastWriterKey = keyRoot + "last-writer"
+	windowPrefix  = keyRoot + "windows/" // Empty values; see PublishWindows.
 )
 
 const retryDelay = 250 * time.Millisecond
@@ -53,7 +58,9 @@ type Client struct {
 	reads, swaps *batcher
 	isRunning    func(context.Context, cluster.Member) bool
 
-	generation  atomic.Pointer[Generation] // Fixed once Run has read it.
+	history     sharedHistory
+	checkNeeded chan struct{} // Makes the node check the history.
+
 	self        atomic.Pointer[cluster.Member]
 	selfChanged chan struct{} // Makes the node register again.
 	lastContact atomic.Pointer[time.Time]
@@ -77,8 +84,8 @@ func NewClient(options Options) (*Client, error) {
 	client := &Client{
 		logger:      options.Logger,
 		endpoints:   endpoints,
-		reads:       &batcher{endpoints: endpoints},
-		swaps:       &batcher{endpoints: endpoints},
+		history:     sharedHistory{current: history{position: options.Position}},
+		checkNeeded: make(chan struct{}, 1),
 		isRunning:   options.IsRunning,
 		suspensions: suspension.NewDetector(nil),
 		selfChanged: make(chan struct{}, 1),
@@ -87,8 +94,7 @@ func NewClient(options Options) (*Client, error) {
 		keys:        newKeyCache(),
 		barrier:     newWatchBarrier(),
 	}
-	endpoints.history.observeRevision(options.Position.Revision)
-	client.generation.Store(&options.Position.Generation)
+	client.reads, client.swaps = &batcher{client: client, mode: readAccess}, &batcher{client: client, mode: writeAccess}
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
 	client.lateContactAt.Store(new(time.Time))
@@ -98,20 +104,24 @@ func NewClient(options Options) (*Client, error) {
 
 // Run holds this node's lease and follows the membership and key revocations until ctx ends.
 // It retries every etcd failure. It returns ErrDuplicateID if another process has this node's ID,
-// and ErrHistoryLost if etcd does not continue from Options.Position.
+// and ErrRestored after a restore. It fences an etcd that does not continue from Options.Position.
 func (c *Client) Run(ctx context.Context) error {
 	defer c.endpoints.closeClients()
-	if err := c.joinGeneration(ctx); err != nil {
-		return err
-	}
+	group, ctx := errgroup.WithContext(ctx)
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	for _, member := range c.endpoints.clients {
+		loops.Go(func() { c.holdConnection(ctx, member) })
+	}
+	if !c.joinGeneration(ctx) {
+		return nil
+	}
 	loops.Go(func() { c.followMembers(ctx) })
 	loops.Go(func() { c.followPrefix(ctx, revocationKey, c.keys, nil) })
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
-	return c.holdLease(ctx)
+	group.Go(func() error { return c.guardHistory(ctx) })
+	group.Go(func() error { return c.holdLease(ctx) })
+	return group.Wait()
 }
 
 // WaitForRegistration returns once GetRoster includes this process.

@@ -3,6 +3,8 @@ package metadata
 import (
 	"encoding/json"
 	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // FormatVersion is the version of the values that this release writes to etcd.
@@ -34,4 +36,20 @@ func decodeValue[T any](key, encoded []byte) (T, error) {
 		return value, fmt.Errorf("decode etcd key %q: %w", key, err)
 	}
 	return value, nil
+}
+
+// decodeRead returns the value of a read of one key, or the zero value if the key is absent.
+func decodeRead[T any](read *etcdserverpb.ResponseOp) (value T, err error) {
+	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
+		return decodeValue[T](entries[0].Key, entries[0].Value)
+	}
+	return value, nil
+}
+
+// getModRevision returns the revision of the last change of a key that was read, or 0 if it is absent.
+func getModRevision(read *etcdserverpb.ResponseOp) int64 {
+	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
+		return entries[0].ModRevision
+	}
+	return 0
 }

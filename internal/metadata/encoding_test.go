@@ -67,7 +67,7 @@ func TestOtherValuesOfVersion1(t *testing.T) {
 
 func TestFilesOfVersion1(t *testing.T) {
 	for encoded, expected := range map[string]any{
-		`{"generation":{"id":"G","number_floor":9},"revision":12}`: &Position{Generation{"G", 9}, 12},
+		`{"generation":{"id":"G","number_floor":9},"revision":12}`: &Position{Generation: Generation{"G", 9}, Revision: 12},
 		`{"version":1,"created_at":"2027-01-02T03:04:05Z","key_digests":{"show":"AQI="}}`: &Backup{
 			Version: 1, CreatedAt: time.Date(2027, time.January, 2, 3, 4, 5, 0, time.UTC), KeyDigests: map[string][]byte{"show": {1, 2}},
 		},

@@ -13,8 +13,6 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-
-	"bitlark.example/bitlark/internal/peer"
 )
 
 const (
@@ -30,38 +28,39 @@ const (
 // endpointSet has one etcd client for each member. A single client would spread requests over
 // all members, including a paused or partitioned one, and each of those requests would hang.
 type endpointSet struct {
-	clients []*clientv3.Client
+	clients     []*clientv3.Client
+	connections map[*clientv3.Client]*connection
 	// preferred is the index of the member that last answered first.
 	preferred atomic.Int32
 	// hedgeLimiter keeps a slow etcd from receiving a multiple of its load.
 	hedgeLimiter *rate.Limiter
-	history      historyGuard
 }
 
 func newEndpointSet(options Options) (*endpointSet, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, errors.New("no etcd endpoint is configured")
 	}
-	set := &endpointSet{hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
-	dialOptions := []grpc.DialOption{grpc.WithContextDialer(options.Dial), peer.WithFastReconnect()}
+	set := &endpointSet{connections: make(map[*clientv3.Client]*connection), hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+	var dialOptions []grpc.DialOption
 	if options.TLS != nil && options.TLS.ServerName != "" {
 		// gRPC verifies the certificate against the authority, not against TLS.ServerName.
 		dialOptions = append(dialOptions, grpc.WithAuthority(options.TLS.ServerName))
 	}
 	for _, endpoint := range options.Endpoints {
+		tracked := new(connection)
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints:            []string{endpoint},
 			TLS:                  options.TLS,
 			DialKeepAliveTime:    10 * time.Second,
 			DialKeepAliveTimeout: 10 * time.Second,
-			DialOptions:          dialOptions,
+			DialOptions:          append(tracked.listDialOptions(options.Dial), dialOptions...),
 			Logger:               zap.NewNop(),
 		})
 		if err != nil {
 			set.closeClients()
 			return nil, fmt.Errorf("create etcd client for %q: %w", endpoint, err)
 		}
-		set.clients = append(set.clients, client)
+		set.clients, set.connections[client] = append(set.clients, client), tracked
 	}
 	return set, nil
 }
@@ -83,10 +82,6 @@ func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[
 // each hedgeDelay. A member without a leader holds the request until the election ends, so nothing
 // polls. It returns the first success, so request must be safe to repeat.
 func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
-	knownRevision, err := set.history.getRevision()
-	if err != nil {
-		return *new(T), err
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	type outcome struct {
@@ -127,7 +122,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		case result := <-outcomes:
 			if result.err == nil {
 				set.preferred.Store(int32(result.index))
-				return result.response, set.history.checkResponse(result.response, knownRevision)
+				return result.response, nil
 			}
 			inFlight[result.index] = false
 			if !slices.Contains(failedIndexes, result.index) {
@@ -164,4 +159,9 @@ func (s *endpointSet) readKey(ctx context.Context, key string, options ...client
 	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
 		return client.Get(ctx, key, options...)
 	})
+}
+
+// newConditionalWrite applies writes if key was last changed at revision, which is 0 for an absent key.
+func newConditionalWrite(key string, revision int64, writes ...clientv3.Op) clientv3.Op {
+	return clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", revision)}, writes, nil)
 }

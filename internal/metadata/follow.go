@@ -24,9 +24,14 @@ type prefixObserver interface {
 // followPrefix lists and then watches prefix until ctx ends. It resumes on another member when
 // the preferred one changes, and lists again if its revision has been compacted. barrier, if not
 // nil, learns each revision that observer has seen.
+//
+// A fenced etcd knows less than observer does, so the watch continues at the fence without a list.
 func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefixObserver, barrier *watchBarrier) {
 	var revision int64
-	for {
+	for fenceID := c.GetFenceID(); ; {
+		if current := c.history.getHistory().fence; current.ID != fenceID && revision != 0 {
+			fenceID, revision = current.ID, current.revision
+		}
 		var err error
 		if revision == 0 {
 			var entries []*mvccpb.KeyValue
@@ -35,7 +40,7 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			}
 		}
 		if err == nil {
-			revision, err = c.watchPrefix(ctx, prefix, revision, observer, barrier)
+			revision, err = c.watchPrefix(ctx, prefix, fenceID, revision, observer, barrier)
 		}
 		if errors.Is(err, rpctypes.ErrCompacted) {
 			revision = 0
@@ -67,13 +72,13 @@ func (c *Client) listPrefix(ctx context.Context, prefix string) (entries []*mvcc
 }
 
 // watchPrefix delivers the events after revision and returns the last revision that it covered.
-func (c *Client) watchPrefix(ctx context.Context, prefix string, revision int64, observer prefixObserver, barrier *watchBarrier) (int64, error) {
+func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revision int64, observer prefixObserver, barrier *watchBarrier) (int64, error) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	index := c.endpoints.preferred.Load()
 	client := c.endpoints.clients[index]
 	go func() { // Watch itself blocks on an unreachable member, so this check runs beside it.
-		for timing.SleepFor(ctx, retryDelay) && c.endpoints.preferred.Load() == index {
+		for timing.SleepFor(ctx, retryDelay) && c.endpoints.preferred.Load() == index && c.GetFenceID() == fenceID {
 			continue
 		}
 		cancel()

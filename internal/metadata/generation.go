@@ -4,20 +4,18 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"sync"
+	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// ErrHistoryLost indicates that etcd lacks changes that this node has seen. Its records could
-// assign a segment number again, so the node stops using it.
-var ErrHistoryLost = errors.New("etcd was emptied, rolled back or restored, or belongs to another cluster; " +
-	"see `bitlark etcd restore --help`")
+// ErrRestored indicates that a restore has started a new generation. The node must discard its
+// memory and start again.
+var ErrRestored = errors.New("etcd was restored")
 
 // Generation identifies the contents of etcd from the cluster's creation, or from one restore.
 type Generation struct {
@@ -26,136 +24,135 @@ type Generation struct {
 	NumberFloor uint64 `json:"number_floor"`
 }
 
-// Position is the newest state of etcd that a node has seen.
-type Position struct {
-	Generation Generation `json:"generation"`
-	Revision   int64      `json:"revision"`
+// fence is the value of generationKey from a detected loss until a restore. Its ID is new, so it
+// matches the position of no node. Without Loss, the value is an ordinary Generation.
+type fence struct {
+	Generation
+	Loss string `json:"loss,omitempty"`
+
+	revision int64
 }
 
-// GetPosition is valid after WaitForRegistration.
-func (c *Client) GetPosition() Position {
-	revision, _ := c.endpoints.history.getRevision() // The revision is valid with an error too.
-	return Position{Generation: *c.generation.Load(), Revision: revision}
-}
+// GetFenceID returns "" unless etcd is fenced. A further loss changes the result.
+func (c *Client) GetFenceID() string { return c.history.getHistory().fence.ID }
 
-func (g *Generation) newStreamRecord(stream string) StreamRecord {
-	record := StreamRecord{Stream: stream}
-	if floor := g.NumberFloor; floor > 0 {
-		record.Epoch, record.Ceiling, record.ExpiredThrough, record.FirstNumber = floor, floor, floor, floor+1
-	}
-	return record
-}
-
-// joinGeneration waits for etcd, and adopts its generation if that continues the node's position.
-func (c *Client) joinGeneration(ctx context.Context) error {
-	previous := c.GetPosition()
+// joinGeneration returns true once etcd is known to continue this node's position, or is fenced.
+func (c *Client) joinGeneration(ctx context.Context) bool {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for {
-		c.endpoints.history.resetHistory() // Revisions of different generations are not comparable.
-		current, err := c.readPosition(ctx, previous.Generation.ID == "")
-		if err != nil {
-			if !timing.SleepFor(ctx, retryDelay) {
-				return nil
-			}
-			failureLog.Do(func() { c.logger.Warn("waiting for etcd; check etcd-endpoints and secret-file", "error", err) })
-			continue
+		err := c.adoptGeneration(ctx)
+		if err == nil {
+			err = c.createFirstCheckpoint(ctx)
 		}
-		isContinued := current.Generation == previous.Generation && current.Revision >= previous.Revision
-		if previous.Generation.ID != "" && !isContinued && current.Generation.NumberFloor <= previous.Generation.NumberFloor {
-			return fmt.Errorf("data-dir has seen generation %q at revision %d, but etcd has %q at %d: %w",
-				previous.Generation.ID, previous.Revision, current.Generation.ID, current.Revision, ErrHistoryLost)
+		if err == nil || errors.Is(err, ErrHistoryLost) {
+			err = c.checkHistory(ctx)
 		}
-		c.generation.Store(&current.Generation)
-		return nil
+		if err == nil || errors.Is(err, ErrRestored) { // guardHistory reports the restore.
+			return true
+		}
+		if !timing.SleepFor(ctx, retryDelay) {
+			return false
+		}
+		failureLog.Do(func() { c.logger.Warn("waiting for etcd; check etcd-endpoints and secret-file", "error", err) })
 	}
 }
 
-// readPosition creates the first generation of an empty etcd if mayCreate is true.
-func (c *Client) readPosition(ctx context.Context, mayCreate bool) (Position, error) {
-	read := clientv3.OpGet(generationKey)
-	for {
-		response, err := c.endpoints.commitOperations(ctx, read)
-		if err != nil {
-			return Position{}, err
+// adoptGeneration moves the position to etcd's generation, if the node has none or an earlier one.
+func (c *Client) adoptGeneration(ctx context.Context) error {
+	own := c.GetPosition().Generation
+	current, err := c.updateGeneration(ctx, func(current fence) *fence {
+		if current.ID != "" || own.ID != "" {
+			return nil
 		}
-		generation, err := decodeRead[Generation](response.Responses[0])
-		if err != nil || generation.ID != "" || !mayCreate {
-			return Position{Generation: generation, Revision: response.Header.Revision}, err
-		}
-		isAbsent := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(generationKey), "=", 0)}
-		create := []clientv3.Op{clientv3.OpPut(generationKey, encodeValue(Generation{ID: rand.Text()}))}
-		if _, err := c.endpoints.commitOperations(ctx, clientv3.OpTxn(isAbsent, create, nil)); err != nil {
-			return Position{}, err
-		}
+		return &fence{Generation: Generation{ID: rand.Text()}}
+	})
+	if err != nil || (own.ID != "" && current.NumberFloor <= own.NumberFloor) {
+		return err
 	}
+	if current.Loss != "" {
+		current.ID = "" // The node has seen nothing that a later etcd could lack.
+	}
+	checkpoint := c.GetPosition().Checkpoint
+	c.history.updateHistory(func(known *history) { *known = history{position: Position{Generation: current.Generation}} })
+	c.RequireCheckpoint(checkpoint)
+	return nil
 }
 
-// checkGeneration verifies a read of generationKey.
-func (c *Client) checkGeneration(read *etcdserverpb.ResponseOp) error {
-	actual, err := decodeRead[Generation](read)
-	if expected := *c.generation.Load(); err == nil && actual != expected {
-		return c.endpoints.history.recordLoss(fmt.Errorf("etcd has generation %q, expected %q: %w", actual.ID, expected.ID, ErrHistoryLost))
+// createFirstCheckpoint also keeps a new cluster from opening its ports within the FencingDelay,
+// when it could answer no request.
+func (c *Client) createFirstCheckpoint(ctx context.Context) error {
+	result, err := c.commitAtPosition(ctx, readAccess, clientv3.OpGet(lastWriterKey))
+	if err == nil && getModRevision(result.responses[0]) == 0 {
+		_, err = c.commitVerified(ctx, writeAccess)
 	}
 	return err
 }
 
-// decodeRead returns the value of a read of one key, or the zero value if the key is absent.
-func decodeRead[T any](read *etcdserverpb.ResponseOp) (value T, err error) {
-	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
-		return decodeValue[T](entries[0].Key, entries[0].Value)
+// guardHistory checks etcd periodically and on each new connection. Its only error is ErrRestored.
+func (c *Client) guardHistory(ctx context.Context) error {
+	for delay := FencingDelay; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.checkNeeded:
+		case <-time.After(delay):
+		}
+		switch err := c.checkHistory(ctx); {
+		case errors.Is(err, ErrRestored):
+			return err
+		case err != nil:
+			delay = retryDelay
+		default:
+			delay = LeaseRenewalInterval
+		}
 	}
-	return value, nil
 }
 
-// historyGuard detects that etcd's revision has gone backwards. After a loss every request fails,
-// so the node behaves as during an etcd outage: running broadcasts and viewers continue.
-type historyGuard struct {
-	mu       sync.Mutex // Guards the fields below.
-	revision int64
-	loss     error
-}
-
-func (g *historyGuard) getRevision() (revision int64, loss error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.revision, g.loss
-}
-
-func (g *historyGuard) observeRevision(revision int64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.revision = max(g.revision, revision)
-}
-
-func (g *historyGuard) resetHistory() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.revision, g.loss = 0, nil
-}
-
-// recordLoss returns loss.
-func (g *historyGuard) recordLoss(loss error) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.loss = loss
-	return loss
-}
-
-// checkResponse compares a linearizable response with the revision that was known before its
-// request. It ignores other responses.
-func (g *historyGuard) checkResponse(response any, knownRevision int64) error {
-	var revision int64
-	switch typed := response.(type) {
-	case *clientv3.GetResponse:
-		revision = typed.Header.Revision
-	case *clientv3.TxnResponse:
-		revision = typed.Header.Revision
-	default:
-		return nil
+// checkHistory advances the position, or else makes sure that etcd is fenced.
+func (c *Client) checkHistory(ctx context.Context) error {
+	_, loss := c.commitAtPosition(ctx, readAccess)
+	if !errors.Is(loss, ErrHistoryLost) {
+		return loss
 	}
-	if revision < knownRevision {
-		return g.recordLoss(fmt.Errorf("etcd is at revision %d, expected at least %d: %w", revision, knownRevision, ErrHistoryLost))
+	floor := c.GetPosition().Generation.NumberFloor
+	current, err := c.updateGeneration(ctx, func(current fence) *fence {
+		if current.Loss != "" || current.NumberFloor > floor {
+			return nil
+		}
+		return &fence{Generation: Generation{ID: rand.Text(), NumberFloor: floor}, Loss: loss.Error()}
+	})
+	switch {
+	case err != nil:
+		return err
+	case current.NumberFloor > floor:
+		return ErrRestored
+	case current.ID != c.GetFenceID():
+		c.history.updateHistory(func(known *history) { known.fence = current })
+		c.logger.Error("etcd is fenced: new broadcasts and takeovers need a restore", "error", current.Loss)
+		notify.SendSignal(c.selfChanged)
 	}
-	g.observeRevision(revision)
 	return nil
+}
+
+// updateGeneration stores the result of replace until that is nil, and returns the stored value.
+func (c *Client) updateGeneration(ctx context.Context, replace func(current fence) *fence) (fence, error) {
+	for {
+		response, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
+		if err != nil {
+			return fence{}, err
+		}
+		current, err := decodeRead[fence](response.Responses[0])
+		if err != nil {
+			return fence{}, err
+		}
+		current.revision = getModRevision(response.Responses[0])
+		next := replace(current)
+		if next == nil {
+			return current, nil
+		}
+		write := newConditionalWrite(generationKey, current.revision, clientv3.OpPut(generationKey, encodeValue(next)))
+		if _, err := c.endpoints.commitOperations(ctx, write); err != nil {
+			return fence{}, err
+		}
+	}
 }

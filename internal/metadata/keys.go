@@ -47,13 +47,11 @@ func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
 			revision = current.Kvs[0].ModRevision
 			writes = append(writes, clientv3.OpPut(revocationKey, encodeValue(stream)))
 		}
-		response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-			return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(digestKey), "=", revision)).Then(writes...).Commit()
-		})
+		result, err := c.commitVerified(ctx, writeAccess, newConditionalWrite(digestKey, revision, writes...))
 		if err != nil {
 			return "", fmt.Errorf("rotate key of stream %q: %w", stream, err)
 		}
-		if response.Succeeded {
+		if result.responses[0].GetResponseTxn().Succeeded {
 			if revision != 0 {
 				timing.SleepFor(ctx, revocationDelay)
 			}

@@ -33,15 +33,16 @@ func (c *Client) isRegistered() bool { return notify.IsClosed(c.registered) }
 // holdLease keeps this process registered. Its only error is ErrDuplicateID.
 func (c *Client) holdLease(ctx context.Context) error {
 	var lease clientv3.LeaseID
-	isPublished, wasPublished := false, false
+	var publishedRevision int64
+	isPublished := false
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for {
 		sentAt := time.Now()
 		renewed, err := c.renewLease(ctx, lease)
 		if err == nil && (renewed != lease || !isPublished) {
 			lease = renewed
-			err = c.publishMember(ctx, lease, wasPublished)
-			isPublished, wasPublished = err == nil, wasPublished || err == nil
+			err = c.publishMember(ctx, lease, &publishedRevision)
+			isPublished = err == nil
 		}
 		delay := retryDelay
 		switch {
@@ -111,37 +112,36 @@ func (c *Client) revokeLease(ctx context.Context, lease clientv3.LeaseID) {
 	})
 }
 
-// publishMember registers this process. A starting process replaces a predecessor that no longer
-// answers, without waiting for its lease to expire. A process that wasPublished replaces nothing.
-func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, wasPublished bool) error {
+// publishMember registers this process and updates publishedRevision. It replaces a predecessor that
+// no longer answers, without waiting for its lease to expire. It never replaces a successor.
+func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publishedRevision *int64) error {
 	self := c.self.Load()
 	memberKey, leaseKey := memberPrefix+string(self.ID), leasePrefix+string(self.ID)
-	current, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey), clientv3.OpGet(memberKey), clientv3.OpGet(leaseKey))
+	current, err := c.commitMembership(ctx, readAccess, clientv3.OpGet(memberKey), clientv3.OpGet(leaseKey))
 	if err != nil {
 		return err
 	}
-	if err := c.checkGeneration(current.Responses[0]); err != nil {
-		return err
-	}
-	var leaseRevision int64
-	if leases := current.Responses[2].GetResponseRange().Kvs; len(leases) > 0 {
-		leaseRevision = leases[0].ModRevision
-		holder, err := decodeRead[cluster.Member](current.Responses[1])
+	leaseRevision := getModRevision(current.responses[1])
+	if leaseRevision != 0 {
+		holder, err := decodeRead[cluster.Member](current.responses[0])
 		if err != nil {
 			return err
 		}
-		if holder.BootID != self.BootID && (wasPublished || (c.isRunning != nil && c.isRunning(ctx, holder))) {
+		// A rollback brings a predecessor back, and makes revisions incomparable.
+		isSuccessor := *publishedRevision != 0 && leaseRevision > *publishedRevision && c.history.getHistory().loss == nil
+		if holder.BootID != self.BootID && (isSuccessor || (c.isRunning != nil && c.isRunning(ctx, holder))) {
 			return fmt.Errorf("id %q is in use by the %s at %s: %w", self.ID, holder.Role, holder.PeerAddress, ErrDuplicateID)
 		}
 	}
-	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leaseKey), "=", leaseRevision)).Then(
-			clientv3.OpPut(memberKey, encodeValue(self)),
-			clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease)),
-		).Commit()
-	})
-	if err == nil && !response.Succeeded {
+	result, err := c.commitMembership(ctx, writeAccess, newConditionalWrite(leaseKey, leaseRevision,
+		clientv3.OpPut(memberKey, encodeValue(self)),
+		clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease))))
+	if err != nil {
+		return err
+	}
+	if !result.responses[0].GetResponseTxn().Succeeded {
 		return fmt.Errorf("registration of id %q changed after revision %d", self.ID, leaseRevision)
 	}
-	return err
+	*publishedRevision = result.revision
+	return nil
 }

@@ -10,6 +10,8 @@ type StreamRecord struct {
 	Stream string `json:"stream"`
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
+	// Writer has made the last change. It is zero if an earlier release has.
+	Writer Writer `json:"writer,omitzero"`
 	// Retired is true once the stream is neither live nor in the window. Directory nodes do not
 	// watch retired records.
 	Retired bool `json:"retired"`
@@ -82,6 +84,14 @@ func (r StreamRecord) GetLocation() cluster.StreamLocation {
 		BitrateBps: r.BitrateBps,
 		Live:       r.Live,
 	}
+}
+
+// GetCheckpoint returns the transaction that has stored r, or the zero Checkpoint.
+func (r StreamRecord) GetCheckpoint() Checkpoint {
+	if r.Writer == (Writer{}) {
+		return Checkpoint{}
+	}
+	return Checkpoint{Writer: r.Writer, Revision: r.Revision}
 }
 
 // FindRange returns the element of r.Ranges that contains number.

@@ -47,6 +47,7 @@ func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 // record that is then current. After an error the swap may have happened, or may still happen.
 func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
 	activeKey, retiredKey := activePrefix+record.Stream, retiredPrefix+record.Stream
+	record.Writer = c.getWriter()
 	encoded := encodeValue(record)
 	writes := []clientv3.Op{clientv3.OpPut(activeKey, encoded), clientv3.OpDelete(retiredKey)}
 	if record.Retired {
@@ -90,19 +91,20 @@ func (c *Client) WatchStreams(ctx context.Context, observer StreamObserver) erro
 }
 
 func buildStreamReads(stream string) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpGet(generationKey), clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
+	return []clientv3.Op{clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
 }
 
 func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (StreamRecord, error) {
-	if err := c.checkGeneration(responses[0]); err != nil {
-		return StreamRecord{}, err
-	}
-	for _, response := range responses[1:] {
+	for _, response := range responses {
 		if entries := response.GetResponseRange().Kvs; len(entries) > 0 {
 			return decodeStream(entries[0])
 		}
 	}
-	return c.generation.Load().newStreamRecord(stream), nil
+	record := StreamRecord{Stream: stream}
+	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
+		record.Epoch, record.Ceiling, record.ExpiredThrough, record.FirstNumber = floor, floor, floor, floor+1
+	}
+	return record, nil
 }
 
 func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"time"
 
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 
@@ -16,11 +15,11 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// A server keeps its metadata.Position in data-dir, so that it refuses to start against an etcd
-// that was emptied or rolled back. See journal/etcd-restore.md.
+// A server keeps its metadata.Position in data-dir, so that it detects an etcd that was emptied
+// or rolled back while it was stopped. See journal/etcd-rollback.md.
 const (
 	positionFileName     = "etcd-position.json"
-	positionSaveInterval = 10 * time.Second
+	positionSaveInterval = metadata.LeaseRenewalInterval
 )
 
 // readPosition returns the zero Position for a new data-dir. So it does for a damaged file, which

@@ -47,6 +47,23 @@ func (c *Cluster) WipeDisk(id string) {
 	c.checkError(os.RemoveAll(c.GetNode(id).DataDir))
 }
 
+// CopyDisk returns a directory with the data of the running node id at one instant.
+func (c *Cluster) CopyDisk(id string) string {
+	c.t.Helper()
+	snapshot := c.t.TempDir()
+	c.SignalNode(id, syscall.SIGSTOP)
+	defer c.SignalNode(id, syscall.SIGCONT)
+	c.checkError(os.CopyFS(snapshot, os.DirFS(c.GetNode(id).DataDir)))
+	return snapshot
+}
+
+// ReplaceDisk replaces the data of the stopped node id with the contents of the directory snapshot.
+func (c *Cluster) ReplaceDisk(id, snapshot string) {
+	c.t.Helper()
+	c.WipeDisk(id)
+	c.checkError(os.CopyFS(c.GetNode(id).DataDir, os.DirFS(snapshot)))
+}
+
 // RestartNodes starts the stopped nodes ids again, and waits until all of them are healthy.
 func (c *Cluster) RestartNodes(ids ...string) {
 	c.t.Helper()

@@ -1,12 +1,11 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 )
 
-const historyLostMessage = "etcd was emptied, rolled back or restored"
+const historyLostMessage = "etcd is fenced"
 
 // publishTexts uploads a whole broadcast, and returns the number of its last segment.
 func publishTexts(t *testing.T, c *testcluster.Cluster, stream, key string, bodies ...string) (number uint64) {
@@ -60,7 +59,7 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 		c.WipeDisk("metadata-0")
 		c.RestartNodes("metadata-0")
 		testwait.WaitUntil(t, progressTimeout, func() error {
-			if !strings.Contains(c.ReadLog("server-0-0"), historyLostMessage) {
+			if strings.Count(c.ReadLog("server-0-0"), historyLostMessage) <= round {
 				return fmt.Errorf("server-0-0 has not logged %q", historyLostMessage)
 			}
 			return nil
@@ -69,7 +68,6 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 		for _, id := range c.ListIDs(cluster.RoleServer) {
 			c.KillNode(id)
 		}
-		c.CheckCommandFails(historyLostMessage, c.GetNode("server-0-0").Argv[1:]...)
 		c.RunCommand("etcd", "restore", backupPath)
 		if round == 1 { // The numbers must not depend on the servers' disks either.
 			c.WipeDisk("server-0-0")
@@ -77,12 +75,19 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 		}
 		c.RestartNodes(members...)
 
-		checkSegmentStatus(t, c, "old", oldNumber, http.StatusGone)
+		checkOldSegment := func() {
+			if round == 1 {
+				checkSegmentStatus(t, c, "old", oldNumber, http.StatusServiceUnavailable)
+			} else {
+				checkWindow(t, c.DirectoryURLs[0], "old", []acknowledgement{{Number: oldNumber, Digest: sha256.Sum256([]byte("b")), AcknowledgedAt: time.Now()}})
+			}
+		}
+		checkOldSegment()
 		nextOld, nextNew := publishTexts(t, c, "old", key, "c"), publishTexts(t, c, "new", c.CreateKey("new"), "c")
 		if nextOld <= oldNumber || nextNew <= newNumber {
 			t.Fatalf("restore %d: numbers %d and %d follow %d and %d", round, nextOld, nextNew, oldNumber, newNumber)
 		}
-		checkSegmentStatus(t, c, "old", oldNumber, http.StatusGone)
+		checkOldSegment()
 		checkSegmentStatus(t, c, "old", nextOld, http.StatusOK)
 		oldNumber, newNumber = nextOld, nextNew
 	}
@@ -96,57 +101,32 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 	})
 }
 
-func TestRolledBackEtcdIsRefused(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Regions: 1})
-	key, dataDirectory, snapshot := c.CreateKey("chess"), c.GetNode("metadata-0").DataDir, filepath.Join(t.TempDir(), "snapshot")
-	c.KillNode("metadata-0")
-	if err := os.CopyFS(snapshot, os.DirFS(dataDirectory)); err != nil {
-		t.Fatal(err)
-	}
-	c.RestartNodes("metadata-0")
-	lastNumber := publishTexts(t, c, "chess", key, "a", "b")
-	running := startBroadcast(t, c, "news", broadcastOptions{})
-	viewer := startViewer(t, c.DirectoryURLs, "news", "")
-	viewer.waitForMore(t, 1)
+func addEtcdMember(t *testing.T, c *testcluster.Cluster, id string) {
+	c.DefineNode(id, etcdID)
+	var output []byte
+	testwait.WaitUntil(t, progressTimeout, func() (err error) { // etcd first requires 5 s of stable connections.
+		output, err = c.NewCommand("etcd", "add-member", id, c.GetFlag(id, "peer-url")).Output()
+		return err
+	})
+	_, initialCluster, _ := strings.Cut(strings.TrimSpace(string(output)), "initial-cluster: ")
+	c.SetFlags(id, "--join-existing=true", "--initial-cluster="+initialCluster)
+	c.RestartNodes(id)
+}
 
-	c.KillNode("metadata-0")
-	c.WipeDisk("metadata-0")
-	if err := os.Rename(snapshot, dataDirectory); err != nil {
-		t.Fatal(err)
-	}
-	c.RestartNodes("metadata-0")
-	status, body, err := requestStatus(t.Context(), http.MethodPut, c.DirectoryURLs[0]+"/v1/streams/chess/broadcasts/second/segments/0", key, []byte("c"))
-	if status != http.StatusServiceUnavailable {
-		t.Errorf("upload against a rolled-back etcd = %d %s %v, expected 503", status, body, err)
-	}
-	checkViewersContinue(t, running, viewer)
-	viewer.Stop()
-	running.Stop()
-
+func restartWithEtcdEndpoints(c *testcluster.Cluster, endpoints string) {
 	members := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
 	for _, id := range members {
-		c.SignalNode(id, syscall.SIGINT)
-		c.WaitForExit(id, progressTimeout)
+		c.KillNode(id)
+		c.SetFlags(id, "--etcd-endpoints="+endpoints)
 	}
-	c.CheckCommandFails(historyLostMessage, c.GetNode("server-0-0").Argv[1:]...)
-	testwait.WaitUntil(t, progressTimeout, func() error { // The leases of the snapshot must expire.
-		return c.NewCommand("etcd", "restore", "--without-backup").Run()
-	})
 	c.RestartNodes(members...)
-	if number := publishTexts(t, c, "chess", key, "c"); number <= lastNumber {
-		t.Errorf("number %d follows number %d", number, lastNumber)
-	}
 }
 
 func TestEtcdMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key := c.CreateKey("chess")
-	c.DefineNode("metadata-1", "metadata-0")
-	_, initialCluster, _ := strings.Cut(c.RunCommand("etcd", "add-member", "metadata-1", c.GetFlag("metadata-1", "peer-url")), "initial-cluster: ")
-	c.SetFlags("metadata-1", "--join-existing=true", "--initial-cluster="+initialCluster)
-	c.RestartNodes("metadata-1")
+	addEtcdMember(t, c, "metadata-1")
 	endpoints := "--etcd-endpoints=" + c.GetFlag("metadata-1", "client-url")
 	testwait.WaitUntil(t, progressTimeout, func() error { // etcd first requires 5 s of stable connections.
 		return c.NewCommand("etcd", "remove-member", "metadata-0", endpoints).Run()
@@ -155,11 +135,6 @@ func TestEtcdMemberIsReplaced(t *testing.T) {
 	if actual, expected := c.RunCommand("etcd", "members", endpoints), c.GetFlag("metadata-1", "peer-url")+" metadata-1"; actual != expected {
 		t.Errorf("members = %q, expected %q", actual, expected)
 	}
-	members := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
-	for _, id := range members {
-		c.KillNode(id)
-		c.SetFlags(id, endpoints)
-	}
-	c.RestartNodes(members...)
+	restartWithEtcdEndpoints(c, c.GetFlag("metadata-1", "client-url"))
 	publishTexts(t, c, "chess", key, "a")
 }

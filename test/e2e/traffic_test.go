@@ -67,6 +67,8 @@ type broadcastOptions struct {
 	BitrateBps int64
 	// URLs default to all directory nodes.
 	URLs []string
+	// Key defaults to a new key.
+	Key string
 }
 
 type acknowledgement struct {
@@ -86,14 +88,17 @@ type testBroadcast struct {
 	Stop func()
 }
 
-// startBroadcast creates a key for stream, and returns after the first acknowledgement.
+// startBroadcast returns after the first acknowledgement.
 func startBroadcast(t *testing.T, c *testcluster.Cluster, stream string, options broadcastOptions) *testBroadcast {
 	t.Helper()
 	if options.URLs == nil {
 		options.URLs = c.DirectoryURLs
 	}
+	if options.Key == "" {
+		options.Key = c.CreateKey(stream)
+	}
 	interval := cmp.Or(options.Interval, 500*time.Millisecond)
-	broadcast := &testBroadcast{Stream: stream, Key: c.CreateKey(stream)}
+	broadcast := &testBroadcast{Stream: stream, Key: options.Key}
 	var err error
 	broadcast.Publisher, err = client.NewPublisher(client.PublisherOptions{
 		URLs: options.URLs, Stream: stream, Key: broadcast.Key, BitrateBps: cmp.Or(options.BitrateBps, 1e6),

@@ -48,6 +48,16 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 	return record
 }
 
+// EncodeCheckpoint returns the stored form of checkpoint.
+func EncodeCheckpoint(checkpoint metadata.Checkpoint) *Checkpoint {
+	return &Checkpoint{WriterId: checkpoint.Writer.ID, NumberFloor: checkpoint.Writer.NumberFloor, Revision: checkpoint.Revision}
+}
+
+// DecodeCheckpoint is the inverse of EncodeCheckpoint. A nil message gives the zero Checkpoint.
+func DecodeCheckpoint(message *Checkpoint) metadata.Checkpoint {
+	return metadata.Checkpoint{Writer: metadata.Writer{ID: message.GetWriterId(), NumberFloor: message.GetNumberFloor()}, Revision: message.GetRevision()}
+}
+
 // EncodeRoute returns the servers that record names.
 func EncodeRoute(record metadata.StreamRecord) *Route {
 	route := &Route{Epoch: record.Epoch}

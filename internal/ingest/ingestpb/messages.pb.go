@@ -213,7 +213,9 @@ type StoredSegment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Segment *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// True if the segment was durable on another server when this entry was written.
-	Saved         bool `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved bool `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	// The change of the stream record under which this entry was written.
+	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,74 @@ func (x *StoredSegment) GetSaved() bool {
 	return false
 }
 
+func (x *StoredSegment) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Checkpoint names a transaction of the metadata store.
+type Checkpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	NumberFloor   uint64                 `protobuf:"varint,2,opt,name=number_floor,json=numberFloor,proto3" json:"number_floor,omitempty"`
+	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Checkpoint) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetNumberFloor() uint64 {
+	if x != nil {
+		return x.NumberFloor
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Message is one step of the ownership protocol. Messages may be lost, duplicated and reordered.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -290,7 +360,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[2]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +372,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[2]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +385,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{2}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Message) GetStream() string {
@@ -558,7 +628,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[3]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +640,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[3]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +653,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -617,7 +687,7 @@ type StreamEpoch struct {
 
 func (x *StreamEpoch) Reset() {
 	*x = StreamEpoch{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[4]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +699,7 @@ func (x *StreamEpoch) String() string {
 func (*StreamEpoch) ProtoMessage() {}
 
 func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[4]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +712,7 @@ func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEpoch.ProtoReflect.Descriptor instead.
 func (*StreamEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{4}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamEpoch) GetStream() string {
@@ -671,7 +741,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[5]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +753,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[5]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +766,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pong) GetPingBootId() uint64 {
@@ -742,7 +812,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[6]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +824,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[6]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +837,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamStatus) GetStream() string {
@@ -822,7 +892,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +904,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +917,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Append) GetSegment() *Segment {
@@ -867,7 +937,7 @@ type AppendAck struct {
 
 func (x *AppendAck) Reset() {
 	*x = AppendAck{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +949,7 @@ func (x *AppendAck) String() string {
 func (*AppendAck) ProtoMessage() {}
 
 func (x *AppendAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +962,7 @@ func (x *AppendAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendAck.ProtoReflect.Descriptor instead.
 func (*AppendAck) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendAck) GetEpoch() uint64 {
@@ -919,7 +989,7 @@ type Retain struct {
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1001,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1014,7 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Retain) GetNumber() uint64 {
@@ -967,7 +1037,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1049,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1062,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{10}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prepare) GetTail() *Segment {
@@ -1031,7 +1101,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1113,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1126,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{11}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prepared) GetRefused() bool {
@@ -1107,7 +1177,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1189,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1202,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{12}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Activate) GetStateId() uint64 {
@@ -1171,7 +1241,7 @@ type TailQuery struct {
 
 func (x *TailQuery) Reset() {
 	*x = TailQuery{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1253,7 @@ func (x *TailQuery) String() string {
 func (*TailQuery) ProtoMessage() {}
 
 func (x *TailQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1266,7 @@ func (x *TailQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailQuery.ProtoReflect.Descriptor instead.
 func (*TailQuery) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{13}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TailQuery) GetEpoch() uint64 {
@@ -1244,7 +1314,7 @@ type TailReport struct {
 
 func (x *TailReport) Reset() {
 	*x = TailReport{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1326,7 @@ func (x *TailReport) String() string {
 func (*TailReport) ProtoMessage() {}
 
 func (x *TailReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1339,7 @@ func (x *TailReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailReport.ProtoReflect.Descriptor instead.
 func (*TailReport) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{14}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TailReport) GetEpoch() uint64 {
@@ -1317,7 +1387,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1399,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1412,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assignment) GetSegment() *Segment {
@@ -1362,7 +1432,7 @@ type AssignmentQuery struct {
 
 func (x *AssignmentQuery) Reset() {
 	*x = AssignmentQuery{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1444,7 @@ func (x *AssignmentQuery) String() string {
 func (*AssignmentQuery) ProtoMessage() {}
 
 func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1457,7 @@ func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentQuery.ProtoReflect.Descriptor instead.
 func (*AssignmentQuery) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AssignmentQuery) GetEpoch() uint64 {
@@ -1410,7 +1480,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1492,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1505,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -1474,7 +1544,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1556,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1569,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{18}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fetched) GetNumber() uint64 {
@@ -1556,10 +1626,18 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	" \x01(\tR\vbroadcastId\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\f \x01(\x06R\trequestId\"X\n" +
+	"request_id\x18\f \x01(\x06R\trequestId\"\x94\x01\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\bR\x05saved\"\xb7\x06\n" +
+	"\x05saved\x18\x02 \x01(\bR\x05saved\x12:\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x1a.bitlark.ingest.CheckpointR\n" +
+	"checkpoint\"h\n" +
+	"\n" +
+	"Checkpoint\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +
+	"\fnumber_floor\x18\x02 \x01(\x04R\vnumberFloor\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xb7\x06\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -1678,58 +1756,60 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(EpochState)(0),         // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),         // 1: bitlark.ingest.Segment
 	(*StoredSegment)(nil),   // 2: bitlark.ingest.StoredSegment
-	(*Message)(nil),         // 3: bitlark.ingest.Message
-	(*Ping)(nil),            // 4: bitlark.ingest.Ping
-	(*StreamEpoch)(nil),     // 5: bitlark.ingest.StreamEpoch
-	(*Pong)(nil),            // 6: bitlark.ingest.Pong
-	(*StreamStatus)(nil),    // 7: bitlark.ingest.StreamStatus
-	(*Append)(nil),          // 8: bitlark.ingest.Append
-	(*AppendAck)(nil),       // 9: bitlark.ingest.AppendAck
-	(*Retain)(nil),          // 10: bitlark.ingest.Retain
-	(*Prepare)(nil),         // 11: bitlark.ingest.Prepare
-	(*Prepared)(nil),        // 12: bitlark.ingest.Prepared
-	(*Activate)(nil),        // 13: bitlark.ingest.Activate
-	(*TailQuery)(nil),       // 14: bitlark.ingest.TailQuery
-	(*TailReport)(nil),      // 15: bitlark.ingest.TailReport
-	(*Assignment)(nil),      // 16: bitlark.ingest.Assignment
-	(*AssignmentQuery)(nil), // 17: bitlark.ingest.AssignmentQuery
-	(*Fetch)(nil),           // 18: bitlark.ingest.Fetch
-	(*Fetched)(nil),         // 19: bitlark.ingest.Fetched
+	(*Checkpoint)(nil),      // 3: bitlark.ingest.Checkpoint
+	(*Message)(nil),         // 4: bitlark.ingest.Message
+	(*Ping)(nil),            // 5: bitlark.ingest.Ping
+	(*StreamEpoch)(nil),     // 6: bitlark.ingest.StreamEpoch
+	(*Pong)(nil),            // 7: bitlark.ingest.Pong
+	(*StreamStatus)(nil),    // 8: bitlark.ingest.StreamStatus
+	(*Append)(nil),          // 9: bitlark.ingest.Append
+	(*AppendAck)(nil),       // 10: bitlark.ingest.AppendAck
+	(*Retain)(nil),          // 11: bitlark.ingest.Retain
+	(*Prepare)(nil),         // 12: bitlark.ingest.Prepare
+	(*Prepared)(nil),        // 13: bitlark.ingest.Prepared
+	(*Activate)(nil),        // 14: bitlark.ingest.Activate
+	(*TailQuery)(nil),       // 15: bitlark.ingest.TailQuery
+	(*TailReport)(nil),      // 16: bitlark.ingest.TailReport
+	(*Assignment)(nil),      // 17: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil), // 18: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),           // 19: bitlark.ingest.Fetch
+	(*Fetched)(nil),         // 20: bitlark.ingest.Fetched
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
-	4,  // 1: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
-	6,  // 2: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
-	8,  // 3: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
-	9,  // 4: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
-	10, // 5: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
-	11, // 6: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
-	12, // 7: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
-	13, // 8: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
-	14, // 9: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
-	15, // 10: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	18, // 11: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	19, // 12: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	16, // 13: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
-	17, // 14: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
-	5,  // 15: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	7,  // 16: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	0,  // 17: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 18: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 19: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 20: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 21: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	1,  // 22: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 1: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
+	5,  // 2: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
+	7,  // 3: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
+	9,  // 4: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
+	10, // 5: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
+	11, // 6: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
+	12, // 7: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
+	13, // 8: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
+	14, // 9: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
+	15, // 10: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
+	16, // 11: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
+	19, // 12: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	20, // 13: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	17, // 14: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
+	18, // 15: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
+	6,  // 16: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	8,  // 17: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	0,  // 18: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 19: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 20: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 21: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 22: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	1,  // 23: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }
@@ -1737,7 +1817,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 	if File_internal_ingest_ingestpb_messages_proto != nil {
 		return
 	}
-	file_internal_ingest_ingestpb_messages_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_ingest_ingestpb_messages_proto_msgTypes[3].OneofWrappers = []any{
 		(*Message_Ping)(nil),
 		(*Message_Pong)(nil),
 		(*Message_Append)(nil),
@@ -1759,7 +1839,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_messages_proto_rawDesc), len(file_internal_ingest_ingestpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

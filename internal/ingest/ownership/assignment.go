@@ -20,7 +20,7 @@ const (
 	// maxAssignments bounds Node.assignments. While it is full, further epochs are not recorded.
 	maxAssignments = 65_536
 	// assignmentLifetime covers a jump that is late by a whole window, and its unresolved range.
-	assignmentLifetime = 2 * retention
+	assignmentLifetime = 2 * Retention
 )
 
 type assignmentKey struct {

@@ -45,7 +45,9 @@ func (s *stream) storeEntry(added *entry, body []byte) {
 	if !s.window.addEntry(added) {
 		return
 	}
-	header, err := proto.Marshal(&ingestpb.StoredSegment{Segment: ingestpb.EncodeSegment(added.SegmentRecord), Saved: added.saved})
+	header, err := proto.Marshal(&ingestpb.StoredSegment{
+		Segment: ingestpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint()),
+	})
 	if err != nil {
 		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.Number, s.name, err))
 	}

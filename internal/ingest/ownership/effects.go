@@ -35,6 +35,8 @@ type Effects interface {
 	// SwapRecord starts a compare-and-swap on record.Revision. Exactly one Node.HandleSwapResult
 	// follows.
 	SwapRecord(record metadata.StreamRecord)
+	// RequireCheckpoint makes all servers refuse a metadata store that lacks checkpoint.
+	RequireCheckpoint(checkpoint metadata.Checkpoint)
 	// ReportEpoch reports that this server has swapped record, for logs and metrics.
 	ReportEpoch(record metadata.StreamRecord, reason Reason)
 }

@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"flag"
+	"slices"
 	"testing"
 )
 
@@ -33,6 +34,8 @@ const (
 	ruleNoRoleAfterRestart
 	ruleReadBothTails
 	ruleJump
+	ruleFence
+	ruleCheckpointOnDisk
 )
 
 // entrySet is a set of (epoch, number) pairs.
@@ -70,6 +73,8 @@ type modelState struct {
 	// hasLostTwoDisks is true after a second loss. Saved segments may then be gone.
 	hasLostTwoDisks bool
 	hasTwoContents  bool
+	// lostEpoch is the first epoch that an undetected rollback of the record has lost, or 0.
+	lostEpoch uint8
 }
 
 func (m *modelState) exposeEntry(epoch, number uint8) {
@@ -90,6 +95,9 @@ func (m *modelState) listClosed() (closed entrySet) {
 func (m *modelState) findViolation() string {
 	if m.hasTwoContents {
 		return "two contents"
+	}
+	if m.lostEpoch != 0 && !m.hasLostTwoDisks && slices.Max(m.exposed[:]) >= m.lostEpoch {
+		return "a usable record lacks the epoch of an exposed segment"
 	}
 	for number := uint8(1); number <= maxModelNumber && !m.hasLostTwoDisks; number++ {
 		if m.exposed[number] == 0 {
@@ -247,6 +255,17 @@ func (p model) takeRestartSteps(m modelState, id uint8) {
 	}
 }
 
+// takeRollbackSteps removes the newest epochs, or all, from the record. A server detects that if it
+// holds a lost epoch or stores an entry of one. Its fence only disables steps, so it needs no state.
+func (p model) takeRollbackSteps(m modelState) {
+	for lostEpoch := uint8(1); lostEpoch <= m.epoch; lostEpoch++ {
+		isFenced := p.removed != ruleFence && slices.ContainsFunc(m.servers[:], func(s modelServer) bool {
+			return s.epoch >= lostEpoch || (s.disk >= newEntrySet(lostEpoch, 1) && p.removed != ruleCheckpointOnDisk)
+		})
+		p.takeStep(m, !isFenced, func(m *modelState) { m.lostEpoch = lostEpoch })
+	}
+}
+
 // searchModel returns the number of visited states, and the first violation or "".
 func searchModel(removed modelRule, maxRestarts int) (stateCount int, violation string) {
 	initial := modelState{epoch: 1}
@@ -262,6 +281,10 @@ func searchModel(removed modelRule, maxRestarts int) (stateCount int, violation 
 		if violation := m.findViolation(); violation != "" {
 			return len(visited), violation
 		}
+		if m.lostEpoch != 0 { // No server has a trace of the lost epochs, so the state equals an earlier one.
+			continue
+		}
+		p.takeRollbackSteps(m)
 		for id := range uint8(modelServers) {
 			p.takeSaveSteps(m, id)
 			p.takeTakeoverSteps(m, id)
@@ -285,6 +308,7 @@ func TestModelDetectsRemovedSafetyRules(t *testing.T) {
 		"seal before the swap": ruleSealBeforeSwap, "keep the unacknowledged tail": ruleKeepTail,
 		"copy the tail before the swap": ruleCopyBeforeSwap, "write on the owner first": ruleOwnerWritesFirst,
 		"no role after a restart": ruleNoRoleAfterRestart, "never trust one restarted holder": ruleReadBothTails, "jump above the ceiling": ruleJump,
+		"fence a rolled-back record": ruleFence, "store the checkpoint with each segment": ruleCheckpointOnDisk,
 	} {
 		t.Run(name, func(t *testing.T) {
 			stateCount, violation := searchModel(rule, 2)

@@ -46,6 +46,8 @@ func listMutations() []mutation {
 		{"restore only the assigned bytes", "interruption.go", " && record.Digest == request.Digest", "", "two contents"},
 		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges"},
 		{"no 409 for an assigned upload", "unresolved.go", "s.queryObservers(r)", "", "false rejection"},
+		{"store the record's checkpoint with each segment", "disk.go", ", Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint())", "", anySafetyViolation},
+		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }
@@ -70,7 +72,7 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 	}
 }
 
-// simulateMutant runs TestFaultSchedules and the scenarios of a jump with source in place of file, and
+// simulateMutant runs the seeded schedules and the scenarios of a jump with source in place of file, and
 // returns the output. A mutant may also break other rules, so the run continues until a report
 // matches violation.
 func simulateMutant(t *testing.T, file, source, violation string) []byte {
@@ -85,7 +87,7 @@ func simulateMutant(t *testing.T, file, source, violation string) []byte {
 			t.Fatal(err)
 		}
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestFaultSchedules|AfterAJump", ".",
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "Schedules|AfterAJump", "-failfast", ".",
 		"-schedules=5000", "-violation=^("+violation+")")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output

@@ -55,6 +55,8 @@ type Node struct {
 	assignments   map[assignmentKey]assignment
 	loopback      []envelope // Messages to this server, handled at the end of each event.
 	fetchCount    int        // Repair fetches in flight.
+	// detachedEntries are from earlier generations.
+	detachedEntries map[streamNumber]*entry
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 
@@ -71,17 +73,18 @@ type envelope struct {
 // NewNode returns a Node that has no role in any existing epoch.
 func NewNode(now time.Time, options Options) (*Node, error) {
 	n := &Node{
-		self:          options.Self,
-		membership:    options.Membership,
-		effects:       options.Effects,
-		random:        options.Random,
-		startedAt:     now,
-		now:           now,
-		streamsByName: make(map[string]*stream),
-		peers:         make(map[cluster.NodeID]*peer),
-		assignments:   make(map[assignmentKey]assignment),
-		disk:          diskHealth{writes: make(map[segmentlog.Key]time.Time)},
-		isolation:     isolation{contactAt: now},
+		self:            options.Self,
+		membership:      options.Membership,
+		effects:         options.Effects,
+		random:          options.Random,
+		startedAt:       now,
+		now:             now,
+		streamsByName:   make(map[string]*stream),
+		peers:           make(map[cluster.NodeID]*peer),
+		assignments:     make(map[assignmentKey]assignment),
+		detachedEntries: make(map[streamNumber]*entry),
+		disk:            diskHealth{writes: make(map[segmentlog.Key]time.Time)},
+		isolation:       isolation{contactAt: now},
 	}
 	for _, stored := range options.Entries {
 		var header ingestpb.StoredSegment
@@ -89,6 +92,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
 		}
 		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved)
+		n.effects.RequireCheckpoint(ingestpb.DecodeCheckpoint(header.Checkpoint))
 	}
 	return n, nil
 }
@@ -109,6 +113,7 @@ func (n *Node) HandleTick(now time.Time) {
 	})
 	n.updateRepairRates()
 	n.expireAssignments()
+	n.expireDetachedEntries()
 	n.sendPings()
 	n.endEvent(nil)
 }

@@ -29,24 +29,32 @@ func ClassifyNumber(record metadata.StreamRecord, number uint64) error {
 // LookUpSegment returns what this server knows about a number. The response has no body.
 func (n *Node) LookUpSegment(now time.Time, name string, number uint64) *ingestpb.ReadResponse {
 	n.beginEvent(now)
-	s := n.streamsByName[name]
-	if s == nil {
-		return &ingestpb.ReadResponse{}
+	if detached := n.detachedEntries[streamNumber{name, number}]; detached != nil {
+		return newStoredResponse(now, detached)
 	}
-	response := &ingestpb.ReadResponse{Route: ingestpb.EncodeRoute(s.record)}
+	s, response := n.streamsByName[name], &ingestpb.ReadResponse{}
+	if s == nil {
+		return response
+	}
 	stored := s.window.byNumber[number]
 	_, isInRange := s.record.FindRange(number)
 	switch {
 	case stored != nil:
-		response.Status = ingestpb.ReadStatus_READ_STATUS_STORED
-		response.Segment, response.AgeNanos = ingestpb.EncodeSegment(stored.SegmentRecord), int64(now.Sub(stored.savedAt))
+		response = newStoredResponse(now, stored)
 	case s.role == roleNone:
 	case number <= s.window.expiredThrough && s.isCurrent(), number < s.record.FirstNumber && !isInRange:
 		response.Status = ingestpb.ReadStatus_READ_STATUS_EXPIRED
 	case number >= s.getNextNumber() && s.isOpen() && s.isTrusted():
 		response.Status = ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL
 	}
+	response.Route = ingestpb.EncodeRoute(s.record)
 	return response
+}
+
+func newStoredResponse(now time.Time, stored *entry) *ingestpb.ReadResponse {
+	return &ingestpb.ReadResponse{
+		Status: ingestpb.ReadStatus_READ_STATUS_STORED, Segment: ingestpb.EncodeSegment(stored.SegmentRecord), AgeNanos: int64(now.Sub(stored.savedAt)),
+	}
 }
 
 // isCurrent reports whether the partner has recently confirmed the epoch.
@@ -111,7 +119,7 @@ type Summary struct {
 
 // GetSummary returns the current counts.
 func (n *Node) GetSummary() Summary {
-	summary := Summary{StateCount: len(n.streams), AssignmentCount: len(n.assignments)}
+	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.detachedEntries), AssignmentCount: len(n.assignments)}
 	for _, s := range n.streams {
 		summary.EntryCount += len(s.window.entries)
 		summary.UnrepairedCount += s.repair.countMissing()

@@ -156,7 +156,7 @@ func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 	s.node.openPeer(from).repairRates.requested = recentRate{request.NeededBps, now}
 	stored := s.window.entries[key]
 	answer.Segment = ingestpb.EncodeSegment(stored.SegmentRecord)
-	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(retention)
+	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(Retention)
 	if stored.saved {
 		answer.RemainingNanos = int64(stored.expiresAt.Sub(now))
 	}

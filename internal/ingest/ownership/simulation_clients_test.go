@@ -161,7 +161,9 @@ func (sim *simulation) startReader() {
 				sim.checkExposure(s, number, body)
 			}
 		case ingestpb.ReadStatus_READ_STATUS_EXPIRED:
-			sim.checkExpiry(string(s.member.ID), number)
+			if number > sim.numberFloor { // Only a stored segment counts as an answer about an earlier generation.
+				sim.checkExpiry(string(s.member.ID), number)
+			}
 		case ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
 			if aboveTailCounts[response.Route.Epoch]++; aboveTailCounts[response.Route.Epoch] == 2 {
 				sim.checkNotSaved("both holders", number)

@@ -128,7 +128,7 @@ func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 func (sim *simulation) mayBeLost(number uint64) bool {
 	_, found := sim.record.FindRange(number)
 	_, isUnresolved := metadata.StreamRecord{Ranges: sim.unresolvedRanges}.FindRange(number)
-	return (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
+	return number <= sim.numberFloor || (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
 }
 
 func (sim *simulation) checkExpiry(witness string, number uint64) {
@@ -145,6 +145,7 @@ func (sim *simulation) checkNotSaved(witness string, number uint64) {
 
 func (sim *simulation) checkRecord(number uint64) {
 	switch classification := ownership.ClassifyNumber(sim.record, number); {
+	case !sim.isStoreUsable() || number <= sim.numberFloor:
 	case errors.Is(classification, segment.ErrExpired):
 		sim.checkExpiry("the record", number)
 	case errors.Is(classification, segment.ErrNotSaved):
@@ -160,7 +161,7 @@ func (s *server) readBody(response *ingestpb.ReadResponse) (string, bool) {
 // findUnrepaired returns a segment of the window that the holders do not both serve, or nil.
 func (sim *simulation) findUnrepaired() *exposure {
 	for _, exposed := range sim.exposures {
-		if sim.isLossUnlimited || sim.now.Sub(exposed.at) > segment.WindowDuration {
+		if sim.isLossUnlimited || exposed.number <= sim.numberFloor || sim.now.Sub(exposed.at) > segment.WindowDuration {
 			continue
 		}
 		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {

@@ -37,6 +37,7 @@ type server struct {
 	residue  disk
 	snapshot disk // What a rollback restores.
 
+	evidence
 	roster      *cluster.Roster
 	lastContact time.Time
 	// assignments holds what the current process has been told of the assigned numbers.
@@ -49,7 +50,8 @@ type server struct {
 
 func newServer(sim *simulation, index, region int) *server {
 	id := fmt.Sprintf("s%d", index)
-	return &server{sim: sim, disk: disk{}, residue: disk{}, snapshot: disk{}, member: cluster.Member{
+	known := evidence{entryRevisions: make(map[segmentlog.Key]int64)}
+	return &server{sim: sim, evidence: known, disk: disk{}, residue: disk{}, snapshot: disk{}, member: cluster.Member{
 		ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: fmt.Sprintf("r%d", region), PeerAddress: id + ":1",
 	}}
 }
@@ -74,7 +76,7 @@ func (s *server) startProcess() {
 		entries = append(entries, s.disk[key])
 	}
 	s.member.BootID++
-	s.assignments = nil
+	s.assignments, s.checkpoint = nil, metadata.Checkpoint{}
 	s.draining, s.pausedUntil, s.lastContact, s.roster = false, time.Time{}, time.Time{}, cluster.NewRoster(nil)
 	node, err := ownership.NewNode(sim.now, ownership.Options{
 		Self: metadata.Holder{ID: s.member.ID, BootID: s.member.BootID}, Membership: s, Effects: s,
@@ -83,6 +85,7 @@ func (s *server) startProcess() {
 	if err != nil {
 		panic(err)
 	}
+	node.DetachEntries(sim.numberFloor)
 	s.node, s.member.Live = node, false
 	s.runTick(node)
 }
@@ -99,6 +102,7 @@ func (s *server) renewLease() {
 	if !s.reachesMetadata() {
 		return
 	}
+	s.verifyStore()
 	s.lastContact = sim.now
 	changed := false
 	for _, other := range sim.servers {
@@ -179,6 +183,7 @@ func (s *server) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 func (s *server) WriteEntry(entry segmentlog.Entry) {
 	sim := s.sim
 	s.residue[entry.Key], sim.startedWrite = entry, content{entry.Number, string(entry.Body)}
+	s.recordEntryRevision(entry.Key)
 	sim.interruptSave(s)
 	s.scheduleCall(max(s.diskHangsUntil.Sub(sim.now), 0)+sim.drawDelay(), func(node *ownership.Node) {
 		if sim.now.Before(s.diskFailsUntil) {
@@ -212,7 +217,11 @@ func (s *server) callMetadata(apply func(), complete func(node *ownership.Node, 
 	}
 	s.scheduleCall(metadataTimeout, finish(errInjected))
 	if s.reachesMetadata() {
+		floor := sim.numberFloor
 		sim.scheduleEvent(sim.drawDelay(), func() {
+			if floor != sim.numberFloor || !s.verifyStore() {
+				return
+			}
 			apply()
 			if s.reachesMetadata() && !sim.drawChance(sim.lossProbability) {
 				s.scheduleCall(sim.drawDelay(), finish(nil))
@@ -234,8 +243,7 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 	var swapped bool
 	s.callMetadata(func() {
 		if swapped = record.Revision == sim.record.Revision; swapped {
-			record.Revision++
-			sim.record = record
+			s.storeRecord(record)
 			sim.checkRanges(record)
 			if last := len(record.Ranges) - 1; last >= 0 && record.Ranges[last].Unresolved {
 				sim.unresolvedRanges = append(sim.unresolvedRanges, record.Ranges[last])

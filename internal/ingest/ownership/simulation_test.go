@@ -16,7 +16,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -66,7 +65,7 @@ type simulation struct {
 	servers      []*server
 	broadcasters []*broadcaster
 	roster       *cluster.Roster
-	record       metadata.StreamRecord
+	store
 	faults
 	history
 
@@ -173,7 +172,8 @@ func runSchedule(seed uint64, stepWallClock func(time.Time) time.Time) *simulati
 	return sim
 }
 
-func TestFaultSchedules(t *testing.T) {
+// runSchedules runs the selected seeds in parallel, and returns the sum of their reasonCounts.
+func runSchedules(t *testing.T, run func(seed uint64) *simulation) map[ownership.Reason]int {
 	var nextOffset atomic.Uint64
 	var mu sync.Mutex
 	reasonCounts, exposedCount := make(map[ownership.Reason]int), 0
@@ -182,7 +182,7 @@ func TestFaultSchedules(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && !t.Failed(); offset = nextOffset.Add(1) - 1 {
-				sim := runSchedule(*firstSeed+offset, nil)
+				sim := run(*firstSeed + offset)
 				mu.Lock()
 				if sim.violation != nil && isReported(sim.violation.Error()) && !t.Failed() {
 					t.Errorf("%s\nreproduce with -seed=%d -schedules=1", strings.Join(sim.trace, "\n"), *firstSeed+offset)
@@ -197,6 +197,11 @@ func TestFaultSchedules(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d segments, epochs by reason: %v", exposedCount, reasonCounts)
+	return reasonCounts
+}
+
+func TestFaultSchedules(t *testing.T) {
+	reasonCounts := runSchedules(t, func(seed uint64) *simulation { return runSchedule(seed, nil) })
 	if !t.Failed() && *scheduleCount >= 1000 && len(reasonCounts) != 8 {
 		t.Errorf("epochs by reason = %v, expected all 8 reasons", reasonCounts)
 	}

@@ -162,6 +162,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
 	previous, wasKnown := s.record, s.access.known
 	s.record, s.access.known = record, true
+	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
 	if !wasKnown || record.Epoch != previous.Epoch {
 		s.enterEpoch(previous)
 	}
@@ -180,7 +181,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 
 	if record.FirstNumber > s.window.expiredThrough+1 {
-		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(retention)})
+		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(Retention)})
 	}
 	s.expireThrough(record.ExpiredThrough)
 	for _, e := range s.window.entries {
@@ -188,7 +189,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 	// The first proof after a jump may cause the first delivery of the tail.
 	if number := record.Tail.Number; mayHaveNewerSegment(previous, number) && !mayHaveNewerSegment(record, number) {
-		s.window.postponeExpiry(number, now.Add(retention))
+		s.window.postponeExpiry(number, now.Add(Retention))
 	}
 	s.repair.outdated = true
 	s.access.recheckAt = time.Time{}

@@ -12,6 +12,9 @@ const TickInterval = 100 * time.Millisecond
 // DefaultDuration is the duration of a segment whose upload declares none.
 const DefaultDuration = 2 * time.Second
 
+// Retention exceeds the window by the time that an acknowledgement may take to reach a client.
+const Retention = segment.WindowDuration + 15*time.Second
+
 // All times are measured on the monotonic clock of one process. None of them fences a save.
 const (
 	pingInterval = 500 * time.Millisecond
@@ -82,8 +85,6 @@ const (
 	interruptionGrace = 10 * time.Second
 	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders.
 	resumeGrace = 30 * time.Second
-	// retention exceeds the window by the time that an acknowledgement may take to reach a client.
-	retention = segment.WindowDuration + 15*time.Second
 
 	// fetchTimeout is the silence of a repair source after which the next is asked.
 	fetchTimeout     = 3 * time.Second

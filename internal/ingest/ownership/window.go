@@ -32,7 +32,7 @@ type entry struct {
 }
 
 func newEntry(now time.Time, record metadata.SegmentRecord, saved bool) *entry {
-	return &entry{SegmentRecord: record, saved: saved, savedAt: now, expiresAt: now.Add(retention)}
+	return &entry{SegmentRecord: record, saved: saved, savedAt: now, expiresAt: now.Add(Retention)}
 }
 
 func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.Number} }
@@ -96,7 +96,7 @@ func (w *window) markDurable(e *entry) {
 // markSaved starts the retention of the entry with key, if there is one.
 func (w *window) markSaved(now time.Time, key entryKey) {
 	if e := w.entries[key]; e != nil && !e.saved {
-		e.saved, e.expiresAt = true, now.Add(retention)
+		e.saved, e.expiresAt = true, now.Add(Retention)
 		w.indexEntry(e)
 	}
 }
@@ -120,9 +120,9 @@ func (w *window) removeEntry(e *entry) {
 // extendRetention restarts the retention of number and of all later numbers. Repeated calls keep
 // an entry for at most twice the retention.
 func (w *window) extendRetention(now time.Time, number uint64) {
-	expiresAt := now.Add(retention)
+	expiresAt := now.Add(Retention)
 	if e := w.byNumber[number]; e != nil {
-		expiresAt = timing.GetEarlier(expiresAt, e.savedAt.Add(2*retention))
+		expiresAt = timing.GetEarlier(expiresAt, e.savedAt.Add(2*Retention))
 	}
 	w.postponeExpiry(number, expiresAt)
 }

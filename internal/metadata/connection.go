@@ -1,0 +1,62 @@
+package metadata
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+
+	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// connection tracks the connection to one etcd member. A member can lose data only in a restart,
+// which closes it.
+type connection struct {
+	mu sync.Mutex
+	// answeringSince is the time of the first answer after the newest dial, or zero.
+	answeringSince time.Time
+}
+
+func (c *connection) listDialOptions(dial func(context.Context, string) (net.Conn, error)) []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			c.mu.Lock()
+			c.answeringSince = time.Time{}
+			c.mu.Unlock()
+			return dial(ctx, address)
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{ // A running node must be back early in the FencingDelay.
+			Backoff:           backoff.Config{BaseDelay: FencingDelay / 10, Multiplier: 1.6, Jitter: 0.2, MaxDelay: FencingDelay / 4},
+			MinConnectTimeout: requestTimeout / 2,
+		}),
+		grpc.WithIdleTimeout(0),
+	}
+}
+
+// recordAnswer returns answeringSince.
+func (c *connection) recordAnswer() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.answeringSince.IsZero() {
+		c.answeringSince = time.Now()
+	}
+	return c.answeringSince
+}
+
+// holdConnection keeps a member connected until ctx ends, so that its FencingDelay has passed before
+// a takeover needs it. Each new connection causes a check of the history.
+func (c *Client) holdConnection(ctx context.Context, member *clientv3.Client) {
+	for ok := true; ok; ok = timing.SleepFor(ctx, followInterval) {
+		if _, err := member.Get(ctx, generationKey, clientv3.WithCountOnly()); err == nil {
+			c.endpoints.connections[member].recordAnswer()
+			notify.SendSignal(c.checkNeeded)
+			member.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+# etcd returns old or empty, and nobody acts
+
+## Problem
+
+[The first guards](etcd-restore.md#operators-who-do-not-use-the-command) (commit 1924d69) compared etcd's revision with each node's own, and stopped only
+that node. With a 40 s old copy of etcd they stopped 2 of 9 servers: the registrations of the others raised the revision past the rest, and a refused server
+started on its second try. Saved segments got 404, and their numbers got new bytes. `TestEtcdLosesData*` shows both on that commit.
+
+## Evidence that later activity cannot hide
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why it lost |
+|---|---|
+| The revision | Any write raises it, even a lease expiry. It remains as a second test, because it covers the writes of 1924d69 |
+| A counter of swaps in one key | Servers with empty disks raise it again |
+| The revision of each stream's record | The next swap of that stream passes it, and a server needs one comparison for each stream |
+| etcd's raft term or cluster ID | A restored copy can reach the same term, and keeps its ID |
+| A periodic write of each node | 600 writes a second in an idle fleet |
+| **A key for each writing process, modified in each of its transactions** | Chosen. Only that process can raise it, and it knows of its own writes. One comparison in the same transaction tests all earlier history |
+
+A shared key names the last writer, so every node gets the newest checkpoint from any read. The cost is one small read for each node every 2 s, and one empty
+key for each process start. Those keys are never deleted, because a stopped server's disk may name any of them.
+
+The position file lags by up to 2 s. Syncing it before a swap returns would make a handover from a failed disk wait for that disk. Instead, each segment's log
+entry carries its record's checkpoint: both holders have the evidence before the acknowledgement, with no further sync.
+
+## What stops
+
+| Option | Why it lost |
+|---|---|
+| The node that has evidence refuses to start | It has the only copies of the window, and the others go on |
+| It tells its peers | An empty etcd names no peers, and the knowledge would not outlast a restart |
+| The nodes restore by themselves | Revoked keys would work again unnoticed, and a wrongly mounted volume could no longer be swapped back |
+| **It writes a fence into etcd's generation key** | Chosen. Every transaction compares that key, and running nodes of 1924d69 stop at its new ID too |
+
+A node with an empty disk could use etcd just before the fence arrives, so no result counts until a connection has answered for 1 s. My first design counted from
+the dial. That is wrong: etcd listens before its election, so all waiting requests are answered at one instant. Connections to all members are kept open, or the
+loss of the preferred member would add that second to a takeover. Waiting for every registered server instead would let one dead server stop all new broadcasts.
+
+## Serving without records
+
+Membership keeps working in a fenced etcd. Watches continue at the fence and do not list again: a list would erase what a running node knows.
+Asking all servers for a segment would cost 1,200 calls for each unauthenticated fetch. Servers publish which windows they store instead, and owners write their
+running records back, so a restarted directory node routes viewers and uploads again.
+
+The same hints keep the window across a restore, which used to discard it. An entry that is marked as saved on disk needs no record to tell it from an orphan.
+
+## Limits
+
+- The seeded schedules drive the real state machine and its log entries, but a stand-in for `internal/metadata` that fences at once. The 1 s delay has a unit test only.
+- A server that reaches etcd later than that second still fences it, but servers with empty disks may have reused numbers by then.

@@ -1,0 +1,193 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+const (
+	etcdID           = "metadata-0"
+	historyLostGauge = "bitlark_node_etcd_history_lost"
+)
+
+// etcdLoss is a cluster with one ended and one running broadcast, which etcd is about to forget.
+type etcdLoss struct {
+	*testcluster.Cluster
+	t *testing.T
+	// snapshot is the data with which etcd returns.
+	snapshot       string
+	ended, running *testBroadcast
+}
+
+func runEtcdLosses(t *testing.T, test func(*etcdLoss)) {
+	for _, state := range []string{"old", "empty"} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			c := &etcdLoss{Cluster: testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 4}), t: t, snapshot: t.TempDir()}
+			endedKey := c.CreateKey("ended")
+			if state == "old" {
+				c.snapshot = c.CopyDisk(etcdID)
+			}
+			c.ended = startBroadcast(t, c.Cluster, "ended", broadcastOptions{Key: endedKey})
+			c.ended.Stop()
+			if err := c.ended.Publisher.Close(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			c.running = startBroadcast(t, c.Cluster, "running", broadcastOptions{})
+			test(c)
+		})
+	}
+}
+
+// wipeOtherServers kills and wipes all servers except holders, and returns them.
+func (c *etcdLoss) wipeOtherServers(holders ...string) []string {
+	ids := slices.DeleteFunc(c.ListIDs(cluster.RoleServer), func(id string) bool { return slices.Contains(holders, id) })
+	for _, id := range ids {
+		c.KillNode(id)
+		c.WipeDisk(id)
+	}
+	return ids
+}
+
+// checkFenced checks that every node serves the windows of broadcasts, and gives no answer that
+// depends on the lost records.
+func (c *etcdLoss) checkFenced(broadcasts ...*testBroadcast) {
+	t := c.t
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
+		node := c.GetNode(id)
+		for path, method := range map[string]string{
+			"ended/broadcasts/second/segments/0": http.MethodPut, "unknown/segments/1": http.MethodGet, "unknown/live": http.MethodGet,
+		} {
+			requests.Go(func() {
+				if status, body, err := requestStatus(t.Context(), method, node.URL+"/v1/streams/"+path, c.ended.Key, []byte("x")); status != http.StatusServiceUnavailable {
+					t.Errorf("%s %s at %s = %d %.200q %v, expected 503", method, path, id, status, body, err)
+				}
+			})
+		}
+		for _, broadcast := range broadcasts {
+			checkWindow(t, node.URL, broadcast.Stream, broadcast.listEvents())
+		}
+	}
+}
+
+// checkRestore runs the restore against the running nodes.
+func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
+	t, ids := c.t, c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	waitForGauge := func(expected int) {
+		for _, id := range ids {
+			testwait.WaitUntil(t, progressTimeout, func() error {
+				_, metrics, err := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/metrics", "", nil)
+				if line := fmt.Sprintf("\n%s %d\n", historyLostGauge, expected); !strings.Contains(string(metrics), line) {
+					return fmt.Errorf("metrics of %s lack %q: %w", id, line, err)
+				}
+				return nil
+			})
+		}
+	}
+	waitForGauge(1)
+	c.RunCommand("etcd", "restore", "--without-backup")
+	waitForGauge(0)
+	saved := broadcast.listEvents()
+	if number, last := publishTexts(t, c.Cluster, broadcast.Stream, c.CreateKey(broadcast.Stream), "a"), saved[len(saved)-1].Number; number <= last {
+		t.Errorf("number %d follows number %d", number, last)
+	}
+	for _, id := range ids {
+		checkWindow(t, c.GetNode(id).URL, broadcast.Stream, saved)
+	}
+}
+
+func TestEtcdLosesDataWhileTheClusterIsStopped(t *testing.T) {
+	runEtcdLosses(t, func(c *etcdLoss) {
+		c.running.Stop()
+		witness := c.GetStream(c.ended.Stream).Backup // The only server that keeps its disk.
+		ids := append(c.wipeOtherServers(witness), witness, "directory-0-0", etcdID)
+		for _, id := range ids[len(ids)-3:] {
+			c.KillNode(id)
+		}
+		c.ReplaceDisk(etcdID, c.snapshot)
+		c.RestartNodes(ids...)
+		c.checkFenced(c.ended)
+
+		// The fence outlasts another restart, also without the witness.
+		for _, id := range ids {
+			c.KillNode(id)
+		}
+		c.RestartNodes(slices.DeleteFunc(ids, func(id string) bool { return id == witness })...)
+		checkSegmentStatus(c.t, c.Cluster, c.ended.Stream, 1, http.StatusServiceUnavailable)
+		c.RestartNodes(witness)
+		c.checkRestore(c.ended)
+	})
+}
+
+func TestEtcdLosesDataWhileTheClusterRuns(t *testing.T) {
+	runEtcdLosses(t, func(c *etcdLoss) {
+		t, holders := c.t, c.GetStream(c.running.Stream)
+		admitted := startViewer(t, c.DirectoryURLs, c.running.Stream, "")
+		admitted.waitForMore(t, 1)
+		c.KillNode(etcdID)
+		c.ReplaceDisk(etcdID, c.snapshot)
+		c.RestartNodes(etcdID)
+		c.checkFenced(c.ended, c.running)
+		checkViewersContinue(t, c.running, admitted)
+		admitted.Stop()
+
+		c.KillNode("directory-0-0")
+		c.RestartNodes(append(c.wipeOtherServers(holders.Owner, holders.Backup), "directory-0-0")...)
+		c.checkFenced(c.running)
+		c.running.waitForMore(t, 2)
+		joined := startViewer(t, c.DirectoryURLs, c.running.Stream, "")
+		joined.waitForMore(t, 2)
+		joined.Stop()
+		joined.checkDeliveries(t, c.running)
+		c.running.Stop()
+		checkIngestNumbers(t, c.running, false)
+		c.checkRestore(c.running)
+	})
+}
+
+func TestOneOfThreeEtcdMembersLosesData(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	const lostID = "metadata-2"
+	addEtcdMember(t, c, "metadata-1")
+	addEtcdMember(t, c, lostID)
+	restartWithEtcdEndpoints(c, c.GetFlag(lostID, "client-url")+","+c.GetFlag(etcdID, "client-url"))
+	var lastNumber uint64
+	for _, snapshot := range []string{c.CopyDisk(lostID), t.TempDir()} {
+		key := c.CreateKey("chess")
+		if number := publishTexts(t, c, "chess", key, "a"); number != lastNumber+1 {
+			t.Fatalf("number %d follows number %d", number, lastNumber)
+		}
+		if lastNumber == 0 {
+			c.KillNode(lostID)
+		}
+		c.ReplaceDisk(lostID, snapshot)
+		// The member either catches up or exits, depending on what the leader remembers of it.
+		member := c.NewCommand(c.GetNode(lostID).Argv[1:]...)
+		if err := member.Start(); err != nil {
+			t.Fatal(err)
+		}
+		broadcast := startBroadcast(t, c, "chess", broadcastOptions{Key: key})
+		broadcast.waitForMore(t, 4)
+		broadcast.Stop()
+		if first := broadcast.listEvents()[0].Number; first != lastNumber+2 {
+			t.Errorf("number %d follows number %d", first, lastNumber+1)
+		}
+		if err := broadcast.Publisher.Close(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		lastNumber = publishTexts(t, c, "chess", key, "b")
+		checkWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
+		_, _ = member.Process.Kill(), member.Wait() // It may have exited.
+	}
+}
