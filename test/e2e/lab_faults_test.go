@@ -1,9 +1,16 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 )
 
@@ -97,4 +104,36 @@ func TestLabDropsNoViewerInOverload(t *testing.T) {
 		t.Errorf("%d joins were refused and slow viewers skipped %d segments, expected some of each",
 			figures.RefusedRaidJoinCount, figures.SlowViewerSkippedSegmentCount)
 	}
+}
+
+func TestLabReportsADropDuringADirectoryOutage(t *testing.T) {
+	run := newLabRun(t, 4*time.Second, "", "at: 1s, type: kill, target: {role: directory, region: 0}, restart_after: 2s")
+	faultAt := run.runWorkload().Details.FaultIntervals[0].Start
+
+	var log bytes.Buffer
+	recorder := history.NewRecorder(history.Options{Log: &log})
+	viewer := recorder.NewViewer(history.ViewerInfo{ID: 1})
+	for index, exchange := range []history.Exchange{{Status: http.StatusOK, Number: 1}, {Status: http.StatusServiceUnavailable, HasRetryHint: true}} {
+		at := faultAt.Add(time.Duration(index) * time.Second)
+		exchange.Stream, exchange.Host, exchange.Timing = "planted", "healthy:1", history.Timing{SentAt: at, HeadersAt: at, FinishedAt: at}
+		viewer.RecordExchange(exchange)
+	}
+	if err := errors.Join(recorder.FlushLog(), os.WriteFile(filepath.Join(run.directory, "planted.jsonl"), log.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	command, output := run.startCommand("check", "--report", "report.json", "planted.jsonl")
+	if err := command.Wait(); err == nil || !strings.Contains(output.String(), "VIOLATED: 1 x overload/dropped") {
+		t.Errorf("check = %v, expected one dropped viewer:\n%s", err, output)
+	}
+}
+
+func TestLabReadmitsDisplacedViewersWhenTheirServerReturnsToAFullCluster(t *testing.T) {
+	outcome := newLabRun(t, 28*time.Second, "",
+		"at: 0s, type: raid, to: {rank: 4}, viewers: 600, over: 3s",
+		"at: 6s, type: kill, target: {role: full_server}, restart_after: 8s",
+	).runWorkload()
+	if len(outcome.Details.AdmittedRefusalCounts) == 0 {
+		t.Error("no displaced viewer was refused, expected a full cluster")
+	}
+	checkAllServed(t, "displaced resume", outcome.Report.DisplacedResume)
 }

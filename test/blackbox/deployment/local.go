@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -111,11 +112,29 @@ func (l *Local) StartNodes(nodes []Node) error {
 
 // DrainServer runs `bitlark drain` for the server.
 func (l *Local) DrainServer(server Node) error {
-	output, err := exec.Command(l.binary, "drain", server.ID, "--timeout=90s", "--ca-file="+l.CAFile,
-		"--url", l.ListNodes(RoleDirectory)[0].URL,
-		"--admin-token-file", filepath.Join(l.dataDirectory, "admin-token")).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("drain %s: %w: %s", server.ID, err, output)
+	return l.runCommand("drain", server.ID, "--timeout=90s", "--ca-file="+l.CAFile,
+		"--url", l.ListNodes(RoleDirectory)[0].URL, "--admin-token-file", filepath.Join(l.dataDirectory, "admin-token"))
+}
+
+// RunEtcdCommand runs `bitlark etcd` with the arguments.
+func (l *Local) RunEtcdCommand(arguments ...string) error {
+	return l.runCommand(append([]string{
+		"etcd", "--etcd-endpoints", l.getServerFlag("etcd-endpoints"), "--secret-file", l.getServerFlag("secret-file"),
+	}, arguments...)...)
+}
+
+func (l *Local) getServerFlag(name string) string {
+	for _, argument := range l.ListNodes(RoleServer)[0].Argv {
+		if value, found := strings.CutPrefix(argument, "--"+name+"="); found {
+			return value
+		}
+	}
+	return ""
+}
+
+func (l *Local) runCommand(arguments ...string) error {
+	if output, err := exec.Command(l.binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("bitlark %v: %w: %s", arguments, err, output)
 	}
 	return nil
 }

@@ -82,6 +82,10 @@ func listScenarios() map[string]scenario {
 		"pause-etcd": func(i *Injector, ctx context.Context) error {
 			return i.pauseNodes(ctx, "pause-etcd", history.ScopeTransparent, i.cluster.ListNodes(deployment.RoleMetadata))
 		},
+		"wipe-etcd":                 loseEtcdHistory(false, false),
+		"roll-back-etcd":            loseEtcdHistory(true, false),
+		"wipe-etcd-in-restart":      loseEtcdHistory(false, true),
+		"roll-back-etcd-in-restart": loseEtcdHistory(true, true),
 		"restart-cluster": func(i *Injector, ctx context.Context) error {
 			return i.killNodes(ctx, "restart-cluster", history.ScopeCluster, i.cluster.Nodes, i.drawDuration(0, 15))
 		},

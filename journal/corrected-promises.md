@@ -1,0 +1,48 @@
+# Checking the corrected promises
+
+## Problem
+
+At `1924d69` both checkers passed runs in which users were harmed:
+
+- Saves waited for viewers, so that nothing was skipped. Freshness counts from the save, so it held while every viewer fell 58 s behind the encoder.
+- A redirect to the same server, a first body, or a marker whose body never arrived satisfied freshness. Viewers went 14 s without video or a refusal.
+- Any fault excused every drop and skip in the cluster, for 91% of the random runs' time, and the summary did not print what it excused.
+
+## Decisions
+
+| Clause | Change |
+|---|---|
+| Isolation | New. A checker cannot see what a save waits for, so it bounds the save's time, and compares a disturbed stream with a control stream |
+| Freshness, fault excuses | Stricter, as in `docs/promises.md` |
+| No skips | Narrower. The old clause contradicted prompt saves: seven segments saved at once cannot cross a link of 1.2 times the bitrate in 6 s |
+| Failure of the viewer's own server | **Deliberately weaker.** The Go viewer keeps the 6 s only on a link of twice the bitrate with nothing outstanding over 2 s old, and otherwise has headers or a refusal within 4 s of its last byte. The last-moment hedges that served the other cases opened 71,000 connections for 7,600 viewers in one CPU shortage |
+
+Options that lost:
+
+- **A replay that never restarts.** At the declared bitrate a backlog never drains, so after one stall nothing would ever be owed again. The replay restarts
+  when the viewer has had to wait for a save.
+- **A replay that continues from each real delivery.** It owes more than the clause says, whenever a server has used spare capacity.
+- **One worst wait for each segment**, as the lab's summaries had. An excused viewer then hides an unexcused one. Ordinary waits still cost one instant for each
+  segment; waits after a failure, on a slow link or over 6 s keep their server.
+- **Slow viewers that read slowly.** Behind a large receive buffer the server's kernel sees a fast link, and behind a small one a closed window. Neither is
+  a slow link. The black-box check now gives each such viewer an address and a `tbf` queue.
+- **Separate runs with and without adversaries.** Two streams in one run see the same machine at the same time, in half the time. Each save also has an absolute bound,
+  for a delay that both streams share.
+
+## The new checkers on `1924d69`
+
+Measured once each, with the `--control-stream` command of `docs/verification.md`, `--tls=false --enter-at-servers=false`, that release's `bitlark`, and one kind
+of adversary. The Go client is that of `d4127df`. Lag is the median from the encoder to a fast viewer of the disturbed stream. The control stream's was at most 0.09 s.
+
+| `--adversaries` | Lag | `isolation/save-delayed` | `isolation/behind-control` | Other violations |
+|---|---|---|---|---|
+| none | 0.04 s | 0 | 0 | |
+| `slow` | 6.2 s | 7 | 21 | |
+| `lying` | 8.5 s | 8 | 24 | |
+| `visiting` | 4.2 s | 7 | 30 | |
+| `pausing` | 0.04 s | 0 | 0 | 3 `overload/dropped`, 24 `overload/false-slow-link` |
+| `very-slow` | 8.6 s | 8 | 24 | 14 `freshness/late` |
+
+For the excuses, a bug was planted in a copy of that release: a server answers 503 for 3 s after it loses a directory node. `bitlark-lab run` had six servers,
+200 viewers and `{at: 4s, type: kill, target: {role: directory, region: 0}, restart_after: 8s}`. The old checker printed "0 dropped" and exited 0, with 64 excused.
+The new one printed 64 `overload/dropped` and exited 1.
