@@ -92,20 +92,17 @@ func (r *Recorder) NewViewer(info ViewerInfo) *Viewer {
 
 // Close ends the history of a viewer that has left or is still watching at the end of the run.
 // Silence up to now counts against freshness. Later exchanges are ignored.
-func (v *Viewer) Close() {
-	now := v.recorder.readClock()
-	if open := v.openExchange.Swap(nil); open != nil {
-		incomplete := *open
-		incomplete.Status, incomplete.LastByteAt, incomplete.FinishedAt = 0, now, now
-		v.RecordExchange(incomplete)
-	}
-	v.closeAt(now)
-}
+func (v *Viewer) Close() { v.closeAt(v.recorder.readClock()) }
 
 func (v *Viewer) closeAt(at time.Time) {
-	v.recorder.log.writeEntry(logEntry{Viewer: &v.info, ClosedAt: at})
 	v.recorder.mu.Lock()
 	defer v.recorder.mu.Unlock()
+	if open := v.openExchange.Swap(nil); open != nil {
+		incomplete := *open
+		incomplete.Status, incomplete.LastByteAt, incomplete.FinishedAt = 0, at, at
+		v.applyExchange(incomplete)
+	}
+	v.recorder.log.writeEntry(logEntry{Viewer: &v.info, ClosedAt: at})
 	v.session.measureSilence(at)
 	v.observeWaiting(at)
 	v.isClosed, v.session = true, session{}
@@ -115,11 +112,15 @@ func (s *session) measureSilence(until time.Time) { s.silence = until.Sub(s.last
 
 // RecordExchange checks the next exchange of the viewer.
 func (v *Viewer) RecordExchange(exchange Exchange) {
+	v.recorder.mu.Lock()
+	defer v.recorder.mu.Unlock()
+	v.applyExchange(exchange)
+}
+
+func (v *Viewer) applyExchange(exchange Exchange) {
 	if v.recorder.log != nil {
 		v.recorder.log.writeEntry(logEntry{Viewer: &v.info, Exchange: new(exchange)})
 	}
-	v.recorder.mu.Lock()
-	defer v.recorder.mu.Unlock()
 	if v.isClosed {
 		return
 	}

@@ -126,6 +126,7 @@ func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publ
 		w.meter.recordError("publish", err)
 		upload.latency = workload.Never
 	} else {
+		w.recorder.RecordEncoding(b.stream.Name, number, w.clock.ConvertToTime(completedAt))
 		b.fetcher.scheduleFetches(b.index, number)
 	}
 	w.meter.recordUpload(upload)
