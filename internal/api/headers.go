@@ -10,7 +10,8 @@ import (
 
 const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
 	HeaderRaid + ", " + HeaderRaidDelay + ", " +
-	HeaderServer + ", " + HeaderDeadline + ", " + HeaderDigest + ", Link, Location, Retry-After"
+	HeaderServer + ", " + HeaderBodyTimeout + ", " + HeaderStandby + ", " + HeaderRedirectReason + ", " +
+	HeaderDigest + ", Link, Location, Retry-After"
 
 // SetPlaybackHeaders sets the CORS headers that every playback response carries.
 func SetPlaybackHeaders(header http.Header) {

@@ -29,8 +29,6 @@ const (
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"
 	HeaderServer        = "Bitlark-Server"
-	HeaderDeadline      = "Bitlark-Deadline"
-	HeaderWait          = "Bitlark-Wait"
 	HeaderTransfer      = "Bitlark-Transfer"
 	HeaderBodyTimeout   = "Bitlark-Body-Timeout"
 	HeaderStandby       = "Bitlark-Standby"
@@ -46,8 +44,6 @@ const (
 	QueryHops = "hops"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
-	// QueryRemeasure marks a viewer that a server has redirected to itself to measure its link again.
-	QueryRemeasure = "remeasure"
 )
 
 // MaxNameLength is the length limit of a stream name in bytes.

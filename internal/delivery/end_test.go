@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 func TestEndOfBroadcastNeedsARecentProof(t *testing.T) {
@@ -16,14 +18,14 @@ func TestEndOfBroadcastNeedsARecentProof(t *testing.T) {
 		// A new broadcast may have begun on the other side of a partition.
 		f.isDirectoryDown.Store(true)
 		f.servers["a"].isCutOff.Store(true)
-		time.Sleep(maxProofAge)
+		time.Sleep(timeouts.MaxProofAge)
 		f.expectStatus(link, http.StatusServiceUnavailable)
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
 
 		// Proofs also stop when the window has expired. The directory then confirms the end.
 		f.isDirectoryDown.Store(false)
 		f.expectStatus(formatJoinURL("a"), http.StatusNotFound)
-		time.Sleep(maxProofAge)
+		time.Sleep(timeouts.MaxProofAge)
 		f.expectStatus(link, http.StatusGone)
 	})
 }

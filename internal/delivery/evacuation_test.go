@@ -6,6 +6,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // measureReleaseTimes cuts server a off and returns when each of its viewers is redirected, ascending.
@@ -36,16 +39,16 @@ func TestIsolatedRegionSpreadsTheReleaseOfItsViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.isIsolated.Store(true)
 		times := measureReleaseTimes(f)
-		if first, last := times[0], times[len(times)-1]; first < minEvacuationAge || last > maxProofAge || last-first < time.Second {
-			t.Errorf("viewers were released from %v to %v, expected a spread from %v to %v", first, last, minEvacuationAge, maxProofAge)
+		if first, last := times[0], times[len(times)-1]; first < timeouts.MinEvacuationAge || last > timeouts.MaxProofAge || last-first < time.Second {
+			t.Errorf("viewers were released from %v to %v, expected a spread from %v to %v", first, last, timeouts.MinEvacuationAge, timeouts.MaxProofAge)
 		}
 	})
 }
 
 func TestViewersWaitForTakeoverUnlessRegionIsIsolated(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		if first := measureReleaseTimes(f)[0]; first != maxProofAge {
-			t.Errorf("first release after %v, expected %v", first, maxProofAge)
+		if first := measureReleaseTimes(f)[0]; first != timeouts.MaxProofAge {
+			t.Errorf("first release after %v, expected %v", first, timeouts.MaxProofAge)
 		}
 	})
 }
@@ -53,12 +56,10 @@ func TestViewersWaitForTakeoverUnlessRegionIsIsolated(t *testing.T) {
 func TestSaturatedServerAdmitsOnlyDisplacedViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		admitted, displaced := f.joinViewers("a", 1)[0], f.joinViewers("b", 1)[0]
-		time.Sleep(100 * time.Millisecond)
-		admitted = f.expectStatus(admitted, http.StatusNoContent).next // Its link is now known to be fast.
 		f.servers["a"].isSaturated.Store(true)
 		time.Sleep(maintenanceInterval + time.Millisecond)
 		f.saveSegment("audio", 1)
-		for range 200 {
+		for range 199 {
 			f.expectStatus("http://a/v1/streams/audio/live", http.StatusOK)
 		}
 		time.Sleep(maintenanceInterval)
@@ -68,14 +69,30 @@ func TestSaturatedServerAdmitsOnlyDisplacedViewers(t *testing.T) {
 		}
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSegment(admitted, 2, "")
-		f.expectSlowLink(replaceServer(displaced, "a")) // It is admitted, but its link is unmeasured.
 		f.expectSegment(replaceServer(displaced, "a"), 2, "")
 
 		f.servers["a"].isSaturated.Store(false)
-		time.Sleep(maintenanceInterval)
-		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable) // The limit rises slowly.
-		time.Sleep(time.Minute)
-		f.saveSegment(testStream, testBitrateBps)
 		f.joinViewers("a", 1)
+	})
+}
+
+func TestShortageStartsNoMovesAndNoRedirects(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link, server := f.joinViewers("a", 1)[0], f.servers["a"]
+		f.setRouteTarget("b")
+		server.isSaturated.Store(true)
+		server.isCutOff.Store(true)
+		server.options.Hub.SetDraining(testStream, true)
+		for range 2 {
+			link = f.expectStatus(link, http.StatusNoContent).next
+		}
+		f.expectStatus(link, http.StatusServiceUnavailable)
+		if routes := f.takeRoutes(); len(routes) > 0 {
+			t.Errorf("lookups = %+v, expected none", routes)
+		}
+		server.isCutOff.Store(false)
+		f.saveSegment(testStream, testBitrateBps)
+		f.transferReport.Store(&api.TransferReport{Time: time.Minute, Size: segmentSize})
+		f.expectSegment(link, 2, "")
 	})
 }

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -44,6 +43,7 @@ type fixture struct {
 	mu          sync.Mutex // Guards the fields below.
 	streams     map[string]*testBroadcast
 	routeTarget cluster.NodeID
+	routes      []placement.RouteRequest
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
 	// isWindowSilent makes ReadSegment block.
@@ -51,6 +51,8 @@ type fixture struct {
 	isIsolated     atomic.Bool
 	// hasWaitingViewers is set by a refusal at the hop limit.
 	hasWaitingViewers atomic.Bool
+	// transferReport is sent with each request, unless it is nil.
+	transferReport atomic.Pointer[api.TransferReport]
 }
 
 type testServer struct {
@@ -67,12 +69,12 @@ type testBroadcast struct {
 	segments []*segment.Segment
 }
 
-func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
+func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixture {
 	f := &fixture{t: t, servers: map[cluster.NodeID]*testServer{}, streams: map[string]*testBroadcast{}}
 	var members []cluster.Member
 	for _, id := range []cluster.NodeID{"a", "b", "c"} {
 		members = append(members, cluster.Member{
-			ID: id, Role: cluster.RoleServer, Region: "east", PublicURL: "http://" + string(id), CapacityBps: testCapacityBps, Live: true,
+			ID: id, Role: cluster.RoleServer, Region: "east", PublicURL: "http://" + string(id), CapacityBps: capacityBps, Live: true,
 		})
 	}
 	fabric, logger := peertest.NewFabric(members...), slog.New(slog.DiscardHandler)
@@ -82,7 +84,7 @@ func newFixture(t *testing.T, maxSlotsPerAddress int) *fixture {
 	}
 	for _, member := range members {
 		network, server := fabric.StartNetwork(t, member.ID), &testServer{mux: http.NewServeMux()}
-		scheduler := egress.New(egress.Options{CapacityBps: testCapacityBps})
+		scheduler := egress.New(egress.Options{CapacityBps: capacityBps})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
 		})
@@ -127,6 +129,7 @@ func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64)
 func (f *fixture) RouteViewer(_ context.Context, request placement.RouteRequest) (cluster.Member, time.Duration, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.routes = append(f.routes, request)
 	if request.IsRefused {
 		f.hasWaitingViewers.Store(true)
 	}
@@ -134,6 +137,14 @@ func (f *fixture) RouteViewer(_ context.Context, request placement.RouteRequest)
 		return cluster.Member{}, 4 * time.Second, nil
 	}
 	return f.servers[f.routeTarget].options.Self, 0, nil
+}
+
+// takeRoutes returns the lookups since its previous call.
+func (f *fixture) takeRoutes() (routes []placement.RouteRequest) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	routes, f.routes = f.routes, nil
+	return routes
 }
 
 func (f *fixture) IsIsolated() bool { return f.isIsolated.Load() }
@@ -212,18 +223,13 @@ type reply struct {
 	next    string
 	number  uint64
 	elapsed time.Duration
-	// flushedAt is when the headers were sent, if that was before the body.
-	flushedAt time.Time
-}
-
-// Flush implements http.Flusher.
-func (r *reply) Flush() {
-	r.flushedAt = cmp.Or(r.flushedAt, time.Now())
-	r.ResponseRecorder.Flush()
 }
 
 func (f *fixture) sendRequest(method, url string) reply {
 	request, startedAt := httptest.NewRequestWithContext(f.t.Context(), method, url, nil), time.Now()
+	if report := f.transferReport.Load(); report != nil {
+		request.Header.Set(api.HeaderTransfer, api.FormatTransferReport(*report))
+	}
 	result := reply{ResponseRecorder: httptest.NewRecorder()}
 	f.servers[cluster.NodeID(request.Host)].mux.ServeHTTP(&result, request)
 	header := result.Header()

@@ -4,90 +4,29 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
-// liveQuery is the validated URL of a request to api.RouteLive.
-type liveQuery struct {
-	SessionRequest
+// poll is a Session of api.RouteLive, in which the server chooses the segment.
+type poll struct {
+	Session
+	// after is the viewer's last segment, or 0.
 	after uint64
-	// signature is opaque here. The node checks it before the request reaches this package.
-	signature string
-}
-
-func parseLiveQuery(request *http.Request) (liveQuery, error) {
-	stream, err := api.GetStreamName(request)
-	if err != nil {
-		return liveQuery{}, err
-	}
-	values, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return liveQuery{}, api.NewInvalidRequest("query is malformed: %v", err)
-	}
-	query := liveQuery{SessionRequest: SessionRequest{
-		Stream: stream, Token: values.Get(api.QueryToken), Region: values.Get(api.QueryRegion),
-		isRemeasuring: values.Has(api.QueryRemeasure),
-	}}
-	if signature := values.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
-		query.signature = signature
-	}
-	if len(query.Region) > api.MaxNameLength {
-		return liveQuery{}, api.NewInvalidRequest("region has %d bytes, expected at most %d", len(query.Region), api.MaxNameLength)
-	}
-	if query.after, err = parseCount(values, api.QueryAfter, 64); err != nil {
-		return liveQuery{}, err
-	}
-	hops, err := parseCount(values, api.QueryHops, 8)
-	query.Hops = int(hops)
-	return query, err
-}
-
-// parseCount returns 0 for an absent parameter.
-func parseCount(values url.Values, name string, bitSize int) (uint64, error) {
-	if !values.Has(name) {
-		return 0, nil
-	}
-	count, err := strconv.ParseUint(values.Get(name), 10, bitSize)
-	if err != nil {
-		return 0, api.NewInvalidRequest("%s is %.32q, expected an unsigned %d-bit integer", name, values.Get(name), bitSize)
-	}
-	return count, nil
-}
-
-// appendURL appends the URL of q on the node at baseURL.
-func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
-	buffer = append(append(append(append(buffer, baseURL...), "/v1/streams/"...), q.Stream...), "/live"...)
-	separator := byte('?')
-	appendParameter := func(name, value string) {
-		buffer = append(append(append(append(buffer, separator), name...), '='), value...)
-		separator = '&'
-	}
-	if q.after > 0 || q.Token != "" {
-		appendParameter(api.QueryAfter, strconv.FormatUint(q.after, 10))
-	}
-	if q.Token != "" {
-		appendParameter(api.QueryToken, q.Token)
-	}
-	if q.Region != "" {
-		appendParameter(api.QueryRegion, url.QueryEscape(q.Region))
-	}
-	if q.signature != "" {
-		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
-	}
-	if q.isRemeasuring {
-		appendParameter(api.QueryRemeasure, "1")
-	}
-	if q.Hops > 0 {
-		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))
-	}
-	return buffer
+	// progress is a copy of the slot's.
+	progress viewerProgress
+	// isSelfMeasuring is true if the client sends api.HeaderTransfer.
+	isSelfMeasuring bool
+	hasLostBody     bool
+	hasFetched      bool
 }
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
@@ -100,8 +39,11 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 	}
 	if redirect, isRedirect := errors.AsType[*Redirect](err); isRedirect {
 		query.Token, query.Hops = redirect.Token, redirect.Hops
-		query.isRemeasuring = query.isRemeasuring || redirect.remeasures
+		if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
+			query.Region = s.options.Self.Region
+		}
 		header["Location"] = []string{string(query.appendURL(nil, redirect.Target.PublicURL))}
+		header[api.HeaderRedirectReason] = []string{redirect.Reason}
 		writer.WriteHeader(http.StatusTemporaryRedirect)
 	} else if err != nil {
 		s.options.Signer.RenewOnRefusal(header, request, err)
@@ -111,95 +53,106 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 
 // serveLive returns an error only if it has sent nothing.
 func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, query *liveQuery) error {
-	session := s.newSession(query.SessionRequest)
-	session.hints = api.ParseViewerHints(request.Header)
-	if session.isSwitch() {
+	p := poll{Session: s.newSession(query.SessionRequest)}
+	if p.isSwitch() {
 		query.after = 0 // The number belongs to the previous stream.
 	}
-	if err := session.openSlot(request); err != nil {
+	if err := p.openSlot(request); err != nil {
 		return err
 	}
-	defer session.Close()
-	session.applyTransferReport(query.after)
-	next, transfer, err := session.waitForNext(request.Context(), query.after)
+	defer p.Close()
+	report := request.Header.Get(api.HeaderTransfer)
+	p.after, p.isSelfMeasuring = query.after, report != ""
+	if !p.hasSlot && !p.isSelfMeasuring {
+		if err := p.checkReset(); err != nil {
+			return err
+		}
+	}
+	p.loadProgress(api.ParseTransferReport(report))
+	body, err := p.waitForNext(request.Context())
 	if err != nil {
 		return err
 	}
-	header := writer.Header()
-	if next == nil {
-		session.keepEstimateForIdleViewer(query.after) // The token carries the result.
-	} else {
-		session.bodySize = len(next.Body)
-	}
-	link := *query
-	link.Token, link.Hops = session.SignToken(), 0
-	if transferTime, _ := session.link.getTrustedSample(); transferTime != 0 {
-		link.isRemeasuring = false
-	}
-	if next != nil {
-		link.after = next.Number
+	header, link := writer.Header(), *query
+	if link.Token, link.Hops = p.signTokenFor(s.options.Self.ID), 0; body.segment != nil {
+		link.after = body.segment.Number
 	}
 	buffer := link.appendURL(append(make([]byte, 0, 256), '<'), s.options.Self.PublicURL)
 	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
-	if next == nil {
+	if body.segment == nil {
+		p.commitResponse(header)
 		header[api.HeaderServer] = []string{string(s.options.Self.ID)}
-		session.setDeadlineHeader(header, query.after)
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	hasGap := query.after > 0 && next.Number > query.after+1
-	if hasGap {
-		header[api.HeaderGap] = []string{strconv.FormatUint(query.after+1, 10) + "-" + strconv.FormatUint(next.Number-1, 10)}
-		transfer.FlushAt = session.receivedAt // The marker has an earlier deadline than the body.
-		s.metrics.gaps.Inc()
-	}
-	// A switch may have been redirected or answered with 204, so its token may name this stream already.
-	followsSwitch := query.after == 0 && session.request.Token != ""
-	if hasGap || next.Discontinuity || followsSwitch {
-		header[api.HeaderDiscontinuity] = []string{"1"}
-	}
-	session.attachDeadlines(request.Context(), header, next, &transfer)
-	if timeline, err := session.sendSegment(request.Context(), writer, next, transfer); err == nil {
-		s.slots.recordTransfer(session.attachment, timeline, next)
-	}
+	p.sendBody(request.Context(), writer, body)
 	return nil
 }
 
-// WriteSegment sends a segment that the viewer has named, as a 200 response. A segment that the
-// slot has already received too often gets only spare link time. After egress.ErrLinkBusy nothing
-// has been sent; after another error the caller must not write.
-func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
-	now := time.Now()
-	// A player buffers several segments, so it tolerates a wait of one more for an old one.
-	deadline := requested.SavedAt.Add(deliveryBudget - s.link.predictTransferTime(len(requested.Body)))
-	if earliest := now.Add(holdTime); deadline.Before(earliest) {
-		deadline = earliest
+func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, body plannedBody) {
+	header, sent := writer.Header(), body.segment
+	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: body.LatestStart, FlushAt: p.getHoldDeadline(), IsGranted: body.isGranted}
+	if body.isFirst {
+		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(body.LatestStart, transfer.FlushAt)
 	}
-	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: deadline}
-	isClaimed, isFirst := s.service.slots.claimNamedSegment(now, s.attachment, requested)
-	if !isClaimed {
-		transfer.Class = egress.ClassWindow
-	} else if isFirst {
-		transfer.Class = egress.ClassFirst
+	hasGap := p.after > 0 && sent.Number > p.after+1
+	if hasGap {
+		header[api.HeaderGap] = []string{strconv.FormatUint(p.after+1, 10) + "-" + strconv.FormatUint(sent.Number-1, 10)}
+		transfer.FlushAt = p.receivedAt // The marker has an earlier deadline than the body.
+		p.service.metrics.gaps.Inc()
 	}
-	_, err := s.sendSegment(ctx, writer, requested, transfer)
-	return err
+	// A switch may have been redirected or answered with 204, so its token may name this stream already.
+	if followsSwitch := p.after == 0 && p.request.Token != ""; hasGap || sent.Discontinuity || followsSwitch {
+		header[api.HeaderDiscontinuity] = []string{"1"}
+	}
+	chunkDeadline := transfer.Deadline
+	transfer.PrepareHeaders = func(startAt time.Time) time.Time {
+		p.commitResponse(header)
+		p.startDeadline(ctx, header, body, startAt)
+		return chunkDeadline
+	}
+	_ = p.sendSegment(ctx, writer, sent, transfer) // The response has begun.
 }
 
-func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) (egress.Timeline, error) {
+// commitResponse directly precedes the headers, so a request that is cancelled in the egress queue
+// leaves no slot here, and takes none from another server.
+func (p *poll) commitResponse(header http.Header) {
+	p.CommitSlot()
+	p.setStandbyHeader(header)
+}
+
+// startDeadline tells the client and the connection when body, which starts by startAt, must end.
+func (p *poll) startDeadline(ctx context.Context, header http.Header, body plannedBody, startAt time.Time) {
+	// A reset for this server's own delay would only add a handshake to its load.
+	deadline := body.Deadline.Add(max(startAt.Sub(body.LatestStart), 0))
+	if p.service.options.IsSaturated() {
+		deadline = startAt.Add(timeouts.BodyDeadline)
+	}
+	now, size := time.Now(), len(body.segment.Body)
+	header[api.HeaderBodyTimeout] = []string{strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)}
+	var observer httpserver.BodyObserver
+	if !p.isSelfMeasuring {
+		measured := &bodyObserver{service: p.service, slot: p.slot, size: size}
+		if observer = measured; p.request.Token == "" {
+			measured.joinKey = computeJoinKey(p.address, p.request.Stream)
+		}
+	}
+	httpserver.WatchBody(ctx, size, deadline, observer)
+	if !body.isFirst {
+		p.service.metrics.segmentAge.Observe(now.Sub(body.segment.SavedAt).Seconds())
+	}
+}
+
+func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) error {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, sent.Info)
 	header[api.HeaderServer] = []string{string(s.service.options.Self.ID)}
-	timeline, err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body)
-	if err != nil {
+	if _, err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body); err != nil {
 		s.service.metrics.failedDeliveries.Inc()
-		return timeline, err
+		return err
 	}
 	s.service.metrics.deliveries.Inc()
-	if transfer.Class == egress.ClassLive {
-		s.service.metrics.segmentAge.Observe(timeline.StartedAt.Sub(sent.SavedAt).Seconds())
-	}
-	return timeline, nil
+	return nil
 }
 
 func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request) {

@@ -11,13 +11,17 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 func runScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
+	runScenarioWithCapacity(t, testCapacityBps, scenario)
+}
+
+func runScenarioWithCapacity(t *testing.T, capacityBps int64, scenario func(t *testing.T, f *fixture)) {
 	// The race detector of Go 1.26 crashes when two threads fire timers of one bubble.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) { scenario(t, newFixture(t, 0)) })
+	synctest.Test(t, func(t *testing.T) { scenario(t, newFixture(t, capacityBps, 0)) })
 }
 
 func TestJoinPollAndEnd(t *testing.T) {
@@ -28,8 +32,8 @@ func TestJoinPollAndEnd(t *testing.T) {
 			t.Errorf("Link = %s, expected after, token and the escaped region and signature", joined.next)
 		}
 		held := f.expectStatus(joined.next, http.StatusNoContent)
-		if held.elapsed != holdTime {
-			t.Errorf("204 after %v, expected %v", held.elapsed, holdTime)
+		if held.elapsed != timeouts.HoldTime {
+			t.Errorf("204 after %v, expected %v", held.elapsed, timeouts.HoldTime)
 		}
 		time.AfterFunc(time.Second, func() { f.saveSegment(testStream, testBitrateBps); f.endBroadcast() })
 		last := f.expectSegment(held.next, 3, "")
@@ -64,24 +68,16 @@ func TestInvalidRequestsTakeNoSlot(t *testing.T) {
 
 func TestResumeGetsTheSuccessorOrElseTheNewest(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		links := f.joinViewers("a", 3)
-		time.Sleep(100 * time.Millisecond)
-		var measurements sync.WaitGroup // The tokens of the first two viewers learn that their links are fast.
-		for index := range 2 {
-			measurements.Go(func() { links[index] = f.sendRequest(http.MethodGet, links[index]).next })
-		}
-		measurements.Wait()
+		links := f.joinViewers("a", 2)
 		f.servers["b"].isCutOff.Store(true)
 		f.startBroadcast()
 		time.Sleep(5 * time.Second)
 		f.servers["b"].isCutOff.Store(false)
-		time.Sleep(1100 * time.Millisecond) // Server b has segments 1 and 4, and must fetch 2 and 3.
+		f.saveSegment(testStream, testBitrateBps) // Server b has segments 1 and 4, and must fetch 2 and 3.
 		link := replaceServer(links[0], "b")
 		for number := range uint64(3) {
 			link = f.expectSegment(link, number+2, "").next
 		}
-		f.expectSlowLink(replaceServer(links[2], "b"))
-		f.expectSegment(replaceServer(links[2], "b"), 4, "2-3")
 		time.Sleep(2 * time.Second)
 		f.expectSegment(replaceServer(links[1], "b"), 5, "2-4")
 	})
@@ -92,64 +88,9 @@ func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 		link := f.joinViewers("a", 1)[0]
 		f.saveSegment(testStream, testBitrateBps)
 		f.saveSegment(testStream, testBitrateBps)
-		time.Sleep(9 * time.Second) // At this segment size it could also be a very slow link.
-		link = f.expectStatus(link, http.StatusTemporaryRedirect).next
+		time.Sleep(9 * time.Second)
 		f.expectSegment(link, 3, "2-2")
 	})
-}
-
-// TestSlowViewerMeetsEveryDeadline checks promises 3 and 4, also when the broadcast stalls.
-func TestSlowViewerMeetsEveryDeadline(t *testing.T) {
-	for _, transferTime := range []time.Duration{2600 * time.Millisecond, 4050 * time.Millisecond, 4400 * time.Millisecond} {
-		for phase := 50 * time.Millisecond; phase < segmentDuration; phase += 400 * time.Millisecond {
-			runScenario(t, func(t *testing.T, f *fixture) {
-				origin := time.Now()
-				time.AfterFunc(time.Minute+time.Second, f.startBroadcast())
-				time.Sleep(phase)
-				current := f.expectSegment(formatJoinURL("a"), 1, "")
-				time.Sleep(transferTime)
-				checkDeadline := func(number uint64) {
-					if age := time.Since(origin) - time.Duration(number-1)*segmentDuration; age > 6*time.Second {
-						t.Fatalf("transfer time %v, phase %v: segment %d is settled at age %v", transferTime, phase, number, age)
-					}
-				}
-				for lastNumber := uint64(1); lastNumber < 31; {
-					current = f.sendRequest(http.MethodGet, current.next)
-					checkDeadline(lastNumber + 1)
-					if current.Code == http.StatusServiceUnavailable && lastNumber >= 28 {
-						return
-					}
-					if current.Code == http.StatusNoContent {
-						continue
-					}
-					if current.number <= lastNumber || (current.number > lastNumber+1) != (current.Header().Get(api.HeaderGap) != "") {
-						t.Fatalf("after segment %d: status %d, headers %v", lastNumber, current.Code, current.Header())
-					}
-					time.Sleep(transferTime)
-					lastNumber = current.number
-					checkDeadline(lastNumber)
-				}
-			})
-		}
-	}
-}
-
-func TestSecondSegmentOfSlowViewerWaitsForLateUpload(t *testing.T) {
-	for uploadDelay, expectedStatus := range map[time.Duration]int{time.Second: http.StatusOK, time.Minute: http.StatusServiceUnavailable} {
-		runScenario(t, func(t *testing.T, f *fixture) {
-			link := f.joinViewers("a", 1)[0]
-			time.Sleep(segmentDuration)
-			f.saveSegment(testStream, testBitrateBps)
-			time.Sleep(segmentDuration) // The viewer has needed 4 s, so segment 2 would arrive at age 6 s.
-			upload := time.AfterFunc(uploadDelay, func() { f.saveSegment(testStream, testBitrateBps) })
-			defer upload.Stop()
-			if expectedStatus == http.StatusOK {
-				f.expectSegment(link, 3, "2-2")
-			} else {
-				f.expectStatus(f.expectStatus(link, http.StatusNoContent).next, expectedStatus)
-			}
-		})
-	}
 }
 
 func TestCutOffServerGivesUpViewers(t *testing.T) {
@@ -158,8 +99,8 @@ func TestCutOffServerGivesUpViewers(t *testing.T) {
 		f.servers["a"].isCutOff.Store(true)
 		link = f.expectStatus(f.expectStatus(link, http.StatusNoContent).next, http.StatusNoContent).next
 		refusal := f.expectStatus(link, http.StatusServiceUnavailable)
-		if actual := time.Since(cutAt); actual != maxProofAge || refusal.Header().Get("Retry-After") != "1" {
-			t.Errorf("refusal after %v with headers %v, expected %v and a hint of 1 s", actual, refusal.Header(), maxProofAge)
+		if actual := time.Since(cutAt); actual != timeouts.MaxProofAge || refusal.Header().Get("Retry-After") != "1" {
+			t.Errorf("refusal after %v with headers %v, expected %v and a hint of 1 s", actual, refusal.Header(), timeouts.MaxProofAge)
 		}
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
 		f.expectViewerCounts(1, 0, 0)
@@ -176,10 +117,10 @@ func TestCutOffServerGivesUpViewers(t *testing.T) {
 
 func TestDisplacedViewerWaitsAtOneStaleServerOnly(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		link := f.joinViewers("a", 1)[0]
+		link := strings.Replace(f.joinViewers("a", 1)[0], "after=1", "after=0", 1)
 		f.setRouteTarget("c")
 		f.servers["b"].isCutOff.Store(true)
-		time.Sleep(maxProofAge - 2*time.Second)
+		time.Sleep(timeouts.MaxProofAge - 2*time.Second)
 		f.expectStatus(replaceServer(link, "b"), http.StatusServiceUnavailable)
 		// The retry does not wait, so there is time for another server.
 		f.expectStatus(replaceServer(link, "b"), http.StatusTemporaryRedirect)
@@ -217,26 +158,6 @@ func TestReservationFollowsBitrateOfNewBroadcast(t *testing.T) {
 	})
 }
 
-func TestLinkThatCannotMeetTheDeadlineIsRefused(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		f.startBroadcast()
-		link := f.joinViewers("a", 1)[0]
-		time.Sleep(4 * time.Second)
-		link = f.expectStatus(link, http.StatusOK).next
-		time.Sleep(7 * time.Second)
-		for range estimateLifetime/time.Second + 1 {
-			f.expectStatus(link, http.StatusServiceUnavailable)
-			time.Sleep(time.Second)
-		}
-		f.expectStatus(link, http.StatusOK)
-	})
-	slow := newLinkEstimate(time.Now(), 5400*time.Millisecond, 81_000)
-	fresh := &segment.Segment{SavedAt: time.Now(), Body: make([]byte, 97_000)}
-	if actual := (&selector{now: fresh.SavedAt, candidates: []*segment.Segment{fresh}, link: slow}).selectSegment(); !actual.isRefused {
-		t.Errorf("selection for 97 kB after 81 kB took 5.4 s = %+v, expected a refusal", actual)
-	}
-}
-
 func TestPauseOfFastViewerGetsGap(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.startBroadcast()
@@ -248,7 +169,7 @@ func TestPauseOfFastViewerGetsGap(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		link = f.expectSegment(link, 7, "").next
 		time.Sleep(4500 * time.Millisecond)
-		f.expectSegment(link, 9, "8-8")
+		f.expectSegment(link, 8, "")
 	})
 }
 

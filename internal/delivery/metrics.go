@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 	}
 	return &metrics{
 		admissions:       newCounterVec("admissions_total", "Viewers admitted: new, displaced, moved or switched.", "kind"),
-		redirects:        newCounterVec("redirects_total", "Viewers redirected: full, stale, move or forward.", "cause"),
+		redirects:        newCounterVec("redirects_total", "Viewers redirected: placement, full, address_limit, stale, move or forward.", "cause"),
 		refusals:         newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link or address_limit.", "cause"),
 		deliveries:       newCounter("segments_total", "Segments written to viewers."),
 		failedDeliveries: newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
@@ -46,7 +46,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 		expiredSlots:     newCounter("expired_slots_total", "Slots removed because they were idle."),
 		droppedMessages:  newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
 		segmentAge: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "segment_age_seconds", Help: "Time from a save to the start of a live delivery.",
+			Name: prefix + "segment_age_seconds", Help: "Time from a save to the headers of a live body other than a first one.",
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 1.5, 2, 3, 4, 5, 6},
 		}),
 	}

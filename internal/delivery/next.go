@@ -4,168 +4,150 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sort"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-const (
-	// restartGrace is how long a join waits on an ended broadcast. The directory sent the viewer
-	// here because it knows of a new one, whose first segment is then in flight.
-	restartGrace = time.Second
-	// busyQueueTime is how long a live delivery may wait on a link without spare time.
-	// It also keeps the lag of a viewer near 3 s, which leaves time to resume after a crash.
-	busyQueueTime = 2600 * time.Millisecond
-	// slowStartTime is what a new connection to a distant region adds to a first body.
-	slowStartTime = 900 * time.Millisecond
-	// maxBlindResumeAge is the oldest segment that is sent to a viewer that lost its server before
-	// its link was measured. A 2 s segment of this age is in time even at half the bitrate.
-	maxBlindResumeAge = 1500 * time.Millisecond
-	// slowLinkBackfillTimeout bounds the fetches for a viewer that is seconds behind, and skips anyway.
-	slowLinkBackfillTimeout = 400 * time.Millisecond
-	// maxBackfillCount bounds the fetches for one request.
-	maxBackfillCount = 16
-)
+// plannedBody is the response to a poll. Its segment is nil for a 204.
+type plannedBody struct {
+	selection.Choice
+	segment *segment.Segment
+	isFirst bool
+	// isGranted is true if the body has spare capacity, and needs no further grant.
+	isGranted bool
+}
 
-// waitForNext returns the segment to send to a viewer whose last one is after, or 0 if it has none.
-// It returns a nil segment if there is none within holdTime.
-func (s *Session) waitForNext(ctx context.Context, after uint64) (*segment.Segment, egress.Transfer, error) {
-	isJoin := after == 0 || s.request.Token == ""
-	var queueTime time.Duration
-	if !s.hasSlot {
-		queueTime = slowStartTime
-	}
-	var isLinkBusy bool
-	holdUntil := s.limitWait(holdTime)
-	initialNewest := getNewest(s.audience.replica.GetSnapshot())
+// waitForNext returns the viewer's next body, or none if the hold ends first.
+func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
+	after, holdDeadline := p.after, p.getHoldDeadline()
+	isFirst := after == 0 || p.request.Token == "" || p.progress.isRefused
 	for {
-		snapshot, proofExpiresAt, err := s.waitForProof(ctx, isJoin)
+		proven, err := p.waitForProof(ctx, isFirst)
 		if err != nil {
-			return nil, egress.Transfer{}, err
+			return plannedBody{}, err
 		}
-		chosen, err := s.chooseNext(ctx, snapshot, isJoin, selector{
-			after: after, queueTime: queueTime, holdUntil: holdUntil, hints: s.hints,
-			isFreshest: snapshot.Ended || getNewest(snapshot) != initialNewest,
-		})
-		if err != nil {
-			return nil, egress.Transfer{}, err
+		wakeAt := holdDeadline
+		if newest := getNewest(proven.Snapshot); newest != nil && newest.Number > after && (after > 0 || !proven.Ended) {
+			body := p.chooseBody(ctx, proven, after, isFirst)
+			if body.Action == selection.Refuse {
+				return plannedBody{}, p.refuseSlowLink(newest)
+			}
+			if body.segment != nil {
+				if p.waitForCapacity(ctx, &body) && p.claimBody(body, &after) {
+					return body, nil
+				}
+				if ctx.Err() != nil {
+					return plannedBody{}, ctx.Err()
+				}
+				continue
+			}
+			wakeAt = timing.GetEarlier(wakeAt, body.Deadline)
+		} else if proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt) {
+			if after > 0 && (newest != nil || p.request.Token != "") {
+				return plannedBody{}, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded,
+					"the broadcast of stream %s has ended and has no segment after %d", p.request.Stream, after)
+			}
+			if wakeAt = p.receivedAt.Add(timeouts.RestartWait); !time.Now().Before(wakeAt) {
+				return plannedBody{}, api.NewOfflineProblem(p.request.Stream)
+			}
+		} else if p.isResume() && !proven.Ended {
+			return plannedBody{}, nil // The viewer needs to know that this server runs.
 		}
 		now := time.Now()
-		if chosen.segment != nil {
-			transfer := egress.Transfer{Class: egress.ClassLive, Deadline: chosen.latestStart, FlushAt: holdUntil}
-			if isJoin {
-				transfer.Class = egress.ClassFirst
-			} else if !isLinkBusy && chosen.segment != getNewest(snapshot) && s.exceedsReservation(now) {
-				// The viewer catches up faster than its reservation, which it may do only on spare
-				// link time. Otherwise the viewers of a recovered stream would starve the others.
-				deadline := timing.GetEarlier(timing.GetEarlier(s.pace.withinRateAt, holdUntil), chosen.latestStart.Add(-busyQueueTime))
-				if s.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(chosen.segment.Body), deadline) != nil {
-					if isLinkBusy = true; s.pace.maySkipEarly(time.Now(), chosen.segment, getNewest(snapshot)) {
-						queueTime = busyQueueTime
-					}
-					continue
-				}
-				transfer.IsGranted = true
-			}
-			var isClaimed bool
-			if isClaimed, after = s.service.slots.claimSegment(now, s.attachment, chosen.segment.Number); !isClaimed {
-				continue // The token was replayed: skip to a segment that the slot has not had.
-			}
-			return chosen.segment, transfer, nil
+		if !now.Before(holdDeadline) {
+			return plannedBody{}, nil
 		}
-		if !now.Before(holdUntil) {
-			return nil, egress.Transfer{}, nil
-		}
-		wakeAt := timing.GetEarlier(holdUntil, proofExpiresAt)
-		if !chosen.waitUntil.IsZero() {
-			wakeAt = timing.GetEarlier(wakeAt, chosen.waitUntil)
-		}
-		if err := s.waitForChange(ctx, snapshot.Changed, time.Until(wakeAt)); err != nil {
-			return nil, egress.Transfer{}, err
+		if err := p.waitForChange(ctx, proven.Changed, timing.GetEarlier(wakeAt, proven.expiresAt).Sub(now)); err != nil {
+			return plannedBody{}, err
 		}
 	}
 }
 
-// chooseNext completes and runs choice. It returns the zero selection if snapshot has nothing above choice.after.
-func (s *Session) chooseNext(ctx context.Context, snapshot *replica.Snapshot, isJoin bool, choice selector) (selection, error) {
-	newest, after := getNewest(snapshot), choice.after
-	isOffline, hasNoSuccessor := isJoin && snapshot.Ended && (after == 0 || newest == nil), newest == nil || newest.Number <= after
-	switch {
-	case (isOffline || hasNoSuccessor) && snapshot.IsEndUnconfirmed(s.receivedAt):
-		return selection{}, nil
-	case isOffline:
-		if waitUntil := s.receivedAt.Add(restartGrace); time.Now().Before(waitUntil) {
-			return selection{waitUntil: waitUntil}, nil
-		}
-		return selection{}, api.NewOfflineProblem(s.request.Stream)
-	case hasNoSuccessor:
-		if snapshot.Ended {
-			return selection{}, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded,
-				"the broadcast of stream %s has ended and has no segment after %d", s.request.Stream, after)
-		}
-		return selection{}, nil
-	case isJoin:
-		return selection{segment: newest, latestStart: time.Now().Add(holdTime)}, nil
+// chooseBody runs selection.ChooseSegment. proven must have a segment above after.
+func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, isFirst bool) plannedBody {
+	newest := getNewest(proven.Snapshot)
+	state := selection.State{
+		CurrentAt: proven.currentAt, IsFirst: isFirst, HasLostBody: p.hasLostBody, IsBehind: newest.Number > after+1,
+		Newest: selection.Candidate{SavedAt: newest.SavedAt, Size: len(newest.Body)}, Estimate: p.progress.estimate,
 	}
-	if err := s.checkUnmeasuredLink(snapshot, after); err != nil {
-		return selection{}, err
+	var successor *segment.Segment
+	if state.IsBehind && !isFirst {
+		successor = p.findSuccessor(ctx, proven.Snapshot, after)
 	}
-	choice.candidates = s.listCandidates(ctx, snapshot, after)
-	choice.now, choice.link = time.Now(), s.link
-	if s.link.transferTime == 0 && !s.hasSlot && choice.now.Sub(choice.candidates[0].SavedAt) > maxBlindResumeAge {
-		choice.link, choice.isLinkAssumed = assumeHalfRateLink(newest), true
-		if s.hints.HasWait { // Such a client omits its report only after a refusal for a slow link.
-			choice.link.kind = sampleSlow
+	if successor != nil {
+		state.Successor = selection.Candidate{SavedAt: successor.SavedAt, Size: len(successor.Body)}
+		if state.QueueDelay = p.service.options.Scheduler.GetBacklog(); !p.hasSlot {
+			state.QueueDelay += timeouts.PathAllowance // A new connection is in slow start.
 		}
 	}
-	chosen := choice.selectSegment()
-	if chosen.isRefused {
-		return selection{}, s.refuseSlowLink(
-			"at an estimated %v for one segment, segment %d would arrive more than 6 s after it was saved",
-			choice.link.transferTime.Round(time.Millisecond), newest.Number)
+	state.Now = time.Now()
+	body := plannedBody{Choice: selection.ChooseSegment(state), isFirst: isFirst}
+	switch body.Action {
+	case selection.SendSuccessor:
+		body.segment = successor
+	case selection.SendNewest:
+		body.segment = newest
 	}
-	return chosen, nil
+	return body
 }
 
-// listCandidates returns the segments above after, which snapshot must have at least one of. It
-// fetches those that the replica lacks, newest first, until one is too old to be sent.
-func (s *Session) listCandidates(ctx context.Context, snapshot *replica.Snapshot, after uint64) []*segment.Segment {
-	if s.link.isSlow() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, slowLinkBackfillTimeout)
-		defer cancel()
+// findSuccessor returns segment after+1, or nil. A replica starts with the newest segment, so a viewer
+// that has just arrived may need an older one from another server.
+func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, after uint64) *segment.Segment {
+	oldest := snapshot.Segments[slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number > after })]
+	if oldest.Number == after+1 {
+		return oldest
 	}
-	retained := snapshot.Segments
-	candidates := retained[sort.Search(len(retained), func(i int) bool { return retained[i].Number > after }):]
-	for fetchCount, index := 0, len(candidates)-1; index >= 0 && fetchCount < maxBackfillCount; {
-		previousNumber := candidates[index].PreviousNumber
-		if previousNumber <= after || time.Since(candidates[index].SavedAt) > deliveryBudget {
-			break
-		}
-		if index > 0 && candidates[index-1].Number == previousNumber {
-			index--
-			continue
-		}
-		fetchCount++
-		fetched, err := s.FetchSegment(ctx, previousNumber)
-		if err != nil {
-			s.service.options.Logger.Debug("backfill failed", "stream", s.request.Stream, "number", previousNumber, "error", err)
-			break
-		}
-		candidates = slices.Insert(slices.Clip(candidates), index, fetched) // Clip forces a copy.
+	isRepeat := after < p.progress.history.GetHighestNumber()
+	if p.hasFetched || isRepeat || oldest.PreviousNumber <= after || time.Since(oldest.SavedAt)+oldest.Duration > timeouts.BodyDeadline {
+		return nil
 	}
-	return candidates
-}
-
-// FetchSegment returns a segment of the session's stream, from memory or from another server. It
-// returns within holdTime of the request.
-func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {
-	ctx, cancel := context.WithDeadline(ctx, s.limitWait(holdTime))
+	p.hasFetched = true
+	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
 	defer cancel()
-	return s.audience.replica.FetchSegment(ctx, number)
+	successor, err := p.FetchSegment(ctx, after+1)
+	if err != nil {
+		p.service.options.Logger.Debug("backfill failed", "stream", p.request.Stream, "number", after+1, "error", err)
+		return nil
+	}
+	return successor
+}
+
+// waitForCapacity reports whether body may be sent now: on the viewer's reserved rate, on spare
+// capacity, or because it can wait no longer. After false, time has passed and the choice is outdated.
+func (p *poll) waitForCapacity(ctx context.Context, body *plannedBody) bool {
+	limit := timing.GetEarlier(p.progress.allowance.GetReadyTime(), timing.GetEarlier(p.getHoldDeadline(), body.LatestStart))
+	if body.isFirst || !time.Now().Before(limit) {
+		return true
+	}
+	body.isGranted = p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(body.segment.Body), limit) == nil
+	return body.isGranted
+}
+
+// claimBody reports whether the slot may receive body, and records it if so. Otherwise the token has
+// been replayed too often, and it raises after to the last segment that the slot has had.
+func (p *poll) claimBody(body plannedBody, after *uint64) (isClaimed bool) {
+	now, number := time.Now(), body.segment.Number
+	p.slot.updateProgress(func(progress *viewerProgress) {
+		if p.slot.audience != p.audience { // The slot was removed or switched since this request arrived.
+			isClaimed, *after = progress.history.ClaimSwitch(now), number
+			return
+		}
+		if isClaimed = progress.history.ClaimSegment(now, number); !isClaimed {
+			*after = progress.history.GetHighestNumber()
+			return
+		}
+		progress.pendingNumber, progress.isRefused = number, false
+		if !body.isFirst && !body.isGranted {
+			progress.allowance.ChargeBody(now, len(body.segment.Body), p.audience.getDeclaredBitrate())
+		}
+	})
+	return isClaimed
 }

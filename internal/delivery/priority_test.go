@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -35,5 +36,31 @@ func TestRefusalAtHopLimitStopsDirectJoinsAtOtherServers(t *testing.T) {
 		f.expectStatus(formatJoinURL("b"), http.StatusServiceUnavailable)
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSegment(replaceServer(displaced, "b"), 2, "")
+	})
+}
+
+func TestRefusedDisplacedViewerKeepsItsPriority(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.startBroadcast()
+		original := replaceServer(f.joinViewers("c", 1)[0], "a")
+		f.servers["a"].copyBps.Store(100 * testBitrateBps)
+		time.Sleep(2 * maintenanceInterval)
+		link := original
+		for range 90 {
+			renewed, err := url.Parse(f.expectStatus(link, http.StatusServiceUnavailable).next)
+			if err != nil {
+				t.Fatal(err)
+			}
+			link = "http://a" + renewed.RequestURI()
+			time.Sleep(time.Second)
+		}
+		f.servers["a"].copyBps.Store(0)
+		time.Sleep(2 * maintenanceInterval)
+		for _, newJoin := range []string{formatJoinURL("a"), original, formatJoinURL("a") + "?token=forged"} {
+			if next := f.expectStatus(newJoin, http.StatusServiceUnavailable).next; next != "" {
+				t.Errorf("refusal of %s has the Link %s, expected none without a valid token", newJoin, next)
+			}
+		}
+		f.expectStatus(link, http.StatusOK)
 	})
 }

@@ -11,18 +11,12 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
-const (
-	routeTimeout = 400 * time.Millisecond
-	// maxResumeWait is the longest wait after which a displaced viewer is still redirected.
-	maxResumeWait = 500 * time.Millisecond
-	// maxRetryJitter spreads the retries of new viewers when the Router gives no hint.
-	maxRetryJitter = 3 * time.Second
-	// minEvacuationAge is the proof age from which a server of an isolated region gives up viewers.
-	// Its directory nodes detect the isolation at about that age.
-	minEvacuationAge = 2750 * time.Millisecond
-)
+// maxRetryJitter spreads the retries of new viewers when the Router gives no hint.
+const maxRetryJitter = 3 * time.Second
 
 // Redirect is the error that sends a viewer to another node.
 type Redirect struct {
@@ -33,104 +27,96 @@ type Redirect struct {
 	Hops  int
 	// Moved is true if Target already has the viewer's slot.
 	Moved bool
-
-	// remeasures sets SessionRequest.isRemeasuring in the request to Target.
-	remeasures bool
+	// Reason is the value of api.HeaderRedirectReason.
+	Reason string
 }
 
 func (r *Redirect) Error() string { return fmt.Sprintf("viewer continues at node %s", r.Target.ID) }
 
-// cause is why this server cannot serve a viewer. It is also a metric label.
+// cause is why this server cannot serve a viewer. It is a redirect's reason and a metric label.
 type cause string
 
 const (
-	causeFull  cause = "full"
-	causeStale cause = "stale"
+	causeFull         cause = api.RedirectReasonFull
+	causeAddressLimit cause = api.RedirectReasonAddressLimit
+	causeStale        cause = api.RedirectReasonStale
 )
 
-func (c cause) newProblem(server cluster.NodeID, stream string) *api.Problem {
-	if c == causeFull {
-		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
-			"server %s has no capacity for another viewer of stream %s", server, stream)
+func (s *Session) newRefusal(reason cause) *api.Problem {
+	s.service.metrics.refusals.WithLabelValues(string(reason)).Inc()
+	problemType, detail := api.ProblemNoCapacity, "has no capacity for another viewer of stream "+s.request.Stream
+	switch reason {
+	case causeAddressLimit:
+		detail = "has given its share of the capacity to address " + s.viewer.address.String()
+	case causeStale:
+		problemType, detail = api.ProblemStaleReplica, "cannot prove that it has the newest segment of stream "+s.request.Stream
 	}
-	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica,
-		"server %s cannot prove that it has the newest segment of stream %s", server, stream)
+	return api.NewProblem(http.StatusServiceUnavailable, problemType, "server %s %s", s.service.options.Self.ID, detail)
 }
 
-// redirectOrRefuse returns a *Redirect or a refusal. Only a redirect for causeFull drops the viewer's
-// slot: every replica may be stale, so the slot stays until another server has served the viewer.
+// redirectOrRefuse returns a *Redirect or a refusal. Every replica may be stale, so after causeStale
+// the viewer's slot stays until another server has served the viewer.
 func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
-	service := s.service
+	service, request := s.service, s.newRouteRequest()
+	request.ExcludedServer = service.options.Self.ID
+	isSaturated := service.options.IsSaturated()
+	// A resume that has waited here has no time for the same wait elsewhere. A shortage makes all
+	// replicas stale at once, and their viewers' handshakes would prolong it.
+	mayRedirect := s.request.Hops < api.MaxHops && ctx.Err() == nil &&
+		(!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2) && (reason != causeStale || !isSaturated)
+	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
+	request.IsRefused = !mayRedirect && reason == causeFull && request.Kind == placement.ViewerDisplaced
 	var target cluster.Member
 	var retryAfter time.Duration
-	ctx, cancel := context.WithDeadline(ctx, s.limitWait(maxResponseTime))
-	defer cancel()
-	if s.request.Hops < api.MaxHops && !s.hasSpentResumeTime() {
-		target, retryAfter = service.routeViewer(ctx, s.viewer)
-	} else if reason == causeFull && s.viewer.kind == placement.ViewerDisplaced {
-		s.viewer.isRefused = true
-		service.routeViewer(ctx, s.viewer) // The directory node stops the admission of new viewers first.
+	if mayRedirect || request.IsRefused {
+		target, retryAfter = service.routeViewer(ctx, request)
 	}
-	if target.ID == "" {
-		if s.viewer.kind != placement.ViewerNew {
-			retryAfter = time.Second // An admitted viewer has a deadline to meet.
+	if mayRedirect && target.ID != "" {
+		if s.hasSlot && reason != causeStale {
+			service.slots.updateSlot(request.ViewerID, service.slots.removeSlot)
 		}
-		service.metrics.refusals.WithLabelValues(string(reason)).Inc()
-		return reason.newProblem(service.options.Self.ID, s.request.Stream).WithRetryAfter(cmp.Or(retryAfter, rand.N(maxRetryJitter)))
+		return s.newRedirect(target, string(reason))
 	}
-	redirect := &Redirect{Target: target, Token: s.request.Token, Hops: s.request.Hops + 1}
-	if s.hasSlot {
-		redirect.Token = s.signTokenFor(service.options.Self.ID)
-		if reason == causeFull {
-			service.slots.dropSlot(s.viewer.claims.ViewerID)
-		}
+	if request.Kind != placement.ViewerNew {
+		return s.newRefusal(reason).WithRetryAfter(timeouts.ResumeAllowance)
 	}
-	service.metrics.redirects.WithLabelValues(string(reason)).Inc()
-	return redirect
+	retryAt := time.Now().Add(cmp.Or(retryAfter, rand.N(maxRetryJitter)))
+	if isSaturated { // A held request costs nothing, and slows a client that ignores the hint.
+		timing.SleepFor(ctx, time.Until(s.getHoldDeadline()))
+	}
+	return s.newRefusal(reason).WithRetryAfter(time.Until(retryAt))
 }
 
-// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at
-// proofAge. An isolated region spreads its viewers evenly from minEvacuationAge to maxProofAge,
-// so that their reconnections do not overload the other regions.
-func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
-	evacuationAge := minEvacuationAge + time.Duration(s.viewer.claims.ViewerID%uint64(maxProofAge-minEvacuationAge))
-	if proofAge < evacuationAge || s.service.options.Router.IsIsolated() {
-		return evacuationAge
+func (s *Session) newRouteRequest() placement.RouteRequest {
+	request := placement.RouteRequest{Stream: s.request.Stream, Region: s.request.Region, Kind: s.viewer.kind}
+	if request.Kind != placement.ViewerNew {
+		request.ViewerID = s.viewer.claims.ViewerID
 	}
-	return maxProofAge
+	return request
 }
 
-// hasSpentResumeTime reports whether a viewer that came from another server has waited here for
-// maxResumeWait. It is owed a segment or a refusal within 6 s of losing that server, which leaves
-// no time for the same wait at a further one.
-func (s *Session) hasSpentResumeTime() bool {
-	isResuming := s.viewer.kind == placement.ViewerDisplaced && s.viewer.claims.Server != s.service.options.Self.ID
-	return isResuming && time.Since(s.receivedAt) >= maxResumeWait
-}
-
-// routeViewer returns a target with an empty ID if the Router refuses or fails.
-func (s *Service) routeViewer(ctx context.Context, viewer admissionRequest) (cluster.Member, time.Duration) {
-	request := placement.RouteRequest{
-		Stream:         viewer.stream,
-		Region:         cmp.Or(viewer.region, s.options.Self.Region),
-		Kind:           viewer.kind,
-		ExcludedServer: s.options.Self.ID,
-		IsRefused:      viewer.isRefused,
-	}
-	if viewer.kind != placement.ViewerNew {
-		request.ViewerID = viewer.claims.ViewerID
-	}
-	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
+// routeViewer returns the zero Member if the Router refuses, fails or names this server.
+func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest) (cluster.Member, time.Duration) {
+	request.Region = cmp.Or(request.Region, s.options.Self.Region)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
 	defer cancel()
 	target, retryAfter, err := s.options.Router.RouteViewer(ctx, request)
 	if err != nil {
-		s.options.Logger.Debug("route viewer failed", "stream", viewer.stream, "error", err)
-		return cluster.Member{}, 0
+		s.options.Logger.Debug("route viewer failed", "stream", request.Stream, "error", err)
 	}
-	if target.ID == s.options.Self.ID {
-		return cluster.Member{}, retryAfter
+	if err != nil || target.ID == s.options.Self.ID {
+		target = cluster.Member{}
 	}
 	return target, retryAfter
+}
+
+func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {
+	s.service.metrics.redirects.WithLabelValues(reason).Inc()
+	redirect := &Redirect{Target: target, Token: s.request.Token, Hops: s.request.Hops + 1, Reason: reason}
+	if s.hasSlot { // The token of a slot in use may have expired.
+		redirect.Token = s.signTokenFor(s.service.options.Self.ID)
+	}
+	return redirect
 }
 
 // followForward returns a Redirect if the token names this server and the slot has gone to another.
@@ -138,12 +124,12 @@ func (s *Session) followForward() *Redirect {
 	if s.viewer.claims.Server != s.service.options.Self.ID || s.request.Hops >= api.MaxHops {
 		return nil
 	}
-	return s.redirectToSlot(s.service.slots.renewForward(s.receivedAt, s.viewer.claims.ViewerID), "forward")
+	return s.redirectToSlot(s.service.slots.renewForward(s.receivedAt, s.viewer.claims.ViewerID), api.RedirectReasonForward)
 }
 
 // completeMove returns a Redirect if another server has reserved a slot for a planned move.
 func (s *Session) completeMove() *Redirect {
-	redirect := s.redirectToSlot(s.moveTarget, "move")
+	redirect := s.redirectToSlot(s.moveTarget, api.RedirectReasonMove)
 	if redirect != nil {
 		s.service.slots.relocateSlot(s.receivedAt, s.slot.viewerID, s.moveTarget)
 	}
@@ -151,22 +137,18 @@ func (s *Session) completeMove() *Redirect {
 }
 
 // redirectToSlot returns nil if server is "" or is not live.
-func (s *Session) redirectToSlot(server cluster.NodeID, label string) *Redirect {
+func (s *Session) redirectToSlot(server cluster.NodeID, reason string) *Redirect {
 	if server == "" {
 		return nil
 	}
-	target, found := s.service.options.Roster.GetRoster().GetMember(server)
-	if !found || !target.Live {
+	target, _ := s.service.options.Roster.GetRoster().GetMember(server)
+	if !target.Live {
 		return nil
 	}
-	return s.newSlotRedirect(target, label)
-}
-
-func (s *Session) newSlotRedirect(target cluster.Member, label string) *Redirect {
-	s.service.metrics.redirects.WithLabelValues(label).Inc()
-	redirect := &Redirect{Target: target, Token: s.signTokenFor(target.ID), Hops: s.request.Hops + 1, Moved: true}
-	if s.isSwitch() {
-		redirect.Token = s.request.Token // The target must see the switch too.
+	redirect := s.newRedirect(target, reason)
+	redirect.Moved, redirect.Token = true, s.request.Token // The target must see a switch too.
+	if !s.isSwitch() {
+		redirect.Token = s.signTokenFor(target.ID)
 	}
 	return redirect
 }

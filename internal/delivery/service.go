@@ -7,25 +7,23 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
-)
-
-const (
-	slotProtocol        = "slots"
-	maintenanceInterval = 500 * time.Millisecond
 )
 
 // Router finds another server for a viewer.
@@ -53,8 +51,7 @@ type Options struct {
 	GetRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
-	// MaxSlotsPerAddress limits new viewers from one IPv4 address or IPv6 /64. 0 is unlimited,
-	// and loopback is exempt.
+	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr
 	Logger             *slog.Logger
@@ -66,7 +63,10 @@ type Service struct {
 	options      Options
 	slots        *slotTable
 	messenger    *peer.Messenger
-	reservations chan reservation
+	reservations chan moveRequest
+	// resetViewers is the set of the keys of recordReset.
+	resetViewers sync.Map
+	resetNotices *rate.Limiter
 	metrics      *metrics
 	// runnableCount is the number of requests that a wakeupQueue has resumed and that have yet to run.
 	runnableCount atomic.Int32
@@ -76,11 +76,12 @@ type Service struct {
 func New(options Options) *Service {
 	service := &Service{
 		options:      options,
-		slots:        newSlotTable(options.Self, options.MaxSlotsPerAddress),
-		reservations: make(chan reservation, maxPendingReservations),
+		reservations: make(chan moveRequest, maxPendingReservations),
+		resetNotices: rate.NewLimiter(maxResetNoticeRate, maxResetNoticeRate),
 	}
+	service.slots = newSlotTable(&service.options)
 	service.messenger = peer.NewMessenger(options.Network, slotProtocol, slotMessageHandler{service})
-	service.metrics = newMetrics(options.Metrics, service.slots.getLoad)
+	service.metrics = newMetrics(options.Metrics, service.GetLoad)
 	return service
 }
 
@@ -96,43 +97,47 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { return s.messenger.Run(ctx) })
 	group.Go(func() error { return s.serveReservations(ctx) })
 	group.Go(func() error {
-		for timing.SleepFor(ctx, maintenanceInterval) {
-			copyBps := s.reserveOtherTraffic()
-			s.options.Scheduler.SetLiveBps(copyBps + s.slots.sumDeclaredBps())
-			s.metrics.expiredSlots.Add(float64(s.slots.expireIdle(time.Now())))
-			s.slots.updateCPULimit(time.Now(), s.options.IsSaturated())
-			s.requestMoves(ctx)
+		for round := uint64(0); timing.SleepFor(ctx, maintenanceInterval); round++ {
+			s.GetLoad() // Updates the reservations of other traffic.
+			expiredCount, declaredBps := s.slots.refreshSlots(time.Now())
+			s.metrics.expiredSlots.Add(float64(expiredCount))
+			s.options.Scheduler.SetLiveBps(s.options.GetCopyBps() + declaredBps)
+			s.requestMoves(ctx, s.slots.startMoves(time.Now(), round))
 		}
 		return nil
 	})
 	return group.Wait()
 }
 
-// reserveOtherTraffic keeps admission out of the link capacity that copies, window fetches and
-// repair need. It returns the rate of the copies.
-func (s *Service) reserveOtherTraffic() (copyBps int64) {
-	copyBps = s.options.GetCopyBps()
-	s.slots.setOtherTraffic(copyBps, s.options.Scheduler.GetWindowBps()+s.options.GetRepairBps())
-	return copyBps
-}
-
-// GetLoad returns the admission state.
-func (s *Service) GetLoad() placement.ServerLoad {
-	s.reserveOtherTraffic()
-	s.slots.updateCPULimit(time.Now(), s.options.IsSaturated()) // Reports are more frequent than maintenance.
-	return s.slots.getLoad()
+// GetLoad returns the admission state, after reserving what copies, window fetches and repair now need.
+func (s *Service) GetLoad() (load placement.ServerLoad) {
+	copyBps, backgroundBps := s.options.GetCopyBps(), s.options.Scheduler.GetWindowBps()+s.options.GetRepairBps()
+	s.slots.updateBudget(func(budget *admission.Budget) {
+		budget.SetCopyBps(copyBps)
+		budget.SetBackgroundBps(backgroundBps)
+		load = budget.GetLoad()
+	})
+	return load
 }
 
 // ListStreamLoads returns the audience of each stream that has one.
-func (s *Service) ListStreamLoads() map[string]placement.StreamLoad { return s.slots.listStreamLoads() }
+func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
+	s.slots.mu.Lock()
+	defer s.slots.mu.Unlock()
+	loads := make(map[string]placement.StreamLoad, len(s.slots.audiences))
+	for stream, watching := range s.slots.audiences {
+		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
+	}
+	return loads
+}
 
 // DrainViewers stops admission for the rest of the process's life, and returns once every viewer has
 // moved or left. Viewers for which no other server has room stay, and are served.
 func (s *Service) DrainViewers(ctx context.Context) error {
-	s.slots.startDraining()
-	for s.slots.getLoad().ViewerCount > 0 {
-		if !timing.SleepFor(ctx, pollInterval) {
-			return fmt.Errorf("drain with %d viewers left: %w", s.slots.getLoad().ViewerCount, ctx.Err())
+	s.slots.updateBudget(func(budget *admission.Budget) { budget.SetDraining(true) })
+	for s.GetLoad().ViewerCount > 0 {
+		if !timing.SleepFor(ctx, maintenanceInterval) {
+			return fmt.Errorf("drain with %d viewers left: %w", s.GetLoad().ViewerCount, ctx.Err())
 		}
 	}
 	return nil

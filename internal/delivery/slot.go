@@ -2,95 +2,81 @@ package delivery
 
 import (
 	"net/netip"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/selection"
 )
 
-// Deliveries beyond one of each segment are charged to a slot's credit that grows by one second
-// each second. A replayed token thus gains at most one segment in repeatCost.
-const (
-	maxExtraCredit = 20 * time.Second
-	repeatCost     = 10 * time.Second
-	switchCost     = 2 * time.Second
-)
-
-// audience is the viewers of one stream. It holds one reference to the replica.
-type audience struct {
-	stream  string
-	replica *replica.Replica
-	wakeups atomic.Pointer[wakeupQueue]
-
-	// Guarded by slotTable.mu.
-	admittedCount  uint64
-	slots          map[*slot]struct{}
-	referenceCount int // Slots and sessions.
-}
-
-func (a *audience) getDeclaredBitrate() int64 { return a.replica.GetSnapshot().Location.BitrateBps }
-
-// slot is the reservation of one viewer. slotTable.mu guards every field except viewerID.
+// slot is the state of one admitted viewer.
 type slot struct {
-	viewerID   uint64
-	audience   *audience // nil after removal.
-	bitrateBps int64
-	address    netip.Addr // Zero if the slot counts against no address.
-	region     string
+	viewerID uint64 // Immutable after construction.
 
-	sessionCount int
-	idleSince    time.Time
-	// isAnnounced is true once a token or another server names this slot. Until then the slot
-	// ends with its last session.
-	isAnnounced bool
+	mu sync.Mutex // Guards the fields below. Lock order: slotTable.mu, then mu.
+	reservation
+	lease    admission.Lease
+	progress viewerProgress
+	// region is the viewer's, or "" for that of this server.
+	region string
 	// previousServer may still hold a slot for this viewer, and has not been told of this one.
 	previousServer cluster.NodeID
+	// standbys is nil until the viewer has been sent api.HeaderStandby.
+	standbys []cluster.NodeID
+}
 
-	// highestNumber is the highest segment of audience.stream whose transfer has been claimed.
-	highestNumber uint64
-	// extraCreditAt is the time at which the credit for extra deliveries was 0.
-	extraCreditAt time.Time
-	pace          viewerPace
-	link          linkEstimate
+// reservation is what a slot takes from the server. A writer also holds slotTable.mu.
+type reservation struct {
+	audience   *audience // nil after the slot's removal.
+	bitrateBps int64
+	address    netip.Addr // Zero until the viewer's first request.
+}
 
-	// awaitsViewer is true from a reservation to the viewer's next request here.
-	awaitsViewer    bool
-	moveRequestedAt time.Time
-	// moveTarget has reserved a slot in reply to the request at moveRequestedAt.
+// viewerProgress is what the choice of a segment knows of a viewer's earlier responses.
+type viewerProgress struct {
+	estimate  selection.Estimate
+	allowance selection.Allowance
+	history   selection.History
+	// pendingNumber is the segment that was sent since the viewer's latest request, or 0.
+	pendingNumber uint64
+	// isRefused is true from a refusal for a slow link until the next body.
+	isRefused bool
+}
+
+// attachment links one request to a slot. It has copies of the slot's state, which a concurrent
+// request may change. The zero value is attached to nothing.
+type attachment struct {
+	slot *slot
+	reservation
 	moveTarget cluster.NodeID
 }
 
-// spendExtraCredit reports whether the credit covered cost.
-func (s *slot) spendExtraCredit(now time.Time, cost time.Duration) bool {
-	credit := min(now.Sub(s.extraCreditAt), maxExtraCredit)
-	if credit < cost {
-		return false
+// attachRequest requires s.mu.
+func (s *slot) attachRequest(now time.Time, viewer *admissionRequest) attachment {
+	attached := attachment{slot: s, reservation: s.reservation}
+	if viewer.isReservation {
+		s.lease.BeginReservation()
+	} else {
+		s.region, attached.moveTarget = viewer.region, s.lease.BeginRequest(now)
 	}
-	s.extraCreditAt = now.Add(cost - credit)
-	return true
+	return attached
 }
 
-// claimSegment reports whether the slot may receive segment number.
-func (s *slot) claimSegment(now time.Time, number uint64) bool {
-	s.pace.recordClaim(now, s.audience.hasSegmentAbove(number))
-	if number > s.highestNumber {
-		s.highestNumber = number
-		return true
-	}
-	return s.spendExtraCredit(now, repeatCost)
+// commitLease makes the slot outlive its requests. The first call returns the server, if any, that
+// must be told to drop its slot for the same viewer.
+func (s *slot) commitLease(state admission.LeaseState) (previousServer cluster.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lease.CommitState(state)
+	previousServer, s.previousServer = s.previousServer, ""
+	return previousServer
 }
 
-// getAddressKey returns the key under which address counts against MaxSlotsPerAddress, or the
-// zero Addr if it is exempt.
-func getAddressKey(address netip.Addr) netip.Addr {
-	address = address.Unmap()
-	switch {
-	case address.IsLoopback():
-		return netip.Addr{}
-	case address.Is6():
-		return netip.PrefixFrom(address, 64).Masked().Addr()
-	default:
-		return address
-	}
+// updateProgress calls update with s.mu held, and returns a copy of the result.
+func (s *slot) updateProgress(update func(*viewerProgress)) viewerProgress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	update(&s.progress)
+	return s.progress
 }

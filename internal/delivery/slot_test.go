@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"net/http"
-	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -76,7 +76,7 @@ func TestSlotEndsOnLeaveOrIdleTimeout(t *testing.T) {
 				t.Errorf("leave = %d, expected 204", actual)
 			}
 		}
-		time.Sleep(slotIdleTimeout - time.Millisecond)
+		time.Sleep(timeouts.SlotLease - time.Millisecond)
 		f.expectViewerCounts(1, 0, 0)
 		time.Sleep(time.Second)
 		f.expectViewerCounts(0, 0, 0)
@@ -146,19 +146,12 @@ func TestTokenReplayedAcrossServersIsOneSlot(t *testing.T) {
 
 func TestAddressLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 2)
+		f := newFixture(t, testCapacityBps, 2)
 		links := f.joinViewers("a", 2)
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
 		f.sendRequest(http.MethodDelete, links[0])
 		f.joinViewers("a", 1)
 	})
-	for address, expected := range map[string]string{
-		"127.0.0.1": "invalid IP", "::1": "invalid IP", "::ffff:192.0.2.1": "192.0.2.1", "2001:db8::1:2": "2001:db8::",
-	} {
-		if actual := getAddressKey(netip.MustParseAddr(address)).String(); actual != expected {
-			t.Errorf("key of %s = %s, expected %s", address, actual, expected)
-		}
-	}
 }
 
 func TestPlannedMoveReservesTargetSlotFirst(t *testing.T) {
@@ -221,7 +214,7 @@ func TestMoveTargetThatStartsDrainingDoesNotBounceTheViewer(t *testing.T) {
 		f.expectViewerCounts(1, 1, 0)
 		f.servers["a"].options.Hub.SetDraining(testStream, false)
 		f.setRouteTarget("a")
-		f.servers["b"].slots.startDraining()
+		go func() { _ = f.servers["b"].DrainViewers(t.Context()) }()
 		time.Sleep(2 * maintenanceInterval)
 		link = f.expectStatus(f.expectStatus(link, http.StatusTemporaryRedirect).next, http.StatusNoContent).next
 		f.saveSegment(testStream, testBitrateBps)

@@ -2,36 +2,33 @@ package delivery
 
 import (
 	"errors"
+	"math"
 	"net/netip"
 	"sync"
 	"time"
 
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/token"
 )
 
-// slotIdleTimeout is how long a slot outlives its last request.
-const slotIdleTimeout = 10 * time.Second
-
 var (
 	errServerFull   = errors.New("server has no capacity for the viewer")
-	errAddressLimit = errors.New("client address has its maximum number of viewers")
+	errAddressLimit = errors.New("client address has its share of the server")
 )
 
 // slotTable is the admission state of a server. Its methods do not block.
 type slotTable struct {
-	self               cluster.NodeID
-	maxSlotsPerAddress int
+	options *Options
+	// slots maps a viewer ID to its *slot. A request of an admitted viewer reads it without mu.
+	slots sync.Map
 
-	mu            sync.Mutex // Guards the fields below, and every slot and audience.
-	budget        *admission.Budget
-	slots         map[uint64]*slot
-	audiences     map[string]*audience
-	addressCounts map[netip.Addr]int
-	records       map[uint64]*viewerRecord // By viewer ID.
+	mu        sync.Mutex // Guards the fields below, and changes to slots.
+	budget    *admission.Budget
+	addresses admission.AddressTable
+	audiences map[string]*audience
+	forwards  map[uint64]forward // By viewer ID.
 }
 
 // admissionRequest is a viewer that asks for a slot, or for another stream in its slot.
@@ -44,224 +41,194 @@ type admissionRequest struct {
 	address netip.Addr
 	// isReservation is true if another server asks, ahead of a planned move.
 	isReservation bool
-	// isRefused is true once the viewer is certain to be refused for capacity.
-	isRefused bool
 }
 
-func newSlotTable(self cluster.Member, maxSlotsPerAddress int) *slotTable {
+func newSlotTable(options *Options) *slotTable {
 	return &slotTable{
-		self:               self.ID,
-		maxSlotsPerAddress: maxSlotsPerAddress,
-		budget:             admission.NewBudget(self.CapacityBps),
-		slots:              make(map[uint64]*slot),
-		audiences:          make(map[string]*audience),
-		addressCounts:      make(map[netip.Addr]int),
-		records:            make(map[uint64]*viewerRecord),
+		options:   options,
+		budget:    admission.NewBudget(options.Self.CapacityBps),
+		addresses: make(admission.AddressTable),
+		audiences: make(map[string]*audience),
+		forwards:  make(map[uint64]forward),
 	}
 }
 
-// resumeSlot attaches a session to the viewer's slot if that watches viewer.stream. It also
+// lockSlot returns the viewer's slot with its lock held, or nil if the viewer has none.
+func (t *slotTable) lockSlot(viewerID uint64) *slot {
+	value, found := t.slots.Load(viewerID)
+	if !found {
+		return nil
+	}
+	locked := value.(*slot)
+	if locked.mu.Lock(); locked.audience == nil {
+		locked.mu.Unlock()
+		return nil
+	}
+	return locked
+}
+
+// resumeSlot attaches a request to the viewer's slot if that watches viewer.stream. It also
 // reports whether the viewer has a slot for any stream.
-func (t *slotTable) resumeSlot(now time.Time, viewer admissionRequest) (attached attachment, hasSlot bool) {
+func (t *slotTable) resumeSlot(now time.Time, viewer *admissionRequest) (attached attachment, hasSlot bool) {
+	existing := t.lockSlot(viewer.claims.ViewerID)
+	if existing == nil {
+		return attachment{}, false
+	}
+	defer existing.mu.Unlock()
+	if existing.audience.stream != viewer.stream {
+		return attachment{}, true
+	}
+	return existing.attachRequest(now, viewer), true
+}
+
+// detachRequest ends the request of an attachment. It takes t.mu only to remove a tentative slot.
+func (t *slotTable) detachRequest(now time.Time, detached *slot) {
+	detached.mu.Lock()
+	detached.lease.EndRequest(now)
+	isExpired := detached.lease.GetState(now) == admission.LeaseExpired
+	detached.mu.Unlock()
+	if isExpired {
+		t.updateSlot(detached.viewerID, func(current *slot) { t.removeIfExpired(now, current) })
+	}
+}
+
+// updateSlot calls update with t.mu and the lock of the viewer's slot held, if it has a slot.
+func (t *slotTable) updateSlot(viewerID uint64, update func(*slot)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	existing := t.slots[viewer.claims.ViewerID]
-	if existing == nil || existing.audience.stream != viewer.stream {
-		return attachment{}, existing != nil
+	if updated := t.lockSlot(viewerID); updated != nil {
+		defer updated.mu.Unlock()
+		update(updated)
 	}
-	// A slot that was reserved for a move learns these from the viewer's first request.
-	existing.region = viewer.region
-	if existing.link.transferTime == 0 && existing.highestNumber == 0 {
-		existing.link = newLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
-	}
-	return existing.attachSession(now, viewer.isReservation), true
 }
 
-// admitViewer attaches a session to the viewer's slot, after creating it or switching its
-// stream. It takes over the reference to source, also when it fails.
-func (t *slotTable) admitViewer(now time.Time, viewer admissionRequest, source *replica.Replica) (attachment, error) {
+// updateBudget calls update with t.mu held, on a Budget that has the current CPU state.
+func (t *slotTable) updateBudget(update func(*admission.Budget)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.budget.SetSaturated(t.options.IsSaturated())
+	update(t.budget)
+}
+
+// checkCapacity reports whether a viewer of kind may fit, and counts a refusal if it cannot.
+func (t *slotTable) checkCapacity(kind placement.ViewerKind) (hasCapacity bool) {
+	t.updateBudget(func(budget *admission.Budget) {
+		hasCapacity = budget.GetFreeBps(kind) > 0 || budget.AdmitViewer(kind, math.MaxInt64)
+	})
+	return hasCapacity
+}
+
+// admitViewer attaches a request to the viewer's slot, after creating it or switching its stream.
+// It takes over the reference to source, also when it fails.
+func (t *slotTable) admitViewer(now time.Time, viewer *admissionRequest, source *replica.Replica) (attachment, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	joined := t.audiences[viewer.stream]
 	if joined == nil {
 		joined = &audience{stream: viewer.stream, replica: source, slots: make(map[*slot]struct{})}
 		t.audiences[viewer.stream] = joined
+		defer t.removeIfEmpty(joined)
 	} else {
 		source.ReleaseReference()
 	}
-	joined.referenceCount++
-	defer t.releaseAudience(joined)
-
-	snapshot := joined.replica.GetSnapshot()
-	admitted := t.slots[viewer.claims.ViewerID]
-	var err error
-	switch {
-	case admitted == nil:
-		admitted, err = t.createSlot(now, viewer, computeReservedBitrate(snapshot))
-	case viewer.isReservation && admitted.audience != joined:
-		err = errServerFull // A late request must not switch a viewer's stream.
-	case admitted.audience == joined:
-		return admitted.attachSession(now, viewer.isReservation), nil
-	default:
-		err = t.vacateForSwitch(now, admitted, snapshot)
+	admitted, admit := t.lockSlot(viewer.claims.ViewerID), t.switchSlot
+	if admitted == nil {
+		admitted, admit = &slot{viewerID: viewer.claims.ViewerID}, t.insertSlot
+		admitted.mu.Lock()
 	}
-	if err != nil {
-		return attachment{}, err
-	}
-	admitted.audience = joined
-	joined.referenceCount++
-	joined.slots[admitted] = struct{}{}
-	if !viewer.isReservation {
-		joined.admittedCount++
-	}
-	return admitted.attachSession(now, viewer.isReservation), nil
-}
-
-func (t *slotTable) createSlot(now time.Time, viewer admissionRequest, bitrateBps int64) (*slot, error) {
-	created := &slot{
-		viewerID:   viewer.claims.ViewerID,
-		bitrateBps: bitrateBps,
-		region:     viewer.region,
-	}
-	record := t.records[created.viewerID]
-	if record != nil && record.expiredLink != nil && viewer.claims.Server == t.self {
-		created.link = *record.expiredLink
-	} else if viewer.kind == placement.ViewerDisplaced {
-		created.link = newLinkEstimate(now, viewer.claims.TransferTime, viewer.claims.TransferBytes)
-	}
-	if viewer.claims.Server != t.self {
-		created.previousServer = viewer.claims.Server
-	}
-	if t.maxSlotsPerAddress > 0 {
-		created.address = getAddressKey(viewer.address)
-		if viewer.kind == placement.ViewerNew && t.addressCounts[created.address] >= t.maxSlotsPerAddress {
-			return nil, errAddressLimit
+	defer admitted.mu.Unlock()
+	if admitted.audience != joined {
+		if err := admit(now, admitted, viewer, joined); err != nil {
+			return attachment{}, err
+		}
+		admitted.audience, joined.slots[admitted] = joined, struct{}{}
+		if !viewer.isReservation {
+			joined.admittedCount++
 		}
 	}
-	if !t.budget.AdmitViewer(viewer.kind, bitrateBps) {
-		return nil, errServerFull
-	}
-	if created.address.IsValid() {
-		t.addressCounts[created.address]++
-	}
-	t.slots[created.viewerID] = created
-	if record != nil {
-		record.forwardTarget, record.expiredLink = "", nil
-	}
-	return created, nil
+	return admitted.attachRequest(now, viewer), nil
 }
 
-// vacateForSwitch takes switching out of its audience, and prepares it for the stream of snapshot.
-func (t *slotTable) vacateForSwitch(now time.Time, switching *slot, snapshot *replica.Snapshot) error {
-	if !t.changeBitrate(switching, computeReservedBitrate(snapshot)) {
+// The remaining methods of this file require t.mu, and the lock of the slot that they are given.
+
+func (t *slotTable) insertSlot(_ time.Time, inserted *slot, viewer *admissionRequest, joined *audience) error {
+	inserted.bitrateBps, inserted.address = joined.computeReservedBitrate(), viewer.address
+	if t.exceedsAddressShare(viewer.address, viewer.kind, inserted.bitrateBps) {
+		return errAddressLimit
+	}
+	if !t.budget.AdmitViewer(viewer.kind, inserted.bitrateBps) {
 		return errServerFull
 	}
-	t.leaveAudience(switching)
-	switching.highestNumber, switching.moveTarget, switching.moveRequestedAt = 0, "", time.Time{}
-	switching.link.discardTransfer()
-	if newest := getNewest(snapshot); !switching.spendExtraCredit(now, switchCost) && newest != nil {
-		switching.highestNumber = newest.Number // The viewer starts with the next segment.
+	if viewer.claims.Server != t.options.Self.ID {
+		inserted.previousServer = viewer.claims.Server
 	}
+	t.addresses.AddUsage(inserted.address, 1, inserted.bitrateBps)
+	t.slots.Store(inserted.viewerID, inserted)
+	delete(t.forwards, inserted.viewerID)
 	return nil
 }
 
-func (t *slotTable) changeBitrate(changed *slot, bitrateBps int64) bool {
-	if !t.budget.ChangeBitrate(changed.bitrateBps, bitrateBps) {
-		return false
-	}
-	changed.bitrateBps = bitrateBps
-	return true
+// exceedsAddressShare reports whether addedBps fits the server, but not the share of address.
+func (t *slotTable) exceedsAddressShare(address netip.Addr, kind placement.ViewerKind, addedBps int64) bool {
+	freeBps := t.budget.GetFreeBps(kind)
+	return addedBps > 0 && addedBps <= freeBps && !t.addresses.GetUsage(address).CanGrow(kind, freeBps, t.options.MaxSlotsPerAddress)
 }
 
-// removeSlot does nothing if removed has already been removed. The caller holds t.mu.
-func (t *slotTable) removeSlot(removed *slot) {
-	if removed.audience == nil {
-		return
+func (t *slotTable) switchSlot(now time.Time, switching *slot, viewer *admissionRequest, joined *audience) error {
+	bitrateBps := joined.computeReservedBitrate()
+	if t.exceedsAddressShare(switching.address, placement.ViewerDisplaced, bitrateBps-switching.bitrateBps) {
+		return errAddressLimit
 	}
+	// A late request for a reservation must not switch a viewer's stream.
+	if viewer.isReservation || !t.canRaise(switching, bitrateBps) {
+		return errServerFull
+	}
+	t.setBitrate(switching, bitrateBps)
+	t.leaveAudience(switching)
+	var newestNumber uint64
+	if newest := getNewest(joined.replica.GetSnapshot()); newest != nil {
+		newestNumber = newest.Number
+	}
+	switching.progress.history.SwitchStream(now, newestNumber)
+	switching.progress.pendingNumber = 0
+	switching.lease.CancelMove()
+	return nil
+}
+
+func (t *slotTable) canRaise(raised *slot, bitrateBps int64) bool {
+	return bitrateBps-raised.bitrateBps <= t.budget.GetFreeBps(placement.ViewerDisplaced)
+}
+
+func (t *slotTable) setBitrate(changed *slot, bitrateBps int64) {
+	t.budget.ForceBitrate(changed.bitrateBps, bitrateBps)
+	t.addresses.AddUsage(changed.address, 0, bitrateBps-changed.bitrateBps)
+	changed.bitrateBps = bitrateBps
+}
+
+func (t *slotTable) removeIfExpired(now time.Time, candidate *slot) bool {
+	isExpired := candidate.lease.GetState(now) == admission.LeaseExpired
+	if isExpired {
+		t.removeSlot(candidate)
+	}
+	return isExpired
+}
+
+func (t *slotTable) removeSlot(removed *slot) {
 	t.leaveAudience(removed)
 	t.budget.ReleaseViewer(removed.bitrateBps)
-	delete(t.slots, removed.viewerID)
-	if t.addressCounts[removed.address] > 1 {
-		t.addressCounts[removed.address]--
-	} else {
-		delete(t.addressCounts, removed.address)
-	}
+	t.addresses.AddUsage(removed.address, -1, -removed.bitrateBps)
+	t.slots.Delete(removed.viewerID)
 }
 
 func (t *slotTable) leaveAudience(leaving *slot) {
 	delete(leaving.audience.slots, leaving)
-	t.releaseAudience(leaving.audience)
+	t.removeIfEmpty(leaving.audience)
 	leaving.audience = nil
 }
 
-func (t *slotTable) releaseAudience(released *audience) {
-	if released.referenceCount--; released.referenceCount == 0 {
-		delete(t.audiences, released.stream)
-		released.replica.ReleaseReference()
+func (t *slotTable) removeIfEmpty(candidate *audience) {
+	if len(candidate.slots) == 0 {
+		delete(t.audiences, candidate.stream)
+		candidate.replica.ReleaseReference()
 	}
-}
-
-// expireIdle removes idle slots, old records, and an old reservation for displaced viewers. It
-// returns the number of removed slots.
-func (t *slotTable) expireIdle(now time.Time) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.budget.UpdateDisplacedDemand(now)
-	slotCount := len(t.slots)
-	for _, candidate := range t.slots {
-		if candidate.sessionCount == 0 && now.Sub(candidate.idleSince) >= slotIdleTimeout {
-			if link := candidate.link; link.pending.Size > 0 {
-				t.renewRecord(link.pending.StartedAt, candidate.viewerID).expiredLink = &link
-			}
-			t.removeSlot(candidate)
-		}
-	}
-	t.expireRecords(now)
-	return slotCount - len(t.slots)
-}
-
-func (t *slotTable) setOtherTraffic(copyBps, backgroundBps int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.budget.SetCopyBps(copyBps)
-	t.budget.SetBackgroundBps(backgroundBps)
-}
-
-// sumDeclaredBps returns the rate of all viewers without the excess of any broadcaster, which gets
-// only the link time that other traffic leaves.
-func (t *slotTable) sumDeclaredBps() (declaredBps int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, watching := range t.audiences {
-		declaredBps += int64(len(watching.slots)) * watching.getDeclaredBitrate()
-	}
-	return declaredBps
-}
-
-func (t *slotTable) updateCPULimit(now time.Time, isSaturated bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.budget.UpdateCPULimit(now, isSaturated)
-}
-
-func (t *slotTable) startDraining() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.budget.SetDraining(true)
-}
-
-func (t *slotTable) getLoad() placement.ServerLoad {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.budget.GetLoad()
-}
-
-func (t *slotTable) listStreamLoads() map[string]placement.StreamLoad {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	loads := make(map[string]placement.StreamLoad, len(t.audiences))
-	for stream, watching := range t.audiences {
-		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
-	}
-	return loads
 }

@@ -11,7 +11,7 @@ import (
 func TestRequestsResumeInTheirOrderOfArrival(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		const requestCount, tolerance = 1000, 100
-		session, changed := &Session{service: f.servers["a"].Service, attachment: attachment{audience: &audience{}}}, make(chan struct{})
+		session, changed := &Session{service: f.servers["a"].Service, attachment: attachment{reservation: reservation{audience: &audience{}}}}, make(chan struct{})
 		var requests sync.WaitGroup
 		var resumedCount, misplacedCount atomic.Int64
 		for index := range int64(requestCount) {

@@ -8,97 +8,121 @@ import (
 	"time"
 )
 
-const (
-	// progressInterval is the period at which a slow body is observed.
-	progressInterval = 200 * time.Millisecond
-	// maxBufferedWindows bounds what a slow peer takes early, in multiples of its advertised window.
-	maxBufferedWindows = 4
-	// initialWindowBytes is Linux's window for an empty default buffer. A smaller one may be outdated,
-	// because a peer that has drained its buffer need not say so.
-	initialWindowBytes = 64 << 10
-)
-
-// sendProgress is the kernel's view of the sending side of a connection.
-type sendProgress struct {
-	acknowledgedBytes uint64
-	// windowBytes is the peer's receive window, or 0 before Linux 5.4.
-	windowBytes int
-	// hasBacklog is true if bytes are unsent or unacknowledged.
-	hasBacklog bool
+// sender is the sending side of a connection: a TCP socket, or an emulation of one.
+type sender interface {
+	// ReadSendProgress returns the bytes that the peer's host has acknowledged, the written bytes
+	// that it has not, and the cumulative time in which there were such bytes.
+	ReadSendProgress() (acknowledgedBytes uint64, pendingBytes int, busyTime time.Duration, err error)
+	// ResetConnection discards the pending bytes and closes the connection.
+	ResetConnection()
 }
 
-// exceedsReceiveBuffer is false if the peer might acknowledge size bytes without reading them.
-func (p sendProgress) exceedsReceiveBuffer(size int) bool {
-	return p.windowBytes > 0 && size > max(p.windowBytes, initialWindowBytes)*maxBufferedWindows
-}
-
-// tcpSocket is the part of *net.TCPConn that a progressWatch needs.
+// tcpSocket is the part of *net.TCPConn that a tcpSender needs.
 type tcpSocket interface {
 	syscall.Conn
 	SetLinger(seconds int) error
 	Close() error
 }
 
-// progressWatch follows the newest watched response of one connection.
-type progressWatch struct {
-	socket tcpSocket
+type tcpSender struct{ tcpSocket }
 
-	mu          sync.Mutex // Guards the fields below.
-	timer       *time.Timer
-	startOffset uint64
-	size        int
-	observe     func(receivedBytes int) (resetsConnection bool)
+// ResetConnection ignores errors: they mean that the socket is closed.
+func (s tcpSender) ResetConnection() {
+	_ = s.SetLinger(0)
+	_ = s.Close()
 }
 
-type progressWatchKey struct{}
-
-func attachProgressWatch(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, isTLS := connection.(*tlsConn); isTLS {
-		connection = encrypted.transport.Conn
-	}
-	if socket, isTCP := connection.(tcpSocket); isTCP {
-		return context.WithValue(ctx, progressWatchKey{}, &progressWatch{socket: socket})
-	}
-	return ctx
+// BodyObserver receives the measurement of a watched body.
+type BodyObserver interface {
+	// RecordTransfer is called at most once, on any goroutine: before the connection's next request is
+	// handled, or at the deadline. transferTime excludes the time in which nothing was in flight.
+	RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool)
 }
 
-// WatchProgress follows a response of size bytes that is about to be written for the request with
-// ctx, also after its handler has returned. From delay on it calls observe periodically, on another
-// goroutine, while the kernel holds bytes of it that the peer has not acknowledged. It reports
-// whether a slow peer would cause such calls: not if the kernel cannot tell, or if the response may
-// fit the peer's receive buffer.
-func WatchProgress(ctx context.Context, size int, delay time.Duration, observe func(receivedBytes int) (resetsConnection bool)) (isVisible bool) {
-	watch, found := ctx.Value(progressWatchKey{}).(*progressWatch)
-	if !found {
-		return false
-	}
-	progress, err := readSendProgress(watch.socket)
-	if err != nil {
-		return false
-	}
-	watch.mu.Lock()
-	defer watch.mu.Unlock()
-	watch.startOffset, watch.size, watch.observe = progress.acknowledgedBytes, size, observe
-	if watch.timer == nil {
-		watch.timer = time.AfterFunc(delay, watch.checkProgress)
-	} else {
-		watch.timer.Reset(delay)
-	}
-	return progress.exceedsReceiveBuffer(size)
+// bodyWatch follows the watched body of one connection.
+type bodyWatch struct {
+	sender sender
+
+	mu            sync.Mutex // Guards the fields below.
+	timer         *time.Timer
+	deadline      time.Time // Zero without a body.
+	size          int
+	observer      BodyObserver
+	startOffset   uint64
+	startBusyTime time.Duration
 }
 
-// checkProgress ends the watch once the response has arrived or the socket is closed.
-func (w *progressWatch) checkProgress() {
+type bodyWatchKey struct{}
+
+// newBodyWatch returns nil if connection, which is below TLS, has no view of its progress.
+func newBodyWatch(connection net.Conn) *bodyWatch {
+	switch connection := connection.(type) {
+	case sender:
+		return &bodyWatch{sender: connection}
+	case tcpSocket:
+		return &bodyWatch{sender: tcpSender{connection}}
+	}
+	return nil
+}
+
+// WatchBody follows a body of size bytes that is about to be written for the request with ctx, also
+// after its handler has returned. At deadline it resets the connection if the peer's host has not
+// acknowledged what was written. observer may be nil, which saves the system calls of a measurement.
+func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyObserver) {
+	w, _ := ctx.Value(bodyWatchKey{}).(*bodyWatch)
+	if w == nil {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	progress, err := readSendProgress(w.socket)
-	receivedBytes := int(min(progress.acknowledgedBytes-w.startOffset, uint64(w.size)))
-	switch {
-	case err != nil || receivedBytes == w.size:
-	case progress.hasBacklog && w.observe(receivedBytes):
-		_ = w.socket.SetLinger(0) // Discards the backlog. An error means that the socket is closed.
-		_ = w.socket.Close()
-	default:
-		w.timer.Reset(progressInterval)
+	if w.size, w.deadline, w.observer = size, deadline, observer; observer != nil {
+		w.startOffset, _, w.startBusyTime, _ = w.sender.ReadSendProgress() // After an error, the final read fails too.
+	}
+	if w.timer == nil {
+		w.timer = time.AfterFunc(time.Until(deadline), w.enforceDeadline)
+	} else {
+		w.timer.Reset(time.Until(deadline))
+	}
+}
+
+// finishBody ends the watch because the connection's next request has arrived. w may be nil.
+func (w *bodyWatch) finishBody() {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.deadline.IsZero() {
+		w.timer.Stop()
+		w.endWatch(false)
+	}
+}
+
+func (w *bodyWatch) enforceDeadline() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.deadline.IsZero() && !time.Now().Before(w.deadline) { // Otherwise the timer was that of an earlier body.
+		w.endWatch(true)
+	}
+}
+
+// endWatch requires w.mu.
+func (w *bodyWatch) endWatch(isAtDeadline bool) {
+	observer := w.observer
+	if w.deadline, w.observer = (time.Time{}), nil; observer == nil && !isAtDeadline {
+		return
+	}
+	offset, pendingBytes, busyTime, err := w.sender.ReadSendProgress()
+	if err != nil {
+		return
+	}
+	receivedBytes, isReset := w.size, isAtDeadline && pendingBytes > 0
+	if isReset {
+		defer w.sender.ResetConnection() // The client's next request must find the measurement.
+		// The first bound includes the headers, and the second what has not been written yet.
+		receivedBytes = max(min(int(offset-w.startOffset), w.size-pendingBytes), 0)
+	}
+	if observer != nil {
+		observer.RecordTransfer(receivedBytes, busyTime-w.startBusyTime, isReset)
 	}
 }

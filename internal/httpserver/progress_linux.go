@@ -2,21 +2,24 @@ package httpserver
 
 import (
 	"cmp"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func readSendProgress(socket tcpSocket) (sendProgress, error) {
-	rawSocket, err := socket.SyscallConn()
+func (s tcpSender) ReadSendProgress() (acknowledgedBytes uint64, pendingBytes int, busyTime time.Duration, err error) {
+	rawSocket, err := s.SyscallConn()
 	if err != nil {
-		return sendProgress{}, err
+		return 0, 0, 0, err
 	}
 	var info *unix.TCPInfo
-	controlErr := rawSocket.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	var infoErr, queueErr error
+	err = rawSocket.Control(func(descriptor uintptr) {
+		info, infoErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		pendingBytes, queueErr = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
 	})
-	if err = cmp.Or(controlErr, err); err != nil {
-		return sendProgress{}, err
+	if err = cmp.Or(err, infoErr, queueErr); err != nil {
+		return 0, 0, 0, err
 	}
-	return sendProgress{info.Bytes_acked, int(info.Snd_wnd), info.Unacked > 0 || info.Notsent_bytes > 0}, nil
+	return info.Bytes_acked, pendingBytes, time.Duration(info.Busy_time) * time.Microsecond, nil
 }

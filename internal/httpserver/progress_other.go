@@ -2,8 +2,11 @@
 
 package httpserver
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
-func readSendProgress(tcpSocket) (sendProgress, error) {
-	return sendProgress{}, errors.ErrUnsupported
+func (tcpSender) ReadSendProgress() (acknowledgedBytes uint64, pendingBytes int, busyTime time.Duration, err error) {
+	return 0, 0, 0, errors.ErrUnsupported
 }

@@ -41,9 +41,16 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	server := &http.Server{
 		ConnState: limiter.trackState,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return attachProgressWatch(attachCorkable(ctx, connection), connection)
+			ctx = attachCorkable(ctx, connection)
+			if encrypted, isTLS := connection.(*tlsConn); isTLS {
+				connection = encrypted.transport.Conn
+			}
+			return context.WithValue(ctx, bodyWatchKey{}, newBodyWatch(connection))
 		},
-		Handler:           handler,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			request.Context().Value(bodyWatchKey{}).(*bodyWatch).finishBody()
+			handler.ServeHTTP(writer, request)
+		}),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,

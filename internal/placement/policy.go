@@ -86,6 +86,8 @@ type RouteRequest struct {
 	// IsRefused is true if ExcludedServer has no capacity for a displaced viewer, and may not redirect
 	// it. The target is then ignored.
 	IsRefused bool
+	// IsReturning is true if a ViewerMoving is served outside Region, and moves only to a server of Region.
+	IsReturning bool
 }
 
 // Decision is the answer to a RouteRequest.

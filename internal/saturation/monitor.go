@@ -5,45 +5,44 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"os"
 	"sync/atomic"
 	"time"
 
-	"bitlark.example/bitlark/internal/timing"
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// A probe is a byte that a timer writes to a pipe, so it waits in the same queues as a request. The share
-// of time in which a probe is delayed estimates the utilization, whatever limits the process: its
-// cores, a quota or other programs. journal/overload-recovery.md has the measurements behind the values.
+// A probe is a byte that a timer writes to a pipe, so it waits in the same queues as a request, whatever
+// limits the process: its cores, a quota or other programs. journal/cpu-admission.md explains the values.
 const (
 	probeInterval = 50 * time.Millisecond
 	// A delay below minCountedDelay is the normal jitter of a timer.
 	minCountedDelay = 10 * time.Millisecond
-	// maxProbeWeight keeps one stall, however long, from counting as saturation.
-	maxProbeWeight = 300 * time.Millisecond
-	// averagingTime is the time constant of the moving average, and the usual period of segments.
-	averagingTime = 2 * time.Second
-	// queuedShare is what a probe counts while work waits in an ordered queue, which tolerates longer bursts.
-	queuedShare = 0.5
-	enterShare  = 0.25
-	exitShare   = 0.12
+	// windowLength is the number of probe intervals in the period of the load.
+	windowLength = int(timeouts.SegmentDuration / probeInterval)
+	// minDelayedCount intervals of the window must have had a queue.
+	minDelayedCount = windowLength * 2 / 3
 )
 
 // Monitor probes the scheduler while Run is active.
 type Monitor struct {
-	logger       *slog.Logger
-	hasQueue     func() bool
-	delayedShare float64 // Owned by Run.
-	isSaturated  atomic.Bool
+	logger           *slog.Logger
+	hasQueue         func() bool
+	delayedIntervals uint64 // One bit for each probe interval, the newest lowest. Owned by Run.
+	warningLog       rate.Sometimes
+	isSaturated      atomic.Bool
 }
 
-// NewMonitor returns a Monitor that logs each change of its state. hasQueue reports whether work is
+// NewMonitor returns a Monitor that logs saturation. hasQueue reports whether work is
 // waiting for a processor in a queue of the program's own.
 func NewMonitor(logger *slog.Logger, hasQueue func() bool) *Monitor {
-	return &Monitor{logger: logger, hasQueue: hasQueue}
+	return &Monitor{logger: logger, hasQueue: hasQueue, warningLog: rate.Sometimes{Interval: time.Minute}}
 }
 
-// IsSaturated reports whether goroutines have had to wait for a core for a quarter of the last seconds.
+// IsSaturated reports whether goroutines have had to wait for a core for most of the last segment duration.
 func (m *Monitor) IsSaturated() bool { return m.isSaturated.Load() }
 
 // Run returns nil within one probe of the end of ctx.
@@ -66,19 +65,13 @@ func (m *Monitor) Run(ctx context.Context) error {
 }
 
 func (m *Monitor) recordProbe(delay time.Duration) {
-	duration, share := probeInterval+delay, 0.0
-	if delay >= minCountedDelay {
-		// The queue existed for about as long before the probe woke as after.
-		share = min(2*delay.Seconds()/duration.Seconds(), 1)
+	// One stall, however long, is no saturation.
+	intervalCount := min(1+int(max(delay, 0)/probeInterval), minDelayedCount/2)
+	if m.delayedIntervals <<= intervalCount; delay >= minCountedDelay || m.hasQueue() {
+		m.delayedIntervals |= 1<<intervalCount - 1
 	}
-	if m.hasQueue() {
-		share = max(share, queuedShare)
-	}
-	weight := 1 - timing.ComputeDecay(min(duration, maxProbeWeight), averagingTime)
-	m.delayedShare += weight * (share - m.delayedShare)
-	if m.delayedShare >= enterShare && !m.isSaturated.Swap(true) {
-		m.logger.Warn("process lacks CPU time", "delayed_share", m.delayedShare)
-	} else if m.delayedShare <= exitShare && m.isSaturated.Swap(false) {
-		m.logger.Info("process has enough CPU time again")
+	isSaturated := bits.OnesCount64(m.delayedIntervals&(1<<windowLength-1)) >= minDelayedCount
+	if m.isSaturated.Store(isSaturated); isSaturated {
+		m.warningLog.Do(func() { m.logger.Warn("process lacks CPU time", "queue_delay", delay) })
 	}
 }

@@ -35,12 +35,14 @@ func TestOnlySustainedDelayIsSaturation(t *testing.T) {
 	runPeriods(10, 200*time.Millisecond)
 	checkState("bursts of a tenth of the time", false)
 	runPeriods(3, 200*time.Millisecond)
-	for range 5 {
+	for range 9 {
 		monitor.recordProbe(100 * time.Millisecond)
 	}
 	checkState("continuous delay", true)
-	runPeriods(2, 0)
-	checkState("an idle period", false)
+	for range time.Second / probeInterval {
+		monitor.recordProbe(0)
+	}
+	checkState("an idle second", false)
 }
 
 func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
@@ -65,7 +67,7 @@ func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
 }
 
 func TestLongBurstsInAnOrderedQueueAreSaturation(t *testing.T) {
-	for burst, expected := range map[time.Duration]bool{600 * time.Millisecond: false, time.Second: true} {
+	for burst, expected := range map[time.Duration]bool{time.Second: false, 1400 * time.Millisecond: true} {
 		var elapsed time.Duration
 		monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return elapsed%(2*time.Second) < burst })
 		for ; elapsed < 21*time.Second; elapsed += probeInterval {

@@ -9,14 +9,12 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
-// RenewExpiry prepares c for a token that is issued at now, without a segment.
-func (c *Claims) RenewExpiry(now time.Time) {
-	c.ExpiresAt, c.PendingBytes = now.Add(Lifetime), 0
-}
+// RenewExpiry prepares c for a token that is issued at now.
+func (c *Claims) RenewExpiry(now time.Time) { c.ExpiresAt = now.Add(Lifetime) }
 
 // RenewOnRefusal sets the Link header of the response to a live request that has ended with err,
 // if err is a refusal and the request's token is valid. The Link has the same claims with a new
-// expiry, so a displaced viewer keeps its rank while it retries, and nobody gains one. A viewer
+// expiry, so a displaced viewer keeps its priority while it retries, and nobody gains any. A viewer
 // that is refused for its own link is not displaced.
 func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err error) {
 	problem, isProblem := errors.AsType[*api.Problem](err)

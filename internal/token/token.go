@@ -26,8 +26,8 @@ const Lifetime = 30 * time.Second
 const maxOutage = 5 * time.Minute
 
 // A token is the unpadded base64url form of: version (1 byte), viewer ID (8), expiry in Unix
-// seconds (8), transfer time in milliseconds (2), transfer bytes or, without a transfer time, pending
-// bytes (4), stream length (1), stream, server, and an HMAC-SHA256 of all of these truncated to
+// seconds (8), transfer time in milliseconds (2), transfer bytes (4; ignored without a transfer
+// time), stream length (1), stream, server, and an HMAC-SHA256 of all of these truncated to
 // signatureSize.
 const (
 	formatVersion  = 2
@@ -59,9 +59,6 @@ type Claims struct {
 	TransferTime time.Duration
 	// TransferBytes is the size of the segment that took TransferTime.
 	TransferBytes int
-	// PendingBytes is the size of the segment that was sent with the token, or 0. A token with a
-	// TransferTime omits it.
-	PendingBytes int
 }
 
 // Signer signs and verifies tokens. It is safe for concurrent use.
@@ -103,16 +100,12 @@ func NewClusterSigner(secrets credentials.Secrets) (*Signer, error) {
 
 // SignToken returns the token for claims. It needs no escaping in a URL path or query.
 func (s *Signer) SignToken(claims Claims) string {
-	byteCount := claims.TransferBytes
-	if claims.TransferTime == 0 {
-		byteCount = claims.PendingBytes
-	}
 	payload := make([]byte, 0, 160)
 	payload = append(payload, formatVersion)
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(s.origin.getLaterReading(claims.ExpiresAt).Unix()))
 	payload = binary.BigEndian.AppendUint16(payload, uint16(min((claims.TransferTime+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
-	payload = binary.BigEndian.AppendUint32(payload, uint32(byteCount))
+	payload = binary.BigEndian.AppendUint32(payload, uint32(claims.TransferBytes))
 	payload = append(payload, byte(len(claims.Stream)))
 	payload = append(payload, claims.Stream...)
 	payload = append(payload, claims.Server...)
@@ -144,10 +137,8 @@ func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 		Stream:       names[:streamLength],
 		Server:       cluster.NodeID(names[streamLength:]),
 	}
-	if byteCount := int(binary.BigEndian.Uint32(payload[19:])); claims.TransferTime == 0 {
-		claims.PendingBytes = byteCount
-	} else {
-		claims.TransferBytes = byteCount
+	if claims.TransferTime != 0 {
+		claims.TransferBytes = int(binary.BigEndian.Uint32(payload[19:]))
 	}
 	followsOutage := now.Sub(s.origin.monotonic) < Lifetime && s.origin.wall.Sub(claims.ExpiresAt) < maxOutage
 	if s.origin.getEarlierReading(now).After(claims.ExpiresAt) && !followsOutage {

@@ -72,17 +72,21 @@ func (c *fullCluster) waitForViewers(number uint64) {
 
 func TestBacklogOnFullServersIsDeliveredOrMarked(t *testing.T) {
 	c := startFullCluster(t)
+	joinRetryCounts := make([]int, len(c.viewers)) // A join that queues on so small a link starts a second attempt.
+	for index, viewer := range c.viewers {
+		joinRetryCounts[index] = len(viewer.Retries.listEvents())
+	}
 	c.waitForViewers(c.publishSegments(backlogCount))
 	for index, viewer := range c.viewers {
 		viewer.checkDeliveries(t, &testBroadcast{Stream: backlogStream})
-		if retries := viewer.Retries.listEvents(); len(retries) > 0 {
+		if retries := viewer.Retries.listEvents()[joinRetryCounts[index]:]; len(retries) > 0 {
 			t.Errorf("viewer %d retried after %v, expected no refusal or failure", index, retries)
 		}
 	}
 }
 
 func TestBacklogAfterAnOutageIsSavedAtOnceOnFullServers(t *testing.T) {
-	const stallTime, outageTime, maxFlushTime = 4 * time.Second, 3600 * time.Millisecond, 3 * time.Second
+	const stallTime, outageTime, maxUploadTime = 4 * time.Second, 3600 * time.Millisecond, 3 * time.Second
 	c := startFullCluster(t)
 	backup := c.GetStream(backlogStream).Backup
 	time.Sleep(stallTime) // The broadcaster's backlog grows.
@@ -94,8 +98,8 @@ func TestBacklogAfterAnOutageIsSavedAtOnceOnFullServers(t *testing.T) {
 	startedAt := time.Now()
 	segmentCount := int((stallTime + outageTime) / time.Second)
 	number := c.publishSegments(segmentCount)
-	if actual := time.Since(startedAt); actual > maxFlushTime {
-		t.Errorf("%d uploads took %v, expected at most %v", segmentCount, actual, maxFlushTime)
+	if actual := time.Since(startedAt); actual > maxUploadTime {
+		t.Errorf("%d uploads took %v, expected at most %v", segmentCount, actual, maxUploadTime)
 	}
 	c.SignalNode(c.ListIDs(cluster.RoleMetadata)[0], syscall.SIGCONT)
 	c.waitForViewers(number)

@@ -18,12 +18,15 @@ const (
 	maxBackgroundPercent = 70
 )
 
+// minSaturatedViewerCount viewers are too few to saturate a core, so a refusal would free no CPU time.
+const minSaturatedViewerCount = 200
+
 // Budget is the egress reservations of one server. It is not safe for concurrent use.
 type Budget struct {
 	capacityBps   int64
 	load          placement.ServerLoad // GetLoad computes the free rates.
 	displaced     displacedDemand
-	cpuLimit      cpuLimit
+	isSaturated   bool
 	backgroundBps int64
 }
 
@@ -44,22 +47,23 @@ func (b *Budget) computeShare(percent int64) int64 { return b.capacityBps * perc
 
 func (b *Budget) getReservedBps() int64 { return b.load.ViewerBps + b.load.CopyBps + b.backgroundBps }
 
+// SetSaturated makes the Budget accept only displaced viewers while the server lacks CPU time.
+func (b *Budget) SetSaturated(isSaturated bool) { b.isSaturated = isSaturated }
+
 // SetDraining makes the Budget refuse every further reservation while draining is true.
 func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
 
 // GetFreeBps returns what viewers of kind can still reserve. A placement.ViewerMoving has a
 // working slot elsewhere, so it does not use the reserve for displaced viewers.
 func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
-	if b.load.Draining || b.displaced.isExclusive() && kind != placement.ViewerDisplaced {
+	lacksCPU := b.isSaturated && b.load.ViewerCount >= minSaturatedViewerCount
+	if b.load.Draining || (lacksCPU || b.displaced.isExclusive()) && kind != placement.ViewerDisplaced {
 		return 0
 	}
 	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.backgroundBps
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
 			b.computeShare(newReservedPercent)-b.load.CopyBps-b.backgroundBps)
-		if b.cpuLimit.limitBps > 0 {
-			limitBps = min(limitBps, b.cpuLimit.limitBps)
-		}
 		limitBps -= b.displaced.getExpectedBps()
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
@@ -69,11 +73,6 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 // or background traffic has grown since their admission.
 func (b *Budget) GetExcessBps() int64 {
 	return max(b.getReservedBps()-b.computeShare(displacedTotalPercent), 0)
-}
-
-// GetUnreservedBps returns the capacity that nothing has reserved.
-func (b *Budget) GetUnreservedBps() int64 {
-	return max(b.capacityBps-b.getReservedBps(), 0)
 }
 
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.

@@ -30,6 +30,7 @@ type SlotMessage struct {
 	//	*SlotMessage_Reserve
 	//	*SlotMessage_Reserved
 	//	*SlotMessage_Relocated
+	//	*SlotMessage_BodyReset
 	Kind          isSlotMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -106,6 +107,15 @@ func (x *SlotMessage) GetRelocated() *Relocated {
 	return nil
 }
 
+func (x *SlotMessage) GetBodyReset() *BodyReset {
+	if x != nil {
+		if x, ok := x.Kind.(*SlotMessage_BodyReset); ok {
+			return x.BodyReset
+		}
+	}
+	return nil
+}
+
 type isSlotMessage_Kind interface {
 	isSlotMessage_Kind()
 }
@@ -122,11 +132,17 @@ type SlotMessage_Relocated struct {
 	Relocated *Relocated `protobuf:"bytes,4,opt,name=relocated,proto3,oneof"`
 }
 
+type SlotMessage_BodyReset struct {
+	BodyReset *BodyReset `protobuf:"bytes,5,opt,name=body_reset,json=bodyReset,proto3,oneof"`
+}
+
 func (*SlotMessage_Reserve) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Reserved) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Relocated) isSlotMessage_Kind() {}
+
+func (*SlotMessage_BodyReset) isSlotMessage_Kind() {}
 
 // Reserve asks the receiver for a slot ahead of a planned move. A refusal has no reply.
 type Reserve struct {
@@ -272,16 +288,64 @@ func (x *Relocated) GetServer() string {
 	return ""
 }
 
+// BodyReset states that the sender has reset a body because the viewer's link is too slow.
+type BodyReset struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the viewer if it asks again without a token, or is 0.
+	JoinKey       uint64 `protobuf:"fixed64,1,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BodyReset) Reset() {
+	*x = BodyReset{}
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BodyReset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BodyReset) ProtoMessage() {}
+
+func (x *BodyReset) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BodyReset.ProtoReflect.Descriptor instead.
+func (*BodyReset) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BodyReset) GetJoinKey() uint64 {
+	if x != nil {
+		return x.JoinKey
+	}
+	return 0
+}
+
 var File_internal_delivery_deliverypb_delivery_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xe0\x01\n" +
+	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\x9e\x02\n" +
 	"\vSlotMessage\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x125\n" +
 	"\areserve\x18\x02 \x01(\v2\x19.bitlark.delivery.ReserveH\x00R\areserve\x128\n" +
 	"\breserved\x18\x03 \x01(\v2\x1a.bitlark.delivery.ReservedH\x00R\breserved\x12;\n" +
-	"\trelocated\x18\x04 \x01(\v2\x1b.bitlark.delivery.RelocatedH\x00R\trelocatedB\x06\n" +
+	"\trelocated\x18\x04 \x01(\v2\x1b.bitlark.delivery.RelocatedH\x00R\trelocated\x12<\n" +
+	"\n" +
+	"body_reset\x18\x05 \x01(\v2\x1b.bitlark.delivery.BodyResetH\x00R\tbodyResetB\x06\n" +
 	"\x04kind\"9\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
@@ -289,7 +353,9 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\bReserved\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\"#\n" +
 	"\tRelocated\x12\x16\n" +
-	"\x06server\x18\x01 \x01(\tR\x06serverB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
+	"\x06server\x18\x01 \x01(\tR\x06server\"&\n" +
+	"\tBodyReset\x12\x19\n" +
+	"\bjoin_key\x18\x01 \x01(\x06R\ajoinKeyB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
 
 var (
 	file_internal_delivery_deliverypb_delivery_proto_rawDescOnce sync.Once
@@ -303,22 +369,24 @@ func file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP() []byte {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescData
 }
 
-var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
 	(*SlotMessage)(nil), // 0: bitlark.delivery.SlotMessage
 	(*Reserve)(nil),     // 1: bitlark.delivery.Reserve
 	(*Reserved)(nil),    // 2: bitlark.delivery.Reserved
 	(*Relocated)(nil),   // 3: bitlark.delivery.Relocated
+	(*BodyReset)(nil),   // 4: bitlark.delivery.BodyReset
 }
 var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
 	1, // 0: bitlark.delivery.SlotMessage.reserve:type_name -> bitlark.delivery.Reserve
 	2, // 1: bitlark.delivery.SlotMessage.reserved:type_name -> bitlark.delivery.Reserved
 	3, // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: bitlark.delivery.SlotMessage.body_reset:type_name -> bitlark.delivery.BodyReset
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_deliverypb_delivery_proto_init() }
@@ -330,6 +398,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 		(*SlotMessage_Reserve)(nil),
 		(*SlotMessage_Reserved)(nil),
 		(*SlotMessage_Relocated)(nil),
+		(*SlotMessage_BodyReset)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -337,7 +406,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_deliverypb_delivery_proto_rawDesc), len(file_internal_delivery_deliverypb_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

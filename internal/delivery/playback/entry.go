@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -18,9 +19,6 @@ const (
 	// initialSegmentCount makes every player start at the same segment. With fewer, Chromium's
 	// player fails and VLC stutters.
 	initialSegmentCount = 3
-	// restartWaitTime is how long a join waits on an ended broadcast. A directory node sends a
-	// viewer here only if it knows of a newer one.
-	restartWaitTime = time.Second
 )
 
 // handleEntry admits a viewer and returns its multivariant playlist.
@@ -63,7 +61,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 // waitForStart returns the newest segments, at least one. It waits for a young broadcast to have
 // initialSegmentCount of them, as long as its segments arrive on time and until holdUntil.
 func (s *Service) waitForStart(ctx context.Context, session Session, stream string, acceptsEnded bool, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
-	restartDeadline := time.Now().Add(restartWaitTime)
+	restartDeadline := time.Now().Add(timeouts.RestartWait)
 	for {
 		snapshot, err := session.WaitUntilCurrent(ctx)
 		if err != nil {

@@ -100,6 +100,8 @@ func (f *fixture) openSession(*http.Request, delivery.SessionRequest) (Session, 
 	return nil, err
 }
 
+func (f *fixture) CommitSlot() {}
+
 func (f *fixture) SignToken() string {
 	return f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "show", Server: "east-0", ExpiresAt: time.Now().Add(token.Lifetime)})
 }

@@ -39,6 +39,7 @@ const (
 
 // Session is the part of *delivery.Session that playback uses.
 type Session interface {
+	CommitSlot()
 	SignToken() string
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
 	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
@@ -168,6 +169,7 @@ func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Reques
 		s.redirectedAt.Store(new(time.Now()))
 	}
 	writer.Header().Set("Location", buildRedirectURL(redirect, buildPath(redirect.Token), request.URL.Query()))
+	writer.Header().Set(api.HeaderRedirectReason, redirect.Reason)
 	if redirect.Moved && resource == resourcePlaylist {
 		// Only a cacheable 301 makes hls.js, Chromium and GStreamer stay at the target. Each
 		// target URL has a new token, so cached redirects cannot form a loop.

@@ -108,7 +108,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(path.stream)
 	}
-	signed := session.SignToken() // Commits a slot that this request has created.
+	session.CommitSlot()
 	listed := selection{firstNumber: path.firstNumber, viewerID: path.viewerID}
 	if path.firstNumber != 0 {
 		listed.maxCount = liveSegmentCount
@@ -117,7 +117,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	// Another server, or this one after a restart, may know older segments. Only the URL can tell it
 	// not to list them.
 	if first := infos[0]; len(infos) < listed.maxCount && first.Number > path.firstNumber && first.PreviousNumber == first.Number-1 {
-		return &delivery.Redirect{Target: s.options.Self, Token: signed, Moved: true}
+		return &delivery.Redirect{Target: s.options.Self, Token: session.SignToken(), Moved: true, Reason: api.RedirectReasonMove}
 	}
 	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
 	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, s.catalog.raiseTargetDuration(path, infos), hasEnded))
@@ -134,7 +134,7 @@ func serveSegment(ctx context.Context, writer http.ResponseWriter, session Sessi
 	if err != nil {
 		return err
 	}
-	session.SignToken() // Commits a slot that this request has created.
+	session.CommitSlot()
 	// VLC ignores a second EXT-X-MAP, and continues only if the segment itself has the new section.
 	if isMP4(requested.Info) && !hasDiscontinuityTag(requested.Info) {
 		if initialization, fragments, _ := media.SplitMP4(requested.Body); len(initialization) > 0 {

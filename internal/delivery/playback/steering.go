@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,13 +11,14 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/token"
 )
 
 const (
 	steeringTTL = 20 * time.Second
-	// A player never updates a pathway, so the token in its URL must outlast many reloads to rank
-	// the viewer as displaced. Pathways get new names and tokens once per pathwayPeriod, and a
+	// A player never updates a pathway, so the token in its URL must outlast many reloads to give
+	// the viewer priority. Pathways get new names and tokens once per pathwayPeriod, and a
 	// token is valid until the end of the period after its own.
 	pathwayPeriod       = 10 * time.Minute
 	localBackupCount    = 2
@@ -67,21 +67,17 @@ func RegisterSteering(mux *http.ServeMux, roster cluster.RosterSource, signer *t
 // A backup has no slot for the viewer; it admits, redirects or refuses the viewer on arrival.
 func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.Signer, path sessionPath, claims token.Claims, currentPathway string) steeringManifest {
 	period := now.Truncate(pathwayPeriod)
-	if claims.ExpiresAt.After(now) { // An expired token does not regain its rank.
+	if claims.ExpiresAt.After(now) { // An expired token does not regain its priority.
 		claims.ExpiresAt = period.Add(2 * pathwayPeriod)
 	}
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL / time.Second), PathwayPriority: []string{currentPathway}}
 	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
-	if directories := selectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
+	if directories := delivery.SelectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
 		path.token = signer.SignToken(claims)
 		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile)
 	}
 
-	backups := selectMembers(roster, cluster.RoleServer, regions, claims, localBackupCount)
-	otherRegions := slices.DeleteFunc(regions, func(region string) bool {
-		return slices.ContainsFunc(backups, func(backup cluster.Member) bool { return backup.Region == region })
-	})
-	for _, backup := range append(backups, selectMembers(roster, cluster.RoleServer, otherRegions, claims, 1)...) {
+	for _, backup := range delivery.SelectStandbys(roster, path.region, claims, localBackupCount) {
 		backupClaims := claims
 		backupClaims.Server = backup.ID
 		path.token = signer.SignToken(backupClaims)
@@ -93,24 +89,4 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 		}
 	}
 	return manifest
-}
-
-// selectMembers returns up to count available members other than the viewer's first server, from
-// the first of regions onward. The viewer ID spreads the audience of one server over its region.
-func selectMembers(roster *cluster.Roster, role cluster.Role, regions []string, viewer token.Claims, count int) []cluster.Member {
-	var selected []cluster.Member
-	for _, region := range regions {
-		members := roster.ListMembers(role, region)
-		for offset := range uint64(len(members)) {
-			// Viewer IDs are odd.
-			member := members[(viewer.ViewerID>>1+offset)%uint64(len(members))]
-			if !member.Live || member.Draining || member.ID == viewer.Server {
-				continue
-			}
-			if selected = append(selected, member); len(selected) == count {
-				return selected
-			}
-		}
-	}
-	return selected
 }

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	// retentionDuration is the age after which the freshness promise has no use for a segment.
-	retentionDuration = api.FreshnessBound
+	retentionDuration = timeouts.FreshnessBound
 	// minRetentionDuration lets several viewers share an older segment that was fetched.
 	minRetentionDuration = 2 * time.Second
 	maxRetainedSegments  = 64

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -27,23 +26,12 @@ func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request
 	isLive := request.Pattern == api.RouteLive
 	if isLive {
 		s.renewRetriedToken(request)
-		removeRemeasureParameter(request.URL)
 	}
 	location, err := s.resolveLookup(request)
 	if err != nil && isLive {
 		s.options.Signer.RenewOnRefusal(writer.Header(), request, err)
 	}
 	s.writeLookup(writer, location, err)
-}
-
-// removeRemeasureParameter lets a viewer that has lost its server be redirected again instead of
-// refused: the outage, and not its link, may be what delayed it.
-func removeRemeasureParameter(target *url.URL) {
-	if strings.Contains(target.RawQuery, api.QueryRemeasure+"=") {
-		query := target.Query()
-		query.Del(api.QueryRemeasure)
-		target.RawQuery = query.Encode()
-	}
 }
 
 func (s *Service) handleHLSLookup(writer http.ResponseWriter, request *http.Request) {
@@ -69,6 +57,7 @@ func (s *Service) writeLookup(writer http.ResponseWriter, location string, err e
 	}
 	header["Location"] = []string{location}
 	header["Cache-Control"] = []string{"no-store"}
+	header[api.HeaderRedirectReason] = []string{api.RedirectReasonLookup}
 	writer.WriteHeader(http.StatusTemporaryRedirect)
 }
 
@@ -93,9 +82,6 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	decision, refusalDelay := s.routeViewer(time.Now(), route)
 	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
 	if !found {
-		if hints := api.ParseViewerHints(request.Header); hints.HasWait {
-			refusalDelay = min(refusalDelay, hints.Wait)
-		}
 		timing.SleepFor(request.Context(), refusalDelay)
 		return "", api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
 			"no server has capacity for a viewer of stream %q", route.Stream).WithRetryAfter(decision.RetryAfter)

@@ -49,12 +49,6 @@ func TestRepeatedTokenKeepsItsRankOnlyWhileItsViewerRetries(t *testing.T) {
 	})
 }
 
-func TestLookupRemovesTheRemeasureParameter(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		checkMatch(t, f.lookUp(chessURL+"?after=4&remeasure=1", http.StatusTemporaryRedirect), `.*/live\?(after=4)$`)
-	})
-}
-
 func BenchmarkLookupHandlerWithTokens(b *testing.B) {
 	f := startFixture(b)
 	f.lookUp(chessURL, http.StatusTemporaryRedirect)

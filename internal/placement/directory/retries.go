@@ -55,9 +55,6 @@ func (s *Service) renewRetriedToken(request *http.Request) {
 		return
 	}
 	claims.RenewExpiry(now)
-	if claims.TransferTime >= api.SlowTransferTime {
-		claims.TransferTime, claims.TransferBytes = 0, 0 // The sample may be the cause of the refusals, so the link is measured again.
-	}
 	query.Set(api.QueryToken, s.options.Signer.SignToken(claims))
 	request.URL.RawQuery = query.Encode()
 }

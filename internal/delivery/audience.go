@@ -1,0 +1,52 @@
+package delivery
+
+import (
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// toleratedRatePercent keeps rounding and jitter from changing reservations.
+const toleratedRatePercent = 102
+
+// audience is the viewers of one stream. It holds one reference to the replica while it has a slot.
+type audience struct {
+	stream  string
+	replica *replica.Replica
+	wakeups atomic.Pointer[wakeupQueue]
+
+	// Guarded by slotTable.mu.
+	admittedCount uint64
+	slots         map[*slot]struct{}
+}
+
+func (a *audience) getDeclaredBitrate() int64 { return a.replica.GetSnapshot().Location.BitrateBps }
+
+// computeReservedBitrate returns what admission counts for one viewer: the declared bitrate, or the
+// rate of the recent segments if the broadcaster exceeds it.
+func (a *audience) computeReservedBitrate() int64 {
+	snapshot := a.replica.GetSnapshot()
+	var byteCount int
+	var duration time.Duration
+	for _, recent := range snapshot.Segments {
+		byteCount += len(recent.Body)
+		duration += recent.Duration
+	}
+	declaredBps := snapshot.Location.BitrateBps
+	measuredBps := int64(float64(byteCount) * 8 / max(duration, time.Millisecond).Seconds())
+	if measuredBps <= declaredBps*toleratedRatePercent/100 {
+		return declaredBps
+	}
+	return min(measuredBps, declaredBps*api.MaxRatePercent/100)
+}
+
+// getNewest returns nil if snapshot has no segment.
+func getNewest(snapshot *replica.Snapshot) *segment.Segment {
+	if len(snapshot.Segments) == 0 {
+		return nil
+	}
+	return snapshot.Segments[len(snapshot.Segments)-1]
+}

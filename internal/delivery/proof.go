@@ -1,0 +1,77 @@
+package delivery
+
+import (
+	"context"
+	"time"
+
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// provenSnapshot is a state of a replica with a recent freshness proof.
+type provenSnapshot struct {
+	*replica.Snapshot
+	currentAt time.Time
+	// expiresAt is when the proof must be checked again.
+	expiresAt time.Time
+}
+
+// WaitUntilCurrent returns a snapshot with a recent freshness proof, which has a segment unless its
+// broadcast has ended. The proof of an end is younger than the request. It returns within
+// timeouts.HeaderDeadline of the request. After an error the viewer must go elsewhere; a refusal keeps its slot.
+func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
+	for {
+		proven, err := s.waitForProof(ctx, !s.hasSlot)
+		if err != nil || !proven.IsEndUnconfirmed(s.receivedAt) {
+			return proven.Snapshot, err
+		}
+		if err := s.waitForReplica(ctx, proven.Snapshot, s.getHoldDeadline()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSnapshot, error) {
+	for {
+		proven := provenSnapshot{currentAt: s.audience.replica.GetCurrentAt()} // Read first: it holds for any later snapshot.
+		proven.Snapshot = s.audience.replica.GetSnapshot()
+		proofAge := time.Since(proven.currentAt)
+		releaseAge := s.getReleaseAge(proofAge)
+		maxAge := releaseAge
+		if isFirstBody {
+			maxAge = timeouts.MaxFirstProofAge
+		}
+		if proofAge < maxAge && (len(proven.Segments) > 0 || proven.Ended) {
+			proven.expiresAt = proven.currentAt.Add(maxAge)
+			return proven, s.followBitrate(ctx, proven.Location.BitrateBps)
+		}
+		deadline := s.getHoldDeadline()
+		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
+		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
+			deadline = timing.GetEarlier(deadline, proven.currentAt.Add(releaseAge))
+		}
+		if err := s.waitForReplica(ctx, proven.Snapshot, deadline); err != nil {
+			return provenSnapshot{}, err
+		}
+	}
+}
+
+// waitForReplica waits for the successor of snapshot until deadline. Called after deadline, it gives the viewer up.
+func (s *Session) waitForReplica(ctx context.Context, snapshot *replica.Snapshot, deadline time.Time) error {
+	if remainingTime := time.Until(deadline); remainingTime > 0 {
+		return s.waitForChange(ctx, snapshot.Changed, remainingTime)
+	}
+	return s.redirectOrRefuse(ctx, causeStale)
+}
+
+// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at
+// proofAge. An isolated region spreads its viewers evenly from MinEvacuationAge to MaxProofAge,
+// so that their reconnections do not overload the other regions.
+func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
+	evacuationAge := timeouts.MinEvacuationAge + time.Duration(s.viewer.claims.ViewerID%uint64(timeouts.MaxProofAge-timeouts.MinEvacuationAge))
+	if proofAge < evacuationAge || s.service.options.Router.IsIsolated() {
+		return evacuationAge
+	}
+	return timeouts.MaxProofAge
+}

@@ -1,0 +1,98 @@
+package delivery
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// liveQuery is the validated URL of a request to api.RouteLive.
+type liveQuery struct {
+	SessionRequest
+	after uint64
+	// signature is opaque here. The node checks it before the request reaches this package.
+	signature string
+}
+
+// parseLiveQuery allocates nothing for a usual request, unlike url.ParseQuery.
+func parseLiveQuery(request *http.Request) (query liveQuery, err error) {
+	if query.Stream, err = api.GetStreamName(request); err != nil {
+		return liveQuery{}, err
+	}
+	// The parameters are applied from right to left, so the first of several with one name counts.
+	for remainder := request.URL.RawQuery; remainder != ""; {
+		start := strings.LastIndexByte(remainder, '&') + 1
+		name, escaped, _ := strings.Cut(remainder[start:], "=")
+		remainder = remainder[:max(start-1, 0)]
+		name, nameErr := url.QueryUnescape(name)
+		value, err := url.QueryUnescape(escaped)
+		if err = cmp.Or(nameErr, err); err != nil {
+			return liveQuery{}, api.NewInvalidRequest("query is malformed: %v", err)
+		}
+		if err := query.setParameter(name, value); err != nil {
+			return liveQuery{}, err
+		}
+	}
+	return query, nil
+}
+
+func (q *liveQuery) setParameter(name, value string) (err error) {
+	switch name {
+	case api.QueryToken:
+		q.Token = value
+	case api.QueryAfter:
+		q.after, err = parseCount(name, value, 64)
+	case api.QueryHops:
+		var hops uint64
+		hops, err = parseCount(name, value, 8)
+		q.Hops = int(hops)
+	case api.QueryRegion:
+		if q.Region = value; len(value) > api.MaxNameLength {
+			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)
+		}
+	case api.QuerySignature:
+		if len(value) <= api.MaxSignatureLength {
+			q.signature = value
+		}
+	}
+	return err
+}
+
+func parseCount(name, value string, bitSize int) (uint64, error) {
+	count, err := strconv.ParseUint(value, 10, bitSize)
+	if err != nil {
+		return 0, api.NewInvalidRequest("%s is %.32q, expected an unsigned %d-bit integer", name, value, bitSize)
+	}
+	return count, nil
+}
+
+// appendURL appends the URL of q on the node at baseURL.
+func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
+	buffer = append(append(append(append(buffer, baseURL...), "/v1/streams/"...), q.Stream...), "/live"...)
+	separator := byte('?')
+	appendParameter := func(name, value string) {
+		buffer = append(append(append(append(buffer, separator), name...), '='), value...)
+		separator = '&'
+	}
+	if q.after > 0 || q.Token != "" {
+		appendParameter(api.QueryAfter, "")
+		buffer = strconv.AppendUint(buffer, q.after, 10)
+	}
+	if q.Token != "" {
+		appendParameter(api.QueryToken, q.Token)
+	}
+	if q.Region != "" {
+		appendParameter(api.QueryRegion, url.QueryEscape(q.Region))
+	}
+	if q.signature != "" {
+		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
+	}
+	if q.Hops > 0 {
+		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))
+	}
+	return buffer
+}

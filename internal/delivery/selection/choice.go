@@ -1,0 +1,104 @@
+// Package selection chooses a viewer's next segment. It performs no I/O and reads no clock, so
+// servers and the simulator run the same rules. docs/delivery.md states them.
+package selection
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// Candidate is a segment that the viewer lacks.
+type Candidate struct {
+	// SavedAt is a lower bound of the segment's first acknowledgement or delivery.
+	SavedAt time.Time
+	Size    int
+}
+
+func (c Candidate) getDeadline() time.Time { return c.SavedAt.Add(timeouts.BodyDeadline) }
+
+// State describes a viewer that lacks at least the newest segment.
+type State struct {
+	Now time.Time
+	// CurrentAt is the latest instant at which no segment followed Newest.
+	CurrentAt time.Time
+	// IsFirst is true for a join, a switch and a return after a refusal.
+	IsFirst bool
+	// HasLostBody is true if the viewer's previous body did not arrive whole.
+	HasLostBody bool
+	// IsBehind is true if the viewer lacks a segment before Newest. Successor is the first of those,
+	// or the zero value if the server does not have it.
+	IsBehind          bool
+	Successor, Newest Candidate
+	Estimate          Estimate
+	// QueueDelay is how long Successor would wait for the server's link and for slow start.
+	QueueDelay time.Duration
+}
+
+// Action is the response to a live request.
+type Action uint8
+
+// Actions.
+const (
+	// Wait holds the request for a newer segment.
+	Wait Action = iota
+	// SendSuccessor sends State.Successor.
+	SendSuccessor
+	// SendNewest sends State.Newest, with a gap marker if State.IsBehind.
+	SendNewest
+	// Refuse means that no body can be in time on the viewer's link.
+	Refuse
+)
+
+// Choice is the result of ChooseSegment.
+type Choice struct {
+	Action Action
+	// Deadline is when the body's last byte is due, or when a Wait ends.
+	Deadline time.Time
+	// LatestStart is when the body must leave the egress queue.
+	LatestStart time.Time
+}
+
+// ChooseSegment returns the successor if it is in time and leaves time for the newest, else the
+// newest. It never refuses a link that may be adequate.
+func ChooseSegment(state State) Choice {
+	isAdequate := state.Estimate.IsAdequate(state.Newest.Size)
+	if state.HasLostBody && !isAdequate {
+		return Choice{Action: Refuse}
+	}
+	newestTime := state.Estimate.PredictTransferTime(state.Newest.Size)
+	if state.IsBehind && !state.IsFirst {
+		// No later segment may come to carry a marker for the newest, so that must still fit.
+		finishBy := timing.GetEarlier(state.Successor.getDeadline(), state.Newest.SavedAt.Add(timeouts.FreshnessBound-newestTime))
+		latestStart := computeLatestStart(finishBy, state.Estimate.PredictTransferTime(state.Successor.Size))
+		if state.Now.Add(state.QueueDelay).Before(latestStart) {
+			return Choice{Action: SendSuccessor, Deadline: state.Successor.getDeadline(), LatestStart: latestStart}
+		}
+	}
+	deadline := state.Newest.getDeadline()
+	// A viewer on an adequate link that asks too late for the newest gets it as a first body.
+	if state.IsFirst || (isAdequate && state.Now.After(computeLatestStart(deadline, newestTime))) {
+		deadline = state.computeFirstDeadline()
+	}
+	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
+		return Choice{Action: SendNewest, Deadline: deadline, LatestStart: timing.GetLater(computeLatestStart(deadline, newestTime), state.Now)}
+	}
+	if state.IsBehind {
+		deadline = state.Successor.getDeadline()
+	}
+	if state.IsFirst || newestTime > timeouts.BodyDeadline || !state.Now.Before(deadline) {
+		return Choice{Action: Refuse}
+	}
+	return Choice{Action: Wait, Deadline: deadline}
+}
+
+func computeLatestStart(deadline time.Time, transferTime time.Duration) time.Time {
+	return deadline.Add(-transferTime - timeouts.PathAllowance)
+}
+
+// computeFirstDeadline returns the deadline of the segment that will follow Newest. It assumes a save
+// at Now, and leaves time for a refusal even after a save at CurrentAt.
+func (s State) computeFirstDeadline() time.Time {
+	return timing.GetEarlier(s.Now.Add(timeouts.BodyDeadline), s.CurrentAt.Add(timeouts.FreshnessBound-timeouts.PathAllowance))
+}

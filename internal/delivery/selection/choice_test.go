@@ -1,0 +1,74 @@
+package selection
+
+import (
+	"testing"
+	"time"
+)
+
+const testSize = 1_500_000
+
+func toDuration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
+}
+
+func TestChooseSegment(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	// Times are in seconds. A successorAge of 0 means that the newest is the successor.
+	for name, testCase := range map[string]struct {
+		transferTime, successorAge, newestAge, proofAge, queueDelay float64
+		isFirst, hasLostBody                                        bool
+		expected                                                    Action
+		expectedTimeout                                             float64
+	}{
+		"current viewer":                      {transferTime: 0.1, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
+		"successor in time":                   {transferTime: 1, successorAge: 3.5, newestAge: 1, expected: SendSuccessor, expectedTimeout: 1.5},
+		"successor too old":                   {transferTime: 1, successorAge: 3.7, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
+		"successor behind a queue":            {transferTime: 1, successorAge: 2, newestAge: 1, queueDelay: 2, expected: SendNewest, expectedTimeout: 4},
+		"successor leaves no time":            {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendNewest, expectedTimeout: 3},
+		"adequate link that asks late":        {transferTime: 2, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
+		"unmeasured link that asks late":      {successorAge: 11, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
+		"first body":                          {transferTime: 4, newestAge: 1.9, isFirst: true, expected: SendNewest, expectedTimeout: 5},
+		"first body with an old proof":        {newestAge: 3, proofAge: 2, isFirst: true, expected: SendNewest, expectedTimeout: 3.6},
+		"first body on a link that is slower": {transferTime: 5.1, isFirst: true, expected: Refuse},
+		"slow link and a fresh segment":       {transferTime: 4, successorAge: 3, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
+		"slow link and an older segment":      {transferTime: 4, successorAge: 3.5, newestAge: 1.5, expected: Wait, expectedTimeout: 1.5},
+		"slow link whose marker is due":       {transferTime: 4, successorAge: 5, newestAge: 3, expected: Refuse},
+		"link that fits no segment":           {transferTime: 5.1, expected: Refuse},
+		"slow link after a reset":             {transferTime: 3, hasLostBody: true, expected: Refuse},
+		"adequate link after a reset":         {transferTime: 1, hasLostBody: true, expected: SendNewest, expectedTimeout: 5},
+	} {
+		state := State{
+			Now: now, CurrentAt: now.Add(-toDuration(testCase.proofAge)), QueueDelay: toDuration(testCase.queueDelay),
+			IsFirst: testCase.isFirst, HasLostBody: testCase.hasLostBody, IsBehind: testCase.successorAge > 0,
+			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize},
+			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize},
+		}
+		if testCase.transferTime > 0 {
+			state.Estimate = Estimate{toDuration(testCase.transferTime), testSize}
+		}
+		actual := ChooseSegment(state)
+		if timeout := actual.Deadline.Sub(now); actual.Action != testCase.expected || (actual.Action != Refuse && timeout != toDuration(testCase.expectedTimeout)) {
+			t.Errorf("%s: action %d with timeout %v, expected %d with %vs", name, actual.Action, timeout, testCase.expected, testCase.expectedTimeout)
+		}
+	}
+}
+
+func TestRoundTripOfASmallBodyIsNoSlowLink(t *testing.T) {
+	if estimate := (Estimate{300 * time.Millisecond, 100}); !estimate.IsAdequate(testSize) {
+		t.Errorf("prediction from %+v = %v, expected an adequate link", estimate, estimate.PredictTransferTime(testSize))
+	}
+	if estimate := (Estimate{2 * time.Second, testSize / 2}); estimate.IsAdequate(testSize) {
+		t.Errorf("prediction from %+v = %v, expected an inadequate link", estimate, estimate.PredictTransferTime(testSize))
+	}
+}
+
+func TestAllowanceBoundsCreditAndDebt(t *testing.T) {
+	var allowance Allowance
+	now := time.Unix(1e9, 0)
+	for _, expected := range []time.Duration{time.Second, 2 * time.Second, 2 * time.Second} {
+		allowance.ChargeBody(now, testSize, 6_000_000)
+		if actual := allowance.GetReadyTime().Sub(now); actual != expected {
+			t.Errorf("ready after %v, expected %v", actual, expected)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package selection
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// Estimate is a viewer's throughput estimate: the latest measurement of a body, by the client or by
+// the kernel. The zero value is unmeasured.
+type Estimate api.TransferReport
+
+// PredictTransferTime returns the expected time for a body of size bytes.
+func (e Estimate) PredictTransferTime(size int) time.Duration {
+	if e.Size == 0 {
+		return timeouts.PathAllowance
+	}
+	var latency time.Duration
+	if size > e.Size { // Round trips dominate the time of a small body, and do not grow with the size.
+		latency = min(e.Time, timeouts.PathAllowance)
+	}
+	return latency + api.ExtrapolateTransferTime(e.Time-latency, e.Size, size)
+}
+
+// IsAdequate reports whether the link may carry size bytes within timeouts.SegmentDuration. An
+// unmeasured link may.
+func (e Estimate) IsAdequate(size int) bool {
+	return e.PredictTransferTime(size) <= timeouts.SegmentDuration+timeouts.PathAllowance
+}

@@ -1,0 +1,66 @@
+package delivery
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// SelectStandbys returns up to nearCount servers for a viewer of region to resume at, the nearest
+// first, and then one of a further region.
+func SelectStandbys(roster *cluster.Roster, region string, viewer token.Claims, nearCount int) []cluster.Member {
+	regions := append([]string{region}, roster.ListNearestRegions(region)...)
+	standbys := SelectMembers(roster, cluster.RoleServer, regions, viewer, nearCount)
+	otherRegions := slices.DeleteFunc(regions, func(region string) bool {
+		return slices.ContainsFunc(standbys, func(standby cluster.Member) bool { return standby.Region == region })
+	})
+	return append(standbys, SelectMembers(roster, cluster.RoleServer, otherRegions, viewer, 1)...)
+}
+
+// SelectMembers returns up to count available members other than viewer.Server, from the first of
+// regions onward. The viewer ID spreads the audience of one server over its region.
+func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, viewer token.Claims, count int) []cluster.Member {
+	var selected []cluster.Member
+	for _, region := range regions {
+		members := roster.ListMembers(role, region)
+		for offset := range uint64(len(members)) {
+			// Viewer IDs are odd.
+			member := members[(viewer.ViewerID>>1+offset)%uint64(len(members))]
+			if !isAvailable(member) || member.ID == viewer.Server {
+				continue
+			}
+			if selected = append(selected, member); len(selected) == count {
+				return selected
+			}
+		}
+	}
+	return selected
+}
+
+func isAvailable(member cluster.Member) bool { return member.Live && !member.Draining }
+
+// setStandbyHeader names the viewer's standby servers, unless it has been sent some that are still available.
+func (p *poll) setStandbyHeader(header http.Header) {
+	self, roster := &p.service.options.Self, p.service.options.Roster.GetRoster()
+	p.slot.mu.Lock()
+	defer p.slot.mu.Unlock()
+	if p.slot.standbys != nil && !slices.ContainsFunc(p.slot.standbys, func(id cluster.NodeID) bool {
+		member, _ := roster.GetMember(id)
+		return !isAvailable(member)
+	}) {
+		return
+	}
+	standbys := SelectStandbys(roster, self.Region, token.Claims{ViewerID: p.slot.viewerID, Server: self.ID}, 1)
+	urls := make([]string, len(standbys))
+	p.slot.standbys = make([]cluster.NodeID, len(standbys))
+	for index, standby := range standbys {
+		p.slot.standbys[index], urls[index] = standby.ID, standby.PublicURL
+	}
+	if len(urls) > 0 {
+		header[api.HeaderStandby] = []string{strings.Join(urls, ", ")}
+	}
+}

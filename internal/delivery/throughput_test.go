@@ -1,0 +1,86 @@
+package delivery
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+func (f *fixture) reportTransferTime(transferTime time.Duration) {
+	f.transferReport.Store(&api.TransferReport{Time: transferTime, Size: segmentSize})
+}
+
+func TestTimeBetweenRequestsIsNoMeasurement(t *testing.T) {
+	for _, pause := range []time.Duration{5500 * time.Millisecond, 6 * time.Second, 9 * time.Second, 20 * time.Second} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			f.startBroadcast()
+			link := formatJoinURL("a")
+			for range 4 {
+				link = f.expectStatus(link, http.StatusOK).next
+				time.Sleep(pause)
+			}
+		})
+	}
+}
+
+func TestBodyTimeoutEndsFiveSecondsAfterTheSave(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		time.Sleep(1200 * time.Millisecond)
+		first := f.expectSegment(formatJoinURL("a"), 1, "")
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(1200 * time.Millisecond)
+		second := f.expectSegment(first.next, 2, "")
+		if actual := first.Header().Get(api.HeaderBodyTimeout) + " " + second.Header().Get(api.HeaderBodyTimeout); actual != "5000 3800" {
+			t.Errorf("body timeouts = %s, expected 5000 3800", actual)
+		}
+	})
+}
+
+func TestSlowViewerWaitsForANewerSegmentUntilItsDeadline(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.reportTransferTime(4 * time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(segmentDuration)
+		time.AfterFunc(time.Second, func() { f.saveSegment(testStream, testBitrateBps) })
+		link = f.expectSegment(link, 3, "2-2").next
+
+		f.saveSegment(testStream, testBitrateBps)
+		f.endBroadcast()
+		time.Sleep(segmentDuration)
+		link = f.expectStatus(link, http.StatusNoContent).next
+		f.expectSlowLink(link)
+		f.transferReport.Store(nil)
+		f.expectStatus(f.expectSegment(link, 4, "").next, http.StatusGone)
+	})
+}
+
+func TestEstimateTravelsInTheTokenAndEndsWithItsRefusal(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.reportTransferTime(7 * time.Second)
+		f.expectSlowLink(formatJoinURL("a"))
+		f.expectViewerCounts(1, 0, 0)
+		link = replaceServer(f.expectStatus(link, http.StatusNoContent).next, "b")
+		f.transferReport.Store(nil)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSlowLink(link)
+		f.expectSegment(link, 2, "")
+	})
+}
+
+func TestMarkerDoesNotWaitForASilentHolder(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.isWindowSilent.Store(true)
+		f.servers["a"].isCutOff.Store(true)
+		f.saveSegment(testStream, testBitrateBps)
+		f.servers["a"].isCutOff.Store(false)
+		f.saveSegment(testStream, testBitrateBps)
+		if actual := f.expectSegment(link, 3, "2-2").elapsed; actual > time.Second/2 {
+			t.Errorf("marker after %v, expected at most 500ms", actual)
+		}
+	})
+}

@@ -1,0 +1,22 @@
+package timeouts
+
+// Derived values of a server.
+const (
+	// HoldTime is how long a request waits for a segment or a proof. It leaves time for one lookup.
+	HoldTime = HeaderDeadline - PathAllowance
+	// MaxProofAge is the age of its freshness proof at which a server gives up a viewer.
+	MaxProofAge = BodyDeadline - ProofInterval
+	// MaxFirstProofAge replaces MaxProofAge for a first body, and leaves it half of BodyDeadline.
+	MaxFirstProofAge = BodyDeadline / 2
+	// MinEvacuationAge replaces MaxProofAge for the first viewer that an isolated region gives up.
+	MinEvacuationAge = MaxFirstProofAge + ProofInterval/2
+	// RestartWait is how long a join waits on an ended broadcast. A directory node sends a viewer
+	// there only if it knows of a newer broadcast, whose first segment is then in flight.
+	RestartWait = 2 * ProofInterval
+	// MoveTimeout bounds the wait for another server to reserve a slot.
+	MoveTimeout = HoldTime + 2*PathAllowance
+	// MoveLease is how long a server relies on a slot that another server has reserved.
+	MoveLease = SlotLease - SegmentDuration
+	// RateCredit is how far a viewer may run ahead of its reserved rate. It absorbs upload jitter.
+	RateCredit = SegmentDuration / 2
+)
