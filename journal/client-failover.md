@@ -1,5 +1,7 @@
 # Failover in the Go client
 
+The viewer rules of this entry were replaced: see [viewer-retry-policy.md](viewer-retry-policy.md).
+
 ## Problem
 
 A paused server closes no connection, so only a timeout can reveal it. A viewer must be served again

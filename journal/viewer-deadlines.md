@@ -1,5 +1,7 @@
 # Resuming before the deadline
 
+The viewer rules of this entry were replaced: see [viewer-retry-policy.md](viewer-retry-policy.md).
+
 ## Problem
 
 A viewer on a link of half the bitrate needs 4 s for a segment, so its last byte arrives at an age of 4.3 to 5.75 s. If the
