@@ -49,5 +49,6 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run)
+	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, mux, func(context.Context) error { return nil })
 }

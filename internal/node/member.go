@@ -25,6 +25,8 @@ type member struct {
 
 	publicAddress  string
 	privateStreams []string
+	// waitUntilReady returns once the services can answer public requests.
+	waitUntilReady func(context.Context)
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }

@@ -33,6 +33,7 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 		for _, service := range m.services {
 			group.Go(func() error { return service(groupContext) })
 		}
+		m.waitUntilReady(registrationContext)
 		return m.servePublic(groupContext, handler, handOver)
 	})
 	if err := group.Wait(); !errors.Is(err, errStopped) && ctx.Err() == nil {

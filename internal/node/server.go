@@ -23,6 +23,7 @@ import (
 	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/web"
 )
 
 const bitsPerMegabit = 1e6
@@ -99,6 +100,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 
 	mux := newMux(s.Metrics, s.checkHealth)
+	s.waitUntilReady = directoryAgent.WaitUntilReady
+	directoryAgent.RegisterRoutes(mux)
+	web.RegisterRoutes(mux, s.self, s.metadata)
 	s.ingest.RegisterRoutes(mux)
 	s.delivery.RegisterRoutes(mux)
 	s.playback = playback.New(playback.Options{

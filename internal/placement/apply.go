@@ -99,7 +99,9 @@ func (p *regionPolicy) applyReplicaReport(now instant, server *serverState, repo
 	stream.demand.viewerCount += report.ViewerCount - replica.viewerCount
 	if !complete {
 		stream.demand.growthSum += float32(report.ViewerCount - replica.viewerCount)
-		stream.demand.admittedSum += float32(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))
+		admittedCount := int(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))
+		stream.demand.admittedSum += float32(admittedCount)
+		stream.demand.surge.recordReport(report.ViewerCount-replica.viewerCount, admittedCount)
 	}
 	if replica.viewerCount == 0 && report.ViewerCount > 0 {
 		p.addPrefetchCredits(firstViewerCredits)
@@ -149,6 +151,7 @@ func (p *regionPolicy) removeReplica(server *serverState, streamName string) {
 	replica.setCountedStale(false)
 	stream.demand.viewerCount -= replica.viewerCount
 	stream.demand.growthSum -= float32(replica.viewerCount)
+	stream.demand.surge.recordReport(-replica.viewerCount, 0)
 	stream.removeReplicas(func(candidate *replicaState) bool { return candidate == replica })
 	p.activateStream(stream)
 }

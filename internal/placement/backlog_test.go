@@ -35,9 +35,9 @@ func TestFirstJoinsOfRaidSpreadAccordingToCapacity(t *testing.T) {
 	}
 }
 
-// newTwoHolderFixture returns small servers, of which the first two hold testStream, and one
+// newTwoReplicaFixture returns small servers, of which the first two hold testStream, and one
 // directory node. The first server has the maximum backlog.
-func newTwoHolderFixture(t *testing.T, serverCount int) *fixture {
+func newTwoReplicaFixture(t *testing.T, serverCount int) *fixture {
 	f := newFixtureWithCapacity(t, serverCount, smallCapacityBps, DefaultSettings())
 	f.policies = f.policies[:1]
 	f.servers[0].replica = &ReplicaReport{Stream: testStream, Source: "near-server", ViewerCount: 1}
@@ -49,14 +49,14 @@ func newTwoHolderFixture(t *testing.T, serverCount int) *fixture {
 }
 
 func TestBacklogDivertsJoinsWithoutRefusingAny(t *testing.T) {
-	f := newTwoHolderFixture(t, 2)
+	f := newTwoReplicaFixture(t, 2)
 	f.checkTarget(RouteRequest{}, f.servers[1].id)
 	f.checkTarget(RouteRequest{}, f.servers[1].id)
 	f.checkTarget(RouteRequest{ExcludedServer: f.servers[1].id}, f.servers[0].id)
 }
 
 func TestSourceAvoidsBacklogUntilItHasDrained(t *testing.T) {
-	f := newTwoHolderFixture(t, 3)
+	f := newTwoReplicaFixture(t, 3)
 	checkSource := func(expected cluster.NodeID) {
 		t.Helper()
 		if sources := f.policies[0].ChooseSources(f.now, f.random, testStream, f.servers[2].id); sources[0] != expected {

@@ -34,6 +34,13 @@ func (b *budget) isAvailable(now instant) bool {
 	return now < instant(b.expiresAt.Load()) && b.capacityBps.Load() > 0
 }
 
+// isConnected reports whether the server has an open report session and is not draining.
+func (b *budget) isConnected() bool { return b.isAvailable(0) }
+
+func (b *budget) isUsable(now instant, acceptsLateReport bool) bool {
+	return b.isAvailable(now) || acceptsLateReport && b.isConnected()
+}
+
 func (b *budget) isContended(now instant) bool { return now < instant(b.contendedUntil.Load()) }
 
 // estimateMode selects how cautious an estimate of free capacity is.
@@ -44,6 +51,8 @@ type estimateMode struct {
 	reserveShare float64
 	// lenient lets a server with ample reported capacity take a viewer whatever is pending.
 	lenient bool
+	// acceptsLateReport uses the last report of a connected server whatever its age.
+	acceptsLateReport bool
 }
 
 // estimateFreeBps returns the capacity left for a viewer, or 0 if the viewer does not fit.
@@ -52,7 +61,7 @@ func (b *budget) estimateFreeBps(now instant, mode estimateMode) int64 {
 	if mode.kind == ViewerDisplaced {
 		reportedBps = b.displacedFreeBps.Load()
 	}
-	if reportedBps < mode.bitrateBps || !b.isAvailable(now) {
+	if reportedBps < mode.bitrateBps || !b.isUsable(now, mode.acceptsLateReport) {
 		return 0
 	}
 	if freeBps := reportedBps - b.pendingBps.Load() - int64(mode.reserveShare*capacityBps); freeBps >= mode.bitrateBps {

@@ -16,10 +16,14 @@ const (
 	// to use, which matters on servers that are small relative to the bitrate.
 	maxStreamCapacityShare = 0.1
 	minViewersPerReplica   = 10
+	// negligibleSum is the moving sum of viewers below which a stream needs no further planning round.
+	negligibleSum = 1.5
 )
 
 // demand estimates the audience of one stream in this region.
 type demand struct {
+	surge surgeDetector
+
 	// Lookups use these without a lock.
 	redirectCount         atomic.Int32 // This node's redirects in the current PlanInterval.
 	previousRedirectCount atomic.Int32
@@ -53,7 +57,6 @@ func (d *demand) updateForecast(settings *Settings, directoryCount int) int {
 
 // resetIfIdle clears the moving sums and returns true if they no longer affect any decision.
 func (d *demand) resetIfIdle() bool {
-	const negligibleSum = 1.5
 	if d.previousRedirectCount.Load() > 0 || d.spillCount.Load() > 0 || max(d.redirectSum, d.admittedSum, d.growthSum) > negligibleSum {
 		return false
 	}

@@ -18,11 +18,15 @@ const DisplacedPriorityDuration = 3 * time.Second
 func (r *planningRound) withholdCapacity() {
 	var silentBps int64
 	for _, server := range r.topology.servers {
-		if expiresAt := instant(server.expiresAt.Load()); expiresAt != 0 && expiresAt <= r.now && r.now < expiresAt+DisplacedPriorityDuration {
+		if expiresAt := instant(server.expiresAt.Load()); !r.areReportsLate && expiresAt != 0 && expiresAt <= r.now && r.now < expiresAt+DisplacedPriorityDuration {
 			silentBps += server.load.ViewerBps
 		}
 	}
 	r.policy.withheldBps = silentBps / max(int64(r.policy.availableServerCount.Load()), 1)
+}
+
+func (l *lookup) isHeldForDisplacedViewers() bool {
+	return l.Kind == ViewerNew && l.now < instant(l.policy.refusesNewViewersUntil.Load())
 }
 
 // chooseEarlyReturn returns the way back to ExcludedServer for a viewer that asks again in a nearly
@@ -41,26 +45,36 @@ func (l *lookup) chooseEarlyReturn() cluster.NodeID {
 }
 
 // routeDisplacedWithoutCapacity decides for a displaced viewer for which no server other than
-// ExcludedServer has capacity.
-func (l *lookup) routeDisplacedWithoutCapacity() Decision {
+// ExcludedServer has capacity. hasSummary is true if another region has said so.
+func (l *lookup) routeDisplacedWithoutCapacity(hasSummary bool) Decision {
 	server := l.topology.serversByID[l.ExcludedServer]
-	lacksCapacity := server == nil || !server.isAvailable(l.now) || server.displacedFreeBps.Load() < l.location.BitrateBps
+	hasEvidence := l.hasCurrentReports() || hasSummary && !l.policy.areReportsLate(l.now)
+	lacksCapacity := hasEvidence && (server == nil || !server.isAvailable(l.now) || server.displacedFreeBps.Load() < l.location.BitrateBps)
 	if lacksCapacity {
 		l.policy.refusesNewViewersUntil.Store(int64(l.now + DisplacedPriorityDuration))
 	}
 	return Decision{Target: l.chooseReturnTarget(), LacksCapacity: lacksCapacity}
 }
 
-// isMostlyFull reports whether fewer than half of this region's servers have ample capacity for new
-// viewers. Any client can make one full server refuse it, so that alone must stop no new viewer.
+// hasCurrentReports reports whether this node knows the load of its region. Missing reports are no
+// evidence of missing capacity.
+func (l *lookup) hasCurrentReports() bool {
+	return !l.policy.areReportsLate(l.now) && l.hasUsableServer()
+}
+
+// isMostlyFull reports whether fewer than half of this region's reporting servers have ample capacity for
+// new viewers. Any client can make one full server refuse it, so that alone must stop no new viewer.
 func (l *lookup) isMostlyFull() bool {
-	ampleCount := 0
+	ampleCount, reportingCount := 0, 0
 	for _, server := range l.topology.servers {
-		if server.isAvailable(l.now) && float64(server.newViewerFreeBps.Load()) > ampleCapacityShare*float64(server.capacityBps.Load()) {
-			ampleCount++
+		if server.isAvailable(l.now) {
+			reportingCount++
+			if float64(server.newViewerFreeBps.Load()) > ampleCapacityShare*float64(server.capacityBps.Load()) {
+				ampleCount++
+			}
 		}
 	}
-	return 2*ampleCount < len(l.topology.servers)
+	return 2*ampleCount < reportingCount
 }
 
 // chooseReturnTarget returns ExcludedServer if it is reporting to this node, or a directory node of

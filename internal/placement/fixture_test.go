@@ -123,10 +123,14 @@ func (f *fixture) executeCommands(commands []Command) {
 	}
 }
 
-// lookUp asks a random directory node and does not follow its redirect.
+// lookUp asks the entry server's directory node or a random one, and does not follow its redirect.
 func (f *fixture) lookUp(request RouteRequest) Decision {
 	request.Stream = testStream
-	decision := f.policies[f.random.IntN(len(f.policies))].RouteViewer(f.now, f.random, request)
+	index := slices.Index(f.servers, f.findServer(request.EntryServer))
+	if index < 0 {
+		index = f.random.IntN(len(f.policies))
+	}
+	decision := f.policies[index%len(f.policies)].RouteViewer(f.now, f.random, request)
 	f.executeCommands(decision.Commands)
 	return decision
 }
@@ -238,5 +242,16 @@ func (f *fixture) checkTarget(request RouteRequest, expected ...cluster.NodeID) 
 	f.t.Helper()
 	if actual := f.lookUp(request).Target; !slices.Contains(expected, actual) {
 		f.t.Fatalf("target of %+v = %q, expected one of %q", request, actual, expected)
+	}
+}
+
+// closeSilentSessions does what a directory node does after its session timeout.
+func (f *fixture) closeSilentSessions() {
+	for _, server := range f.servers {
+		for _, policy := range f.policies {
+			if server.silent {
+				policy.RemoveServer(f.now, server.id)
+			}
+		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A holder is overloaded if its free share of capacity is below overloadedShare times the
+	// A replica is overloaded if its free share of capacity is below overloadedShare times the
 	// region's mean. Its stream then gets a replica elsewhere.
 	overloadedShare = 0.25
 	// A server is preferred for a new replica if it is not degraded and its free share of capacity
@@ -28,35 +28,35 @@ func (p *regionPolicy) scaleMeanFreeBps(server *serverState, factor float64) int
 	return int64(factor * float64(p.meanFreeShare.Load()) / shareScale * float64(server.capacityBps.Load()))
 }
 
-// chooseNewHolder returns the server on which the stream gets one more replica, or nil if holder
-// should take the viewer. holder is nil if none of holders has free capacity.
-func (l *lookup) chooseNewHolder(holders []*replicaState, holder *replicaState) *serverState {
-	if len(holders) >= len(l.topology.servers) {
+// chooseNewReplicaServer returns the server on which the stream gets one more replica, or nil if replica
+// should take the viewer. replica is nil if none of replicas has free capacity.
+func (l *lookup) chooseNewReplicaServer(replicas []*replicaState, replica *replicaState) *serverState {
+	if len(replicas) >= len(l.topology.servers) {
 		return nil
 	}
-	if holder != nil && (len(holders) >= int(l.policy.availableServerCount.Load()) || !l.needsReplica(len(holders), holder)) {
+	if replica != nil && (len(replicas) >= int(l.policy.availableServerCount.Load()) || !l.needsReplica(len(replicas), replica)) {
 		return nil
 	}
-	isHolder := make(map[*serverState]bool, len(holders))
-	hasUsableHolder := false
-	for _, replica := range holders {
-		isHolder[replica.server] = true
-		hasUsableHolder = hasUsableHolder || replica.server.isAvailable(l.now)
+	hasReplica := make(map[*serverState]bool, len(replicas))
+	hasUsableReplica := false
+	for _, replica := range replicas {
+		hasReplica[replica.server] = true
+		hasUsableReplica = hasUsableReplica || replica.server.isUsable(l.now, l.mode.acceptsLateReport)
 	}
-	if !hasUsableHolder {
-		return l.chooseEntryServer(l.policy.self.Region, l.topology.servers)
+	if !hasUsableReplica {
+		return l.chooseGateway(l.policy.self.Region, l.topology.servers)
 	}
-	server, preferred := l.rankServers(l.stream.hash, l.topology.servers, isHolder)
-	if holder != nil && !preferred && !l.isBelowTarget(len(holders), holder) {
+	server, preferred := l.rankServers(l.stream.hash, l.topology.servers, hasReplica)
+	if replica != nil && !preferred && !l.isBelowTarget(len(replicas), replica) {
 		return nil
 	}
 	return server
 }
 
-// chooseEntryServer returns the one of servers that takes the stream's first replica in region, or
+// chooseGateway returns the one of servers that takes the stream's first replica in region, or
 // nil. All streams of one origin enter a region through one server, so the connection between the
 // two is warm and their freshness proofs share messages.
-func (l *lookup) chooseEntryServer(region string, servers []*serverState) *serverState {
+func (l *lookup) chooseGateway(region string, servers []*serverState) *serverState {
 	origin := l.topology.listOrigins(region, l.location)[0]
 	if index := slices.IndexFunc(servers, func(server *serverState) bool { return server.id == origin }); index >= 0 &&
 		l.estimateFreeBps(servers[index]) > 0 {
@@ -66,24 +66,24 @@ func (l *lookup) chooseEntryServer(region string, servers []*serverState) *serve
 	return server
 }
 
-func (l *lookup) isBelowTarget(holderCount int, holder *replicaState) bool {
+func (l *lookup) isBelowTarget(replicaCount int, replica *replicaState) bool {
 	demand := &l.stream.demand
-	return holderCount < int(demand.replicaTarget.Load()) ||
-		l.Kind == ViewerNew && holderCount < demand.computeSpeculativeTarget(&l.policy.settings, l.computeRedirectsPerReplica(holder.server))
+	return replicaCount < int(demand.replicaTarget.Load()) ||
+		l.Kind == ViewerNew && replicaCount < demand.computeSpeculativeTarget(&l.policy.settings, l.computeRedirectsPerReplica(replica.server))
 }
 
-func (l *lookup) needsReplica(holderCount int, holder *replicaState) bool {
-	return l.isBelowTarget(holderCount, holder) ||
-		l.Kind == ViewerNew && l.estimateFreeBps(holder.server) < l.policy.scaleMeanFreeBps(holder.server, overloadedShare)
+func (l *lookup) needsReplica(replicaCount int, replica *replicaState) bool {
+	return l.isBelowTarget(replicaCount, replica) ||
+		l.Kind == ViewerNew && l.estimateFreeBps(replica.server) < l.policy.scaleMeanFreeBps(replica.server, overloadedShare)
 }
 
 // rankServers returns the first server with free capacity in the rendezvous order of key, weighted
 // by capacity, so that all directory nodes agree. Preferred servers precede the others.
-func (l *lookup) rankServers(key uint64, servers []*serverState, isHolder map[*serverState]bool) (best *serverState, bestPreferred bool) {
+func (l *lookup) rankServers(key uint64, servers []*serverState, hasReplica map[*serverState]bool) (best *serverState, bestPreferred bool) {
 	bestScore := 0.0
 	for _, server := range servers {
 		freeBps := l.estimateFreeBps(server)
-		if freeBps == 0 || isHolder[server] {
+		if freeBps == 0 || hasReplica[server] {
 			continue
 		}
 		preferred := !server.degraded.Load() && freeBps >= l.policy.scaleMeanFreeBps(server, preferredShare)

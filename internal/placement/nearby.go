@@ -14,18 +14,18 @@ const (
 	nearbyPeriod       = 10 * time.Minute
 )
 
-// nearbyUsage counts the redirects of one stream under Settings.NearbyHolderRoundTrip.
+// nearbyUsage counts the redirects of one stream under Settings.NearbyReplicaRoundTrip.
 type nearbyUsage struct {
 	periodEnd     atomic.Int64 // An instant.
 	redirectCount atomic.Int32
 }
 
 // routeToNearbyRegion returns a server of another region for a stream without a local replica,
-// or "". Among the regions within NearbyHolderRoundTrip it takes the one nearest to the stream's
+// or "". Among the regions within NearbyReplicaRoundTrip it takes the one nearest to the stream's
 // origin, so neighboring regions share one replica without exchanging any replica list.
 func (l *lookup) routeToNearbyRegion(regionsByDistance []*regionState) cluster.NodeID {
-	limit := l.policy.settings.NearbyHolderRoundTrip
-	if limit == 0 || l.Kind != ViewerNew || l.ExcludedServer != "" || len(l.stream.listHolders()) > 0 {
+	limit := l.policy.settings.NearbyReplicaRoundTrip
+	if limit == 0 || l.Kind != ViewerNew || l.ExcludedServer != "" || len(l.stream.listServingReplicas()) > 0 {
 		return ""
 	}
 	estimateOriginRoundTrip := func(region string) time.Duration {

@@ -17,7 +17,7 @@ const (
 	shrinkInterval = 3 * time.Second
 	// drainTimeout cancels a drain whose viewers cannot move.
 	drainTimeout = 20 * time.Second
-	// moveHeadroom is the free capacity that the remaining holders need, per moved bit/s.
+	// moveHeadroom is the free capacity that the remaining replicas need, per moved bit/s.
 	moveHeadroom = 2
 	// The region is degraded once more than degradedShare of its replicas have been stale for
 	// degradedTickLimit plan intervals.
@@ -27,7 +27,7 @@ const (
 	// whole cluster, unless it has seen all of them current with viewers. No region is better then, and
 	// an evacuation would only unbalance them.
 	restartGrace = 10 * time.Second
-	// minDegradedReplicas keeps a few starting replicas from marking their server as degraded.
+	// minDegradedReplicas keeps a few starting replicas from making their server count as degraded.
 	minDegradedReplicas = 8
 )
 
@@ -43,6 +43,7 @@ type planningRound struct {
 	now             instant
 	topology        *topology
 	meanCapacityBps int64
+	areReportsLate  bool
 	commands        []Command
 }
 
@@ -50,6 +51,8 @@ type planningRound struct {
 // replica targets, and lookups add the replicas: one is useful only once a viewer is sent to it.
 func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round := planningRound{policy: p, now: p.convertTime(now), topology: p.topology.Load()}
+	round.measureLateness()
+	round.areReportsLate = p.areReportsLate(round.now)
 	round.measureRegion()
 	round.withholdCapacity()
 	round.replaceSilentServers()
@@ -74,14 +77,14 @@ func (r *planningRound) measureRegion() {
 	var serverCount, capacityBps, freeBps int64
 	var replicaCount, staleCount, viewerCount int
 	for _, server := range r.topology.servers {
-		if server.isAvailable(r.now) {
+		if server.isUsable(r.now, r.areReportsLate) {
 			serverCount++
 			capacityBps += server.capacityBps.Load()
 			freeBps += max(server.newViewerFreeBps.Load(), 0)
 			replicaCount += len(server.replicas)
 			staleCount += server.staleCount
 			viewerCount += server.load.ViewerCount
-			server.degraded.Store(server.staleCount >= minDegradedReplicas && isMostlyStale(server.staleCount, len(server.replicas)))
+			server.degraded.Store(!r.areReportsLate && server.staleCount >= minDegradedReplicas && isMostlyStale(server.staleCount, len(server.replicas)))
 		}
 	}
 	p := r.policy
@@ -91,7 +94,7 @@ func (r *planningRound) measureRegion() {
 	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
 	p.hasRecovered = p.hasRecovered || (viewerCount > 0 && staleCount == 0)
 	isRestarting := !p.hasRecovered && r.now < restartGrace && r.now < instant(p.offersExpireAt.Load())
-	if p.degradedTickCount++; isRestarting || !isMostlyStale(staleCount, replicaCount) {
+	if p.degradedTickCount++; isRestarting || r.areReportsLate && !p.degraded.Load() || !isMostlyStale(staleCount, replicaCount) {
 		p.degradedTickCount = 0
 	}
 	p.degraded.Store(p.degradedTickCount >= degradedTickLimit)
@@ -116,9 +119,13 @@ func (r *planningRound) planStream(stream *streamState) bool {
 	forecast := stream.demand.updateForecast(&r.policy.settings, len(r.topology.directories))
 	stream.demand.replicaTarget.Store(int32(r.computeReplicaCount(float64(forecast), location)))
 	unfinished = !stream.demand.resetIfIdle() || unfinished
+	unfinished = !stream.demand.surge.closeInterval(r.policy.settings.HostingRule) || unfinished
 	if len(stream.replicas) < 2 && !unfinished || !r.isPlanner(stream) {
 		stream.surplus = nil
 		return unfinished
+	}
+	if r.areReportsLate {
+		return unfinished || stream.surplus != nil
 	}
 	commands, pending := r.policy.planSourceChange(r.now, r.topology, location, stream)
 	r.commands = append(r.commands, commands...)
@@ -149,10 +156,10 @@ func (r *planningRound) cancelExpiredDrains(stream *streamState) {
 // planShrink drains surplus replicas once the surplus has lasted ShrinkDelay without growth of
 // the audience.
 func (r *planningRound) planShrink(stream *streamState, location *cluster.StreamLocation, forecast int) {
-	surplusCount := len(stream.listHolders()) - max(r.computeReplicaCount(shrinkMargin*float64(forecast), location), 1)
+	surplusCount := len(stream.listServingReplicas()) - max(r.computeReplicaCount(shrinkMargin*float64(forecast), location), 1)
 	viewerCount := stream.demand.viewerCount
 	switch {
-	case surplusCount <= 0 || r.policy.degraded.Load():
+	case surplusCount <= 0 || r.policy.degraded.Load() || stream.demand.surge.isSurging(&r.policy.settings, r.topology):
 		stream.surplus = nil
 	case stream.surplus == nil:
 		stream.surplus = &surplus{r.now + r.policy.settings.ShrinkDelay, viewerCount}
@@ -167,7 +174,7 @@ func (r *planningRound) planShrink(stream *streamState, location *cluster.Stream
 }
 
 // drainReplicas drains up to limit leaves of the source tree, those with the fewest viewers
-// first, while the remaining holders have ample capacity for their viewers.
+// first, while the remaining replicas have ample capacity for their viewers.
 func (r *planningRound) drainReplicas(stream *streamState, location *cluster.StreamLocation, limit int) {
 	// Capacity counts only above the level at which a lookup would add a replica again.
 	getSpareBps := func(replica *replicaState) int64 {
@@ -180,7 +187,7 @@ func (r *planningRound) drainReplicas(stream *streamState, location *cluster.Str
 	tree := newSourceTree(r.topology, location, stream)
 	var leaves []*replicaState
 	var spareBps int64
-	for _, replica := range stream.listHolders() {
+	for _, replica := range stream.listServingReplicas() {
 		spareBps += getSpareBps(replica)
 		if replica.reported && replica.viewerCount > 0 && !replica.isOrigin(location) &&
 			replica.subscriberCount == 0 && tree.childCounts[replica] == 0 {

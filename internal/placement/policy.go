@@ -32,6 +32,8 @@ type Policy interface {
 	IsIsolated(now time.Time) bool
 	// RouteViewer chooses a server for one viewer of a stream that SetStream has recorded.
 	RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision
+	// ListEntryServers returns the healthy servers of region, as far as this node knows them.
+	ListEntryServers(now time.Time, region string) []EntryServer
 	// ChooseSources returns the servers from which server should pull stream, best first.
 	ChooseSources(now time.Time, random *rand.Rand, stream string, server cluster.NodeID) []cluster.NodeID
 	// PlanReplicas is called every PlanInterval.
@@ -98,6 +100,8 @@ type Decision struct {
 	RetryAfter time.Duration
 	// LacksCapacity is true if the viewer is displaced and must be expected to wait for capacity.
 	LacksCapacity bool
+	// HasReplica is true if Target is known to have the stream, or gets it by Commands.
+	HasReplica bool
 	// Commands are sent at once, so a replica starts while the redirect is in flight.
 	Commands []Command
 }

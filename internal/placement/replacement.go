@@ -15,7 +15,7 @@ const replacementInterval = 10 * time.Second
 func (r *planningRound) replaceSilentServers() {
 	for _, server := range r.topology.servers {
 		wasAvailable := server.wasAvailable
-		server.wasAvailable = server.isAvailable(r.now)
+		server.wasAvailable = server.isUsable(r.now, r.areReportsLate)
 		// Without an expiry the server is draining or has closed its connection.
 		if !wasAvailable || server.wasAvailable || server.expiresAt.Load() == 0 || r.now < server.nextReplacementAt {
 			continue
@@ -29,7 +29,7 @@ func (r *planningRound) replaceSilentServers() {
 	}
 }
 
-// replaceReplica starts a replica where a lookup of a displaced viewer would, unless a holder has capacity.
+// replaceReplica starts a replica where a lookup of a displaced viewer would, unless a replica has capacity.
 func (r *planningRound) replaceReplica(stream *streamState) {
 	location := stream.location.Load()
 	if location == nil || r.policy.degraded.Load() {
@@ -40,8 +40,8 @@ func (r *planningRound) replaceReplica(stream *streamState) {
 		policy:       r.policy, now: r.now, topology: r.topology, stream: stream, location: location,
 		mode: estimateMode{kind: ViewerDisplaced, bitrateBps: location.BitrateBps},
 	}
-	if holders := stream.listHolders(); l.chooseHolder(holders) == nil {
-		if server := l.chooseNewHolder(holders, nil); server != nil {
+	if replicas := stream.listServingReplicas(); l.chooseReplica(replicas) == nil {
+		if server := l.chooseNewReplicaServer(replicas, nil); server != nil {
 			r.commands = append(r.commands, l.holdReplica(server)...)
 			r.policy.activateStream(stream)
 		}

@@ -11,7 +11,7 @@ const (
 	// A refusal's hint is uniform from minRetryAfter to minRetryAfter plus retryJitter.
 	minRetryAfter = time.Second
 	retryJitter   = 3 * time.Second
-	// staleWeightDivisor makes a stale holder a rare choice while another is current. If all are
+	// staleWeightDivisor makes a stale replica a rare choice while another is current. If all are
 	// stale the cause is upstream, and they stay as good as any other server.
 	staleWeightDivisor = 64
 	// recentViewerCount is the size of the direct-mapped table that recognizes replayed tokens.
@@ -57,15 +57,23 @@ func DrawRetryAfter(random *rand.Rand, kind ViewerKind) time.Duration {
 }
 
 func (l *lookup) chooseTarget() Decision {
+	if entry := l.topology.serversByID[l.EntryServer]; entry != nil {
+		if decision := l.hostAtEntryServer(entry); decision.Target != "" {
+			return decision
+		}
+	}
 	switch l.Kind {
 	case ViewerMoving:
-		if holder := l.chooseHolder(l.stream.listHolders()); holder != nil {
-			return Decision{Target: l.recordRedirect(holder.server)}
+		if l.IsReturning {
+			return Decision{Target: l.routeReturningViewer()}
+		}
+		if replica := l.chooseReplica(l.stream.listServingReplicas()); replica != nil {
+			return Decision{Target: l.recordRedirect(replica.server)}
 		}
 		return Decision{}
 	case ViewerDisplaced:
 		if l.IsRefused {
-			return Decision{LacksCapacity: l.isMostlyFull()}
+			return Decision{LacksCapacity: l.hasCurrentReports() && l.isMostlyFull()}
 		}
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
@@ -82,13 +90,13 @@ func (l *lookup) chooseTarget() Decision {
 	if decision.Target != "" {
 		return decision
 	}
-	if !hasSummary && !l.Forwarded && !l.IsLastAttempt && (l.policy.degraded.Load() || !l.hasReportingServer()) {
+	if !hasSummary && !l.Forwarded && !l.IsLastAttempt && (l.policy.degraded.Load() || !l.hasUsableServer()) {
 		if target := l.chooseOtherDirectory(); target != "" {
 			return Decision{Target: target}
 		}
 	}
 	if decision, _ = l.routeToNearestRegion(true); decision.Target == "" && l.Kind == ViewerDisplaced {
-		return l.routeDisplacedWithoutCapacity()
+		return l.routeDisplacedWithoutCapacity(hasSummary)
 	}
 	return decision
 }
@@ -124,9 +132,14 @@ func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSu
 	return decision, hasSummary
 }
 
-// listRegions returns all regions in order of their distance from the viewer.
+// listRegions returns all regions in order of their distance from the viewer, or from its entry
+// server: a viewer that enters in another region has found its own silent.
 func (l *lookup) listRegions() []*regionState {
-	if regions := l.topology.regionsByDistance[l.Region]; regions != nil {
+	region := l.Region
+	if entry, found := l.topology.roster.GetMember(l.EntryServer); found {
+		region = entry.Region
+	}
+	if regions := l.topology.regionsByDistance[region]; regions != nil {
 		return regions
 	}
 	return l.topology.regionsByDistance[l.policy.self.Region]
@@ -135,6 +148,8 @@ func (l *lookup) listRegions() []*regionState {
 // selectMode returns how the lookup estimates the free capacity of one region's servers.
 func (l *lookup) selectMode(isOwnRegion, isViewerRegion, lastResort bool) estimateMode {
 	mode := estimateMode{kind: l.Kind, bitrateBps: l.location.BitrateBps, lenient: lastResort || l.repeated}
+	// A displaced viewer has no time for a server that may have failed, while another has capacity.
+	mode.acceptsLateReport = isOwnRegion && (lastResort || l.Kind == ViewerNew) && l.policy.areReportsLate(l.now)
 	switch {
 	case lastResort:
 	case !isViewerRegion:
@@ -153,36 +168,36 @@ func (l *lookup) selectMode(isOwnRegion, isViewerRegion, lastResort bool) estima
 	return mode
 }
 
-// routeInRegion chooses a holder in this region, or a server that becomes one.
+// routeInRegion chooses a replica in this region, or a server that becomes one.
 func (l *lookup) routeInRegion() Decision {
-	holders := l.stream.listHolders()
-	holder := l.chooseHolder(holders)
-	if server := l.chooseNewHolder(holders, holder); server != nil {
+	replicas := l.stream.listServingReplicas()
+	replica := l.chooseReplica(replicas)
+	if server := l.chooseNewReplicaServer(replicas, replica); server != nil {
 		commands := l.startReplica(server)
-		return Decision{Target: l.recordRedirect(server), Commands: commands}
+		return Decision{Target: l.recordRedirect(server), HasReplica: len(commands) > 0, Commands: commands}
 	}
-	if holder == nil {
+	if replica == nil {
 		return Decision{}
 	}
-	return Decision{Target: l.recordRedirect(holder.server)}
+	return Decision{Target: l.recordRedirect(replica.server), HasReplica: true}
 }
 
 func (l *lookup) estimateFreeBps(server *serverState) int64 {
-	if server.id == l.ExcludedServer || l.Kind == ViewerNew && l.now < instant(l.policy.refusesNewViewersUntil.Load()) {
+	if server.id == l.ExcludedServer || l.isHeldForDisplacedViewers() {
 		return 0
 	}
 	return server.estimateFreeBps(l.now, l.mode)
 }
 
-// chooseHolder returns a holder with free capacity, or nil.
-func (l *lookup) chooseHolder(holders []*replicaState) *replicaState {
-	index := l.chooseIndex(len(holders), func(index int) (*serverState, bool) {
-		return holders[index].server, holders[index].isStale(l.now)
+// chooseReplica returns a replica with free capacity, or nil.
+func (l *lookup) chooseReplica(replicas []*replicaState) *replicaState {
+	index := l.chooseIndex(len(replicas), func(index int) (*serverState, bool) {
+		return replicas[index].server, replicas[index].isStale(l.now)
 	})
 	if index < 0 {
 		return nil
 	}
-	return holders[index]
+	return replicas[index]
 }
 
 // chooseIndex returns the index of one of count servers that has free capacity, or -1. The draw

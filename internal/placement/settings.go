@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,11 @@ type Settings struct {
 	RedirectsPerReplica int
 	// MaxSpeculativeReplicas limits the replicas that unconfirmed redirects can add.
 	MaxSpeculativeReplicas int
+	// HostingRule decides between hosting and redirecting at an entry server.
+	HostingRule HostingRule
+	// SurgeViewersPerServer is the growth of an audience within about 2 s, for each server of the
+	// region, from which entry servers host the stream.
+	SurgeViewersPerServer float64
 	// SmallStreamReserve is the share of each server's capacity that streams with several replicas
 	// leave to small streams while another region has capacity.
 	SmallStreamReserve float64
@@ -35,11 +41,11 @@ type Settings struct {
 	// because lookups that nobody follows spend the credits of real viewers. Turn it on only if all
 	// clients are trusted and the fleet is usually full. See journal/routing-credits.md.
 	SlotCredits bool
-	// NearbyHolderRoundTrip, if positive, sends the first viewers of a stream without a local
+	// NearbyReplicaRoundTrip, if positive, sends the first viewers of a stream without a local
 	// replica to a region within this round trip. 30 ms saves about a fifth of the copy traffic. It
 	// is off because it adds 70 ms to the background join p99, and the bytes cross regions anyway.
 	// Turn it on if server egress is scarcer than that. See journal/small-stream-replicas.md.
-	NearbyHolderRoundTrip time.Duration
+	NearbyReplicaRoundTrip time.Duration
 }
 
 // DefaultSettings returns the production settings.
@@ -49,6 +55,8 @@ func DefaultSettings() Settings {
 		ForecastHorizon:        2 * time.Second,
 		RedirectsPerReplica:    10,
 		MaxSpeculativeReplicas: 48,
+		HostingRule:            HostOnSurge,
+		SurgeViewersPerServer:  0.5,
 		SmallStreamReserve:     0.01,
 		Prefetch:               true,
 		MaxFanOut:              8,
@@ -81,7 +89,7 @@ func (s Settings) ValidateValues() error {
 		{"MaxFanOut", int64(s.MaxFanOut), 1},
 		{"MaxDepth", int64(s.MaxDepth), 2},
 		{"ShrinkDelay", int64(s.ShrinkDelay), 0},
-		{"NearbyHolderRoundTrip", int64(s.NearbyHolderRoundTrip), 0},
+		{"NearbyReplicaRoundTrip", int64(s.NearbyReplicaRoundTrip), 0},
 	} {
 		if setting.value < setting.minimum {
 			return fmt.Errorf("setting %s is %d, expected at least %d", setting.name, setting.value, setting.minimum)
@@ -89,6 +97,12 @@ func (s Settings) ValidateValues() error {
 	}
 	if s.SmallStreamReserve < 0 || s.SmallStreamReserve > ampleCapacityShare {
 		return fmt.Errorf("setting SmallStreamReserve is %v, expected 0 to %v", s.SmallStreamReserve, ampleCapacityShare)
+	}
+	if rules := []HostingRule{HostOnSurge, HostOnJoinRate, HostBelowTarget}; !slices.Contains(rules, s.HostingRule) {
+		return fmt.Errorf("setting HostingRule is %q, expected one of %q", s.HostingRule, rules)
+	}
+	if !(s.SurgeViewersPerServer >= 0) {
+		return fmt.Errorf("setting SurgeViewersPerServer is %v, expected at least 0", s.SurgeViewersPerServer)
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replic
 	var ranked []rankedSource
 	for _, candidate := range replica.stream.replicas {
 		root := tree.findRoot(candidate, replica)
-		if root == nil || candidate.draining || candidate.isStale(now) || !candidate.server.isAvailable(now) ||
+		if root == nil || candidate.draining || candidate.isStale(now) || !candidate.server.isUsable(now, p.areReportsLate(now)) ||
 			!candidate.current && candidate != root && !candidate.isOrderedBefore(replica) {
 			continue
 		}

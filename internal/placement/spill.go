@@ -17,6 +17,9 @@ const (
 	// localReserveShare of each server's capacity is not offered to new viewers of other regions.
 	// Many directory nodes spend the same offer, so its last slots would mostly cause refusals.
 	localReserveShare = 0.01
+	// returnReserveShare of a server's capacity must stay free when a spilled viewer returns to it. Viewers
+	// spill only from full servers, so this is the hysteresis between the two.
+	returnReserveShare = 0.1
 	// fallbackRegionCount is the number of nearest regions to which an isolated node redirects.
 	fallbackRegionCount = 2
 )
@@ -97,7 +100,7 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 
 // routeToOffer returns a target in another region, or "" if that region is full. A spilled viewer
 // goes straight to a server, which saves two long round trips. A new viewer of that region itself
-// goes to its directory node, which knows the holders.
+// goes to its directory node, which knows the replicas.
 func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.NodeID {
 	if l.mode.kind == ViewerNew && offer.newViewerFreeBps < l.location.BitrateBps {
 		return ""
@@ -106,7 +109,7 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 	if server == nil {
 		return ""
 	}
-	if isViewerRegion && l.ExcludedServer == "" && !l.Forwarded {
+	if isViewerRegion && l.ExcludedServer == "" && l.EntryServer == "" && !l.Forwarded {
 		return offer.directory
 	}
 	if !l.repeated {
@@ -117,7 +120,17 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 	return server.id
 }
 
-// chooseOfferedServer guesses a holder without knowing any. The other region places replicas in
+// routeReturningViewer returns a server of a spilled viewer's own region, or "" if that lacks room.
+func (l *lookup) routeReturningViewer() cluster.NodeID {
+	offer := l.listRegions()[0].getOffer(l.now)
+	if offer == nil || l.policy.areReportsLate(l.now) {
+		return ""
+	}
+	l.mode = estimateMode{kind: ViewerNew, bitrateBps: l.location.BitrateBps, reserveShare: returnReserveShare}
+	return l.routeToOffer(offer, false)
+}
+
+// chooseOfferedServer guesses which server has a replica. The other region places replicas in
 // rendezvous order, so the first servers of that order probably have one. The more viewers the
 // stream has or spills, the more of them are used.
 func (l *lookup) chooseOfferedServer(offer *regionOffer) *serverState {
@@ -128,14 +141,14 @@ func (l *lookup) chooseOfferedServer(offer *regionOffer) *serverState {
 	if spread := l.stream.demand.computeSpillSpread(l.computeRedirectsPerReplica(servers[0])); spread < len(servers) {
 		if spread > 1 {
 			minScore := 1 - float64(spread)/float64(len(servers))
-			likelyHolders := slices.DeleteFunc(slices.Clone(servers), func(server *serverState) bool {
+			likelyServers := slices.DeleteFunc(slices.Clone(servers), func(server *serverState) bool {
 				return server.computeUniformScore(l.stream.hash) < minScore
 			})
-			if server := l.chooseServer(likelyHolders); server != nil {
+			if server := l.chooseServer(likelyServers); server != nil {
 				return server
 			}
 		}
-		return l.chooseEntryServer(offer.region, servers)
+		return l.chooseGateway(offer.region, servers)
 	}
 	return l.chooseServer(servers)
 }
@@ -147,8 +160,9 @@ func (l *lookup) chooseServer(servers []*serverState) *serverState {
 	return nil
 }
 
-func (l *lookup) hasReportingServer() bool {
-	return slices.ContainsFunc(l.topology.servers, func(server *serverState) bool { return server.isAvailable(l.now) })
+func (l *lookup) hasUsableServer() bool {
+	acceptsLateReport := l.Kind == ViewerNew && l.policy.areReportsLate(l.now)
+	return slices.ContainsFunc(l.topology.servers, func(server *serverState) bool { return server.isUsable(l.now, acceptsLateReport) })
 }
 
 // chooseOtherDirectory returns a directory node for the viewers of an isolated node, or "". It

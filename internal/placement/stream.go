@@ -19,7 +19,7 @@ type streamState struct {
 
 	// Lookups use these without a lock.
 	location atomic.Pointer[cluster.StreamLocation] // Nil while only reports name the stream.
-	holders  atomic.Pointer[[]*replicaState]        // The replicas that are not draining.
+	serving  atomic.Pointer[[]*replicaState]        // The replicas that are not draining.
 	demand   demand
 	nearby   nearbyUsage
 	active   atomic.Bool // True while the stream is in activeStreams.
@@ -95,18 +95,18 @@ func (p *regionPolicy) activateStream(stream *streamState) {
 	p.activeStreams = append(p.activeStreams, stream)
 }
 
-func (s *streamState) listHolders() []*replicaState {
-	if holders := s.holders.Load(); holders != nil {
-		return *holders
+func (s *streamState) listServingReplicas() []*replicaState {
+	if replicas := s.serving.Load(); replicas != nil {
+		return *replicas
 	}
 	return nil
 }
 
 // The methods below require s.mutex.
 
-func (s *streamState) publishHolders() {
+func (s *streamState) publishServingReplicas() {
 	isDraining := func(replica *replicaState) bool { return replica.draining }
-	s.holders.Store(new(slices.DeleteFunc(slices.Clone(s.replicas), isDraining)))
+	s.serving.Store(new(slices.DeleteFunc(slices.Clone(s.replicas), isDraining)))
 }
 
 func (s *streamState) findReplica(server *serverState) *replicaState {
@@ -122,20 +122,20 @@ func (s *streamState) addReplica(now instant, server *serverState) *replicaState
 	replica := &replicaState{stream: s, server: server, changedAt: now}
 	replica.staleAt.Store(int64(now + startTimeout))
 	s.replicas = append(s.replicas, replica)
-	s.publishHolders()
+	s.publishServingReplicas()
 	return replica
 }
 
 func (s *streamState) removeReplicas(isRemoved func(*replicaState) bool) {
 	previousCount := len(s.replicas)
 	if s.replicas = slices.DeleteFunc(s.replicas, isRemoved); len(s.replicas) != previousCount {
-		s.publishHolders()
+		s.publishServingReplicas()
 	}
 }
 
 func (s *streamState) setDraining(now instant, replica *replicaState, draining bool) {
 	if replica.draining != draining {
 		replica.draining, replica.changedAt = draining, now
-		s.publishHolders()
+		s.publishServingReplicas()
 	}
 }

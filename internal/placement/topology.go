@@ -25,6 +25,7 @@ type regionPolicy struct {
 	prefetchCredits        atomic.Int32
 	refusesNewViewersUntil atomic.Int64 // An instant. See DisplacedPriorityDuration.
 	offersExpireAt         atomic.Int64 // An instant: the expiry of the newest summary, or 0.
+	reportsLateAt          atomic.Int64 // An instant. See measureLateness.
 	// degraded is true while most replicas of the region cannot prove their freshness.
 	degraded      atomic.Bool
 	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.
@@ -80,6 +81,7 @@ func NewPolicy(self cluster.Member, settings Settings) Policy {
 		servers:  make(map[cluster.NodeID]*serverState),
 		regions:  make(map[string]*regionState),
 	}
+	policy.reportsLateAt.Store(int64(never))
 	policy.setTopology(cluster.NewRoster([]cluster.Member{self}))
 	return policy
 }
@@ -103,7 +105,7 @@ func (p *regionPolicy) setTopology(roster *cluster.Roster) {
 	for _, member := range roster.ListMembers(cluster.RoleServer, p.self.Region) {
 		server := p.ensureServer(member.ID)
 		server.capacityBps.Store(member.CapacityBps)
-		server.draining = member.Draining
+		server.draining = !member.AcceptsClients()
 		next.servers = append(next.servers, server)
 		next.serversByID[member.ID] = server
 	}

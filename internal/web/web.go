@@ -23,7 +23,7 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 //go:embed assets watch.html
 var files embed.FS
 
-// RegisterRoutes adds /watch/{stream} and /assets/ to the mux of the directory node self.
+// RegisterRoutes adds /watch/{stream} and /assets/ to the mux of the node self.
 func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.RosterSource) {
 	page := template.Must(template.ParseFS(files, "watch.html"))
 	mux.HandleFunc("GET /watch/{stream}", func(writer http.ResponseWriter, request *http.Request) {

@@ -221,6 +221,24 @@ func (p *policy) ApplySummary(now time.Time, summary placement.RegionSummary) {
 	p.summaries[summary.Region] = summaryEntry{servers: summary.Servers, receivedAt: now}
 }
 
+// ListEntryServers weights this region's servers as the product does, and those of other regions equally.
+func (p *policy) ListEntryServers(now time.Time, region string) []placement.EntryServer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var entries []placement.EntryServer
+	if summary := p.summaries[region]; now.Sub(summary.receivedAt) < silenceTimeout {
+		for _, id := range summary.servers {
+			entries = append(entries, placement.EntryServer{ID: id, Weight: 1})
+		}
+	}
+	for _, s := range p.servers {
+		if region == p.self.Region && s.isHealthy(now) {
+			entries = append(entries, placement.NewEntryServer(s.member.ID, s.load.NewViewerFreeBps, s.member.CapacityBps))
+		}
+	}
+	return entries
+}
+
 // IsIsolated is always false, because the peers have no such signal.
 func (p *policy) IsIsolated(time.Time) bool { return false }
 

@@ -45,6 +45,8 @@ type fakeMetadata struct {
 	records   map[string]metadata.StreamRecord
 	observers []metadata.StreamObserver
 	err       error
+	// loadedAt is the time until which the watch is still reading the records.
+	loadedAt time.Time
 }
 
 func (m *fakeMetadata) setStream(stream string, live bool) {
@@ -73,6 +75,9 @@ func (m *fakeMetadata) WatchStreams(ctx context.Context, observer metadata.Strea
 func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if time.Now().Before(m.loadedAt) {
+		return context.DeadlineExceeded
+	}
 	for _, observer := range m.observers {
 		for _, record := range m.records {
 			observer.SetStream(record)
@@ -102,12 +107,13 @@ func (m *fakeMetadata) VerifyKey(_ context.Context, _, key string) error {
 // five viewers, and it echoes forwarded requests.
 type fakeServer struct {
 	*agent.Agent
-	id           cluster.NodeID
-	mutex        sync.Mutex
-	replicas     map[string]placement.ReplicaReport
-	freeBps      int64
-	refusedCount uint64
-	resumed      chan struct{} // Nil unless the server is paused.
+	id                  cluster.NodeID
+	mutex               sync.Mutex
+	replicas            map[string]placement.ReplicaReport
+	freeBps             int64
+	refusedCount        uint64
+	isAtConnectionLimit atomic.Bool
+	resumed             chan struct{} // Nil unless the server is paused.
 }
 
 func (s *fakeServer) updateState(update func()) {
@@ -243,7 +249,10 @@ func startFixture(t testing.TB) *fixture {
 func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 	logger := slog.New(slog.DiscardHandler)
 	server := &fakeServer{id: member.ID, replicas: make(map[string]placement.ReplicaReport), freeBps: capacityBps}
-	server.Agent = agent.New(agent.Options{Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry()})
+	server.Agent = agent.New(agent.Options{
+		Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry(),
+		AcceptsConnections: func() bool { return !server.isAtConnectionLimit.Load() },
+	})
 	listener := network.Listen(directory.HTTPProtocol)
 	peertest.StartService(f.t, func(ctx context.Context) error {
 		return httpserver.Serve(ctx, listener, server, httpserver.Options{Logger: logger})

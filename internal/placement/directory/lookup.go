@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -87,18 +88,13 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 			"no server has capacity for a viewer of stream %q", route.Stream).WithRetryAfter(decision.RetryAfter)
 	}
 	rawQuery := request.URL.RawQuery
-	switch {
-	case target.Role == cluster.RoleDirectory:
-		s.metrics.forwardedLookups.Inc()
-		rawQuery = rewriteQuery(query, route.Region, true)
-	case target.Region != route.Region:
-		s.metrics.spilledLookups.Inc()
-		rawQuery = rewriteQuery(query, route.Region, false)
-	default:
-		s.metrics.redirectedLookups.Inc()
-		if route.Forwarded {
-			rawQuery = rewriteQuery(query, route.Region, false)
-		}
+	s.metrics.recordLookup(route, target)
+	if isForwarded := target.Role == cluster.RoleDirectory; isForwarded || route.Forwarded || target.Region != route.Region {
+		rawQuery = rewriteQuery(query, route.Region, isForwarded)
+	}
+	if target.Role == cluster.RoleServer && !decision.HasReplica && !query.Has(api.QueryHops) {
+		// Without a hop count the server would take itself for an entry server, and ask again.
+		rawQuery = strings.TrimPrefix(rawQuery+"&"+api.QueryHops+"=1", "&")
 	}
 	if rawQuery == "" {
 		return target.PublicURL + request.URL.EscapedPath(), nil

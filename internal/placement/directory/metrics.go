@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 )
 
@@ -19,8 +20,8 @@ type lookupCounter struct{ atomic.Uint64 }
 func (c *lookupCounter) Inc() { c.Add(1) }
 
 type metrics struct {
-	redirectedLookups, spilledLookups, forwardedLookups lookupCounter
-	refusedLookups, offlineLookups, failedLookups       lookupCounter
+	hostedLookups, redirectedLookups, spilledLookups, forwardedLookups lookupCounter
+	refusedLookups, offlineLookups, failedLookups                      lookupCounter
 
 	reportCount         prometheus.Counter
 	commandCounts       map[placement.CommandKind]prometheus.Counter
@@ -59,12 +60,29 @@ func newMetrics(service *Service) *metrics {
 
 func (m *metrics) listLookupCounters() map[string]*lookupCounter {
 	return map[string]*lookupCounter{
+		"hosted":     &m.hostedLookups,
 		"redirected": &m.redirectedLookups,
 		"spilled":    &m.spilledLookups,
 		"forwarded":  &m.forwardedLookups,
 		"refused":    &m.refusedLookups,
 		"offline":    &m.offlineLookups,
 		"failed":     &m.failedLookups,
+	}
+}
+
+// recordLookup takes a target with an empty ID for a refusal.
+func (m *metrics) recordLookup(route placement.RouteRequest, target cluster.Member) {
+	switch {
+	case target.ID == "":
+		m.refusedLookups.Inc()
+	case target.ID == route.EntryServer:
+		m.hostedLookups.Inc()
+	case target.Role == cluster.RoleDirectory:
+		m.forwardedLookups.Inc()
+	case target.Region != route.Region:
+		m.spilledLookups.Inc()
+	default:
+		m.redirectedLookups.Inc()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // retryShardCount spreads the lookups that have a token over that many locks.
 const retryShardCount = 64
 
-// retryLog keeps the rank of a displaced viewer that repeats one token instead of following the
+// retryLog keeps the priority of a displaced viewer that repeats one token instead of following the
 // Link of its refusals. It remembers who has asked with a valid token, for token.Lifetime after
 // each request.
 type retryLog [retryShardCount]retryShard
@@ -26,7 +26,7 @@ type retryShard struct {
 	rotatesAt         time.Time
 }
 
-// recordLookup reports whether the viewer has the displaced rank, and if so extends it.
+// recordLookup reports whether the viewer has the priority of a displaced one, and if so extends it.
 func (l *retryLog) recordLookup(now time.Time, viewerID uint64, isTokenValid bool) bool {
 	return l[viewerID>>1%retryShardCount].recordLookup(now, viewerID, isTokenValid) // Every ID is odd.
 }

@@ -49,31 +49,52 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 	if err := waitForClose(ctx, r.reported); err != nil {
 		return nil, err
 	}
-	isUnknown := func(request *directorypb.RouteRequest) bool { return r.findLocation(request.Stream) == nil }
+	isUnknown := func(request *directorypb.RouteRequest) bool {
+		return request.EntryServer == "" && r.findLocation(request.Stream) == nil
+	}
 	if isUnknown(request) || slices.ContainsFunc(request.Batch, isUnknown) {
 		ctx, cancel := context.WithTimeout(ctx, routeBarrierTimeout)
 		defer cancel()
 		_ = r.options.Metadata.WaitForStreamWatch(ctx) // The viewers of a stream that stays unknown are refused.
 	}
-	response := r.answerRouteRequest(request)
-	for _, batched := range request.Batch {
-		response.Batch = append(response.Batch, r.answerRouteRequest(batched))
+	now := time.Now()
+	response := r.answerRouteRequest(now, request)
+	response.Batch = make([]*directorypb.RouteResponse, len(request.Batch))
+	for index, batched := range request.Batch {
+		response.Batch[index] = r.answerRouteRequest(now, batched)
 	}
 	return response, nil
 }
 
-func (r *rpcServer) answerRouteRequest(request *directorypb.RouteRequest) *directorypb.RouteResponse {
-	decision, refusalDelay := r.routeViewer(time.Now(), placement.RouteRequest{
+func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.RouteRequest) *directorypb.RouteResponse {
+	location := r.findLocation(request.Stream)
+	if request.EntryServer != "" && (location == nil || !location.Live) {
+		// The server finds out by LocateStream whether the stream is offline, which delays no other viewer of the batch.
+		return &directorypb.RouteResponse{Target: request.EntryServer}
+	}
+	route := placement.RouteRequest{
 		Stream:         request.Stream,
 		Region:         r.normalizeRegion(request.Region),
 		Kind:           placement.ViewerKind(request.Kind),
 		ViewerID:       request.ViewerId,
+		EntryServer:    cluster.NodeID(request.EntryServer),
 		ExcludedServer: cluster.NodeID(request.ExcludedServer),
 		IsRefused:      request.Refused,
-	})
-	return &directorypb.RouteResponse{
+		IsReturning:    request.Returning,
+	}
+	decision, refusalDelay := r.routeViewer(now, route)
+	if route.EntryServer != "" {
+		target, _ := r.options.Metadata.GetRoster().GetMember(decision.Target)
+		r.metrics.recordLookup(route, target)
+	}
+	response := &directorypb.RouteResponse{
 		Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter), RefusalDelayNanoseconds: int64(refusalDelay),
 	}
+	for _, command := range decision.Commands {
+		r.metrics.commandCounts[command.Kind].Inc()
+		response.Commands = append(response.Commands, wire.EncodeCommand(command, *location))
+	}
+	return response
 }
 
 func (r *rpcServer) ListReplicas(ctx context.Context, request *directorypb.ListRequest) (*directorypb.ListResponse, error) {

@@ -25,6 +25,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/admissionhold"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/placement/directory/entrylist"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
@@ -78,8 +79,8 @@ type Service struct {
 	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
 	locations         sync.Map      // Stream name to *cluster.StreamLocation.
 	retries           retryLog
-	// ownMarks were set by this node. knownMarks also has those of other nodes.
-	ownMarks, knownMarks *admissionhold.Table
+	// ownHolds were set by this node. knownHolds also has those of other nodes.
+	ownHolds, knownHolds *admissionhold.Table
 
 	// mutex serializes the calls of the policy that need it, and guards the fields below and the
 	// state of each session. A lookup takes it only to send a command.
@@ -87,7 +88,7 @@ type Service struct {
 	policyRoster     *cluster.Roster
 	sessions         map[cluster.NodeID]*session
 	summaryTimes     map[string]time.Time // The newest summary's arrival, by region.
-	askedMarkSources map[cluster.NodeID]bool
+	askedHoldSources map[cluster.NodeID]bool
 }
 
 // runtimeSource is the lock-free random source of the runtime.
@@ -107,7 +108,7 @@ func New(options Options) *Service {
 		sessions:          make(map[cluster.NodeID]*session),
 		summaryTimes:      make(map[string]time.Time),
 
-		ownMarks: admissionhold.NewTable(), knownMarks: admissionhold.NewTable(), askedMarkSources: make(map[cluster.NodeID]bool),
+		ownHolds: admissionhold.NewTable(), knownHolds: admissionhold.NewTable(), askedHoldSources: make(map[cluster.NodeID]bool),
 	}
 	s.forwarder = newForwarder(s)
 	s.metrics = newMetrics(s)
@@ -116,6 +117,9 @@ func New(options Options) *Service {
 
 // RegisterRoutes adds the public routes of a directory node to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+	mux.Handle(api.RouteEntryList, &entrylist.Handler{
+		OwnRegion: s.options.Self.Region, Roster: s.options.Metadata, ResolveRegion: s.options.ResolveRegion, BuildList: s.buildEntryList,
+	})
 	mux.HandleFunc(api.RouteLive, s.handleLookup)
 	mux.HandleFunc(api.RouteHLSEntry, s.handleHLSLookup)
 	mux.HandleFunc(api.RouteHLSRewind, s.handleHLSLookup)
@@ -150,7 +154,7 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		cluster.RunPerKey(groupContext, s.options.Metadata, s.listMarkSources, s.followMarks)
+		cluster.RunPerKey(groupContext, s.options.Metadata, s.listHoldSources, s.followHolds)
 		return nil
 	})
 	s.warmUp(groupContext)
@@ -166,9 +170,13 @@ func (s *Service) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// warmUp waits for every live server of the region, and then for a summary of every other region
-// and the marks of every other directory node.
+// WaitUntilReady returns once the node answers lookups without delay, or ctx ends.
+func (s *Service) WaitUntilReady(ctx context.Context) { _ = waitForClose(ctx, s.warm) }
+
+// warmUp waits for the stream records and every live server of the region, and then for a summary of
+// every other region and the admission holds of every other directory node.
 func (s *Service) warmUp(ctx context.Context) {
+	s.waitForStreams(ctx)
 	deadline := time.Now().Add(warmUpTimeout)
 	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool {
 		isMissing := func(member cluster.Member) bool { return member.Live && s.sessions[member.ID] == nil }
@@ -176,7 +184,7 @@ func (s *Service) warmUp(ctx context.Context) {
 	})
 	s.planReplicas()
 	close(s.reported)
-	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool { return s.hasAllSummaries(roster) && s.hasAllMarks(roster) })
+	s.waitUntil(ctx, deadline, func(roster *cluster.Roster) bool { return s.hasAllSummaries(roster) && s.hasAllHolds(roster) })
 	close(s.warm)
 }
 

@@ -93,11 +93,11 @@ func TestServerThatCannotReceiveGetsNoViewers(t *testing.T) {
 		lookUpServer := func() string {
 			return checkMatch(t, f.lookUp(chessURL, http.StatusTemporaryRedirect), `http://(east-server-\d)/.*`)
 		}
-		holder := lookUpServer()
-		f.unreachableServer.Store(cluster.NodeID(holder))
+		target := lookUpServer()
+		f.unreachableServer.Store(cluster.NodeID(target))
 		time.Sleep(2 * time.Second)
-		if lookUpServer() == holder {
-			t.Errorf("%s still gets viewers 2 s after it last received a message", holder)
+		if lookUpServer() == target {
+			t.Errorf("%s still gets viewers 2 s after it last received a message", target)
 		}
 	})
 }
@@ -129,7 +129,7 @@ func TestFullRegionSpillsAndFullClusterRefuses(t *testing.T) {
 		setFreeBps("east", 0)
 		f.directories["west-directory-0"].stop()
 		time.Sleep(2 * time.Second)
-		checkMatch(t, f.lookUp(chessURL, http.StatusTemporaryRedirect), `http://west-server-\d/.*\?region=east`)
+		checkMatch(t, f.lookUp(chessURL, http.StatusTemporaryRedirect), `http://west-server-\d/.*\?region=east&hops=1`)
 		setFreeBps("west", 0)
 		time.Sleep(time.Second)
 		f.lookUp(chessURL, http.StatusServiceUnavailable)

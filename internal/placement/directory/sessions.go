@@ -26,8 +26,10 @@ const (
 type session struct {
 	commands   chan *directorypb.Command
 	reportedAt time.Time
-	load       placement.ServerLoad
-	replicas   map[string]placement.ReplicaReport
+	// silentRoundCount is the number of planning rounds since reportedAt.
+	silentRoundCount int
+	load             placement.ServerLoad
+	replicas         map[string]placement.ReplicaReport
 }
 
 func (s *session) isReporting(now time.Time) bool {
@@ -46,16 +48,16 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	sender.Go(func() {
 		heartbeats := time.NewTicker(wire.HeartbeatInterval)
 		defer heartbeats.Stop()
-		command, marksChanged := r.buildHeartbeat()
+		command, holdsChanged := r.buildHeartbeat()
 		for stream.Send(command) == nil { // Recv reports the same failure.
 			select {
 			case <-ctx.Done():
 				return
 			case command = <-current.commands:
 			case <-heartbeats.C:
-				command, marksChanged = r.buildHeartbeat()
-			case <-marksChanged:
-				command, marksChanged = r.buildHeartbeat()
+				command, holdsChanged = r.buildHeartbeat()
+			case <-holdsChanged:
+				command, holdsChanged = r.buildHeartbeat()
 			}
 		}
 	})
@@ -79,11 +81,11 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	}
 }
 
-// buildHeartbeat also returns a channel that is closed when the heartbeat's marks are outdated.
+// buildHeartbeat also returns a channel that is closed when the heartbeat's holds are outdated.
 func (s *Service) buildHeartbeat() (*directorypb.Command, <-chan struct{}) {
 	now := time.Now()
-	marks, changed := s.knownMarks.ListMarks(now)
-	return &directorypb.Command{Isolated: s.options.Policy.IsIsolated(now), Marks: &directorypb.RegionMarks{RemainingNanoseconds: marks}}, changed
+	holds, changed := s.knownHolds.ListHolds(now)
+	return &directorypb.Command{Isolated: s.options.Policy.IsIsolated(now), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds}}, changed
 }
 
 // applyReport returns false if report lists changes to a state that this node has discarded.
@@ -91,13 +93,13 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
+	s.refreshRoster(now)
 	if report.Complete {
-		s.refreshRoster(now)
 		s.sessions[report.Server] = current
 	} else if s.sessions[report.Server] != current {
 		return false
 	}
-	current.reportedAt, current.load = now, report.Load
+	current.reportedAt, current.silentRoundCount, current.load = now, 0, report.Load
 	for _, stream := range report.RemovedStreams {
 		delete(current.replicas, stream)
 	}
@@ -109,10 +111,10 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	return true
 }
 
-// expireSessions requires s.mutex.
+// expireSessions counts planning rounds, so that a pause of this node expires no session. It requires s.mutex.
 func (s *Service) expireSessions(now time.Time) {
 	for server, current := range s.sessions {
-		if now.Sub(current.reportedAt) > sessionTimeout {
+		if current.silentRoundCount++; current.silentRoundCount > int(sessionTimeout/placement.PlanInterval) {
 			s.options.Logger.Warn("server stopped reporting", "server", server, "timeout", sessionTimeout)
 			s.removeSession(now, server)
 		}
@@ -146,12 +148,7 @@ func (s *Service) sendCommands(commands []placement.Command) {
 			continue
 		}
 		select {
-		case target.commands <- &directorypb.Command{
-			Kind:            uint32(command.Kind),
-			Location:        wire.EncodeLocation(*location),
-			Sources:         wire.ConvertIDs[string](command.Sources),
-			HoldNanoseconds: int64(command.HoldDuration),
-		}:
+		case target.commands <- wire.EncodeCommand(command, *location):
 			s.metrics.commandCounts[command.Kind].Inc()
 		default:
 			s.metrics.droppedCommandCount.Inc()

@@ -2,12 +2,14 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // barrierTimeout bounds the wait for etcd to confirm that a stream is offline.
@@ -29,6 +31,18 @@ func (o streamObserver) RemoveStream(stream string) {
 	defer o.mutex.Unlock()
 	o.locations.Delete(stream)
 	o.options.Policy.RemoveStream(time.Now(), stream)
+}
+
+// waitForStreams returns once the watch has loaded the stream records, even if etcd has failed since.
+func (s *Service) waitForStreams(ctx context.Context) {
+	for ok := true; ok; ok = timing.SleepFor(ctx, warmUpPollInterval) {
+		if err := s.options.Metadata.WaitForStreamWatch(ctx); err == nil || errors.Is(err, metadata.ErrHistoryLost) {
+			return
+		}
+		for range s.locations.Range {
+			return
+		}
+	}
 }
 
 // findLocation returns nil if the watch has not shown stream as live or in the window.

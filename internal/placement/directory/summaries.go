@@ -31,6 +31,9 @@ func (r *rpcServer) WatchSummaries(_ *directorypb.WatchRequest, stream directory
 		r.mutex.Lock()
 		summary := r.options.Policy.SummarizeRegion(time.Now(), r.random)
 		r.mutex.Unlock()
+		if r.knownHolds.IsHeld(time.Now(), summary.Region) { // New viewers of other regions wait too.
+			summary.NewViewerFreeBps = 0
+		}
 		if err := stream.Send(wire.EncodeSummary(summary)); err != nil {
 			return err
 		}

@@ -27,6 +27,8 @@ const (
 	hedgeDelay = 60 * time.Millisecond
 	// callTimeout bounds one question to all directory nodes.
 	callTimeout = time.Second
+	// readyTimeout covers the start of a directory node that loads 60,000 stream records.
+	readyTimeout = 3 * callTimeout
 	// fallbackRegionCount is the number of other regions that are asked after the server's own.
 	fallbackRegionCount = 2
 )
@@ -42,8 +44,11 @@ type Options struct {
 	Self     cluster.Member
 	Network  *peer.Network
 	Metadata Metadata
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// AcceptsConnections reports whether viewers can open connections to the server. While it is false,
+	// the server gets no redirects and is in no entry list. Nil means true.
+	AcceptsConnections func() bool
+	Logger             *slog.Logger
+	Metrics            prometheus.Registerer
 }
 
 // Agent connects one server to the directory nodes.
@@ -52,9 +57,9 @@ type Agent struct {
 	pool          *wire.Pool
 	order         atomic.Pointer[callOrder]
 	routeCalls    chan *routeCall
-	routed        chan struct{}             // Signaled by each call of RouteViewer.
+	routed        chan struct{}             // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
 	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
-	marks         *admissionhold.Table
+	holds         *admissionhold.Table
 	fallbackCount prometheus.Counter
 }
 
@@ -71,7 +76,7 @@ func New(options Options) *Agent {
 		pool:       wire.NewPool(options.Network),
 		routeCalls: make(chan *routeCall),
 		routed:     make(chan struct{}, 1),
-		marks:      admissionhold.NewTable(),
+		holds:      admissionhold.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",
 			Help: "Streams located in etcd because no directory node answered.",
@@ -103,6 +108,17 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
 }
 
+// WaitUntilReady returns once a directory node answers lookups, all of them have failed, or
+// readyTimeout has passed. The server can serve its own replicas without one.
+func (a *Agent) WaitUntilReady(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	_, _, _ = wire.CallHedged(ctx, a.pool, a.getCallOrder().directories, 0,
+		func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.ListResponse, error) {
+			return client.ListReplicas(ctx, &directorypb.ListRequest{})
+		})
+}
+
 // IsIsolated reports whether a directory node has recently found the server's region cut off from
 // all others.
 func (a *Agent) IsIsolated() bool {
@@ -111,7 +127,7 @@ func (a *Agent) IsIsolated() bool {
 }
 
 // HasWaitingViewers reports whether a displaced viewer of region has recently found no capacity.
-func (a *Agent) HasWaitingViewers(region string) bool { return a.marks.IsMarked(time.Now(), region) }
+func (a *Agent) HasWaitingViewers(region string) bool { return a.holds.IsHeld(time.Now(), region) }
 
 // callDirectory asks the directory nodes in order. A node of the server's region that answers
 // moves to the front, so a paused node delays only one call.

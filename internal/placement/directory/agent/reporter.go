@@ -59,12 +59,12 @@ type reporter struct {
 func (a *Agent) Run(ctx context.Context, hub Hub, deliveryService Delivery) error {
 	defer a.pool.Close()
 	r := &reporter{Agent: a, hub: hub, delivery: deliveryService}
-	r.publishSample(deliveryService.GetLoad())
+	r.publishSample(r.getLoad())
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { r.sampleServer(ctx) })
 	for range maxConcurrentBatches {
-		loops.Go(func() { a.sendRouteBatches(ctx) })
+		loops.Go(func() { r.sendRouteBatches(ctx) })
 	}
 	cluster.RunPerKey(ctx, a.options.Metadata, r.listDirectories, r.maintainSession)
 	return nil
@@ -94,7 +94,7 @@ func (r *reporter) sampleServer(ctx context.Context) {
 			isPoll = true
 		case <-routed:
 		}
-		load, previous := r.delivery.GetLoad(), r.newestSample.Load().load
+		load, previous := r.getLoad(), r.newestSample.Load().load
 		if routed = nil; isPoll && load.RefusedCount == previous.RefusedCount {
 			routed = r.routed
 		}
@@ -105,6 +105,14 @@ func (r *reporter) sampleServer(ctx context.Context) {
 			r.publishSample(load)
 		}
 	}
+}
+
+func (r *reporter) getLoad() placement.ServerLoad {
+	load := r.delivery.GetLoad()
+	if r.options.AcceptsConnections != nil && !r.options.AcceptsConnections() {
+		load.NewViewerFreeBps, load.DisplacedFreeBps = 0, 0
+	}
+	return load
 }
 
 func (r *reporter) publishSample(load placement.ServerLoad) {
@@ -174,7 +182,7 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 		if command.Isolated {
 			r.isolatedAt.Store(new(time.Now()))
 		}
-		r.marks.MergeMarks(time.Now(), command.Marks.GetRemainingNanoseconds())
+		r.holds.MergeHolds(time.Now(), command.AdmissionHolds.GetRemainingNanoseconds())
 		notify.SendSignal(heartbeats)
 	}
 }

@@ -33,9 +33,12 @@ type routeCall struct {
 
 // RouteViewer returns the node to which a viewer should be redirected. For a refusal the target's
 // ID is "" and retryAfter is the hint. A displaced viewer's refusal returns once other nodes have
-// the mark of its region. Concurrent calls share one message. It needs Run.
+// the admission hold of its region. If the target is request.EntryServer, this server hosts the stream,
+// whose replica has started unless the stream is not live. Concurrent calls share one message. It needs Run.
 func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
-	notify.SendSignal(a.routed)
+	if request.EntryServer == "" {
+		notify.SendSignal(a.routed)
+	}
 	call := &routeCall{canceled: ctx.Done(), done: make(chan struct{}), request: &directorypb.RouteRequest{
 		Stream:         request.Stream,
 		Region:         cmp.Or(request.Region, a.options.Self.Region),
@@ -43,6 +46,8 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		ViewerId:       request.ViewerID,
 		ExcludedServer: string(request.ExcludedServer),
 		Refused:        request.IsRefused,
+		EntryServer:    string(request.EntryServer),
+		Returning:      request.IsReturning,
 	}}
 	select {
 	case a.routeCalls <- call:
@@ -59,40 +64,43 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 	}
 	timing.SleepFor(ctx, time.Duration(call.response.RefusalDelayNanoseconds))
 	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(call.response.Target))
+	if request.IsReturning && target.Region != request.Region { // A directory node of an earlier version ignores IsReturning.
+		target = cluster.Member{}
+	}
 	return target, time.Duration(call.response.RetryNanoseconds), nil
 }
 
 // sendRouteBatches sends all waiting calls at once, and never waits for more, until ctx ends.
-func (a *Agent) sendRouteBatches(ctx context.Context) {
+func (r *reporter) sendRouteBatches(ctx context.Context) {
 	for {
 		var calls []*routeCall
 		select {
-		case call := <-a.routeCalls:
+		case call := <-r.routeCalls:
 			calls = append(calls, call)
 		case <-ctx.Done():
 			return
 		}
 		for hasMore := true; hasMore && len(calls) < maxBatchSize; {
 			select {
-			case call := <-a.routeCalls:
+			case call := <-r.routeCalls:
 				calls = append(calls, call)
 			default:
 				hasMore = false
 			}
 		}
 		for len(calls) > 0 {
-			calls = slices.DeleteFunc(a.sendRouteBatch(ctx, calls), func(call *routeCall) bool { return notify.IsClosed(call.canceled) })
+			calls = slices.DeleteFunc(r.sendRouteBatch(ctx, calls), func(call *routeCall) bool { return notify.IsClosed(call.canceled) })
 		}
 	}
 }
 
 // sendRouteBatch completes one or more of calls, and returns the others.
-func (a *Agent) sendRouteBatch(ctx context.Context, calls []*routeCall) []*routeCall {
+func (r *reporter) sendRouteBatch(ctx context.Context, calls []*routeCall) []*routeCall {
 	request := proto.CloneOf(calls[0].request)
 	for _, call := range calls[1:] {
 		request.Batch = append(request.Batch, call.request)
 	}
-	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
+	response, err := callDirectory(ctx, r.Agent, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
 		return client.RouteViewer(ctx, request)
 	})
 	responses := append([]*directorypb.RouteResponse{response}, response.GetBatch()...)
@@ -102,6 +110,9 @@ func (a *Agent) sendRouteBatch(ctx context.Context, calls []*routeCall) []*route
 				return calls[index:]
 			}
 			call.response = responses[index]
+			for _, command := range call.response.Commands {
+				r.executeCommand(command)
+			}
 		}
 		close(call.done)
 	}

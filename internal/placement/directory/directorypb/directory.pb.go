@@ -389,10 +389,10 @@ type Command struct {
 	HoldNanoseconds int64                  `protobuf:"varint,4,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
 	// On a heartbeat: the result of Policy.IsIsolated.
 	Isolated bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
-	// On a heartbeat: all marks that the node knows.
-	Marks         *RegionMarks `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a heartbeat: all admission holds that the node knows.
+	AdmissionHolds *AdmissionHolds `protobuf:"bytes,6,opt,name=admission_holds,json=admissionHolds,proto3" json:"admission_holds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -460,9 +460,9 @@ func (x *Command) GetIsolated() bool {
 	return false
 }
 
-func (x *Command) GetMarks() *RegionMarks {
+func (x *Command) GetAdmissionHolds() *AdmissionHolds {
 	if x != nil {
-		return x.Marks
+		return x.AdmissionHolds
 	}
 	return nil
 }
@@ -582,6 +582,8 @@ type RouteRequest struct {
 	// Further requests.
 	Batch         []*RouteRequest `protobuf:"bytes,6,rep,name=batch,proto3" json:"batch,omitempty"`
 	Refused       bool            `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	EntryServer   string          `protobuf:"bytes,8,opt,name=entry_server,json=entryServer,proto3" json:"entry_server,omitempty"`
+	Returning     bool            `protobuf:"varint,9,opt,name=returning,proto3" json:"returning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,20 @@ func (x *RouteRequest) GetRefused() bool {
 	return false
 }
 
+func (x *RouteRequest) GetEntryServer() string {
+	if x != nil {
+		return x.EntryServer
+	}
+	return ""
+}
+
+func (x *RouteRequest) GetReturning() bool {
+	if x != nil {
+		return x.Returning
+	}
+	return false
+}
+
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a refusal.
@@ -672,10 +688,12 @@ type RouteResponse struct {
 	RetryNanoseconds int64  `protobuf:"varint,2,opt,name=retry_nanoseconds,json=retryNanoseconds,proto3" json:"retry_nanoseconds,omitempty"`
 	// The responses to a prefix of RouteRequest.batch. The caller repeats the remainder.
 	Batch []*RouteResponse `protobuf:"bytes,3,rep,name=batch,proto3" json:"batch,omitempty"`
-	// How long a refusal waits for the mark of its region to reach other nodes.
+	// How long a refusal waits for the admission hold of its region to reach other nodes.
 	RefusalDelayNanoseconds int64 `protobuf:"varint,4,opt,name=refusal_delay_nanoseconds,json=refusalDelayNanoseconds,proto3" json:"refusal_delay_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The commands for the entry server, if it is the target. It executes them before it serves the viewer.
+	Commands      []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteResponse) Reset() {
@@ -736,6 +754,13 @@ func (x *RouteResponse) GetRefusalDelayNanoseconds() int64 {
 	return 0
 }
 
+func (x *RouteResponse) GetCommands() []*Command {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -772,8 +797,8 @@ func (*WatchRequest) Descriptor() ([]byte, []int) {
 	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
-// RegionMarks lists the regions whose displaced viewers are waiting for capacity.
-type RegionMarks struct {
+// AdmissionHolds lists the regions whose displaced viewers are waiting for capacity.
+type AdmissionHolds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By region.
 	RemainingNanoseconds map[string]int64 `protobuf:"bytes,1,rep,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -781,20 +806,20 @@ type RegionMarks struct {
 	sizeCache            protoimpl.SizeCache
 }
 
-func (x *RegionMarks) Reset() {
-	*x = RegionMarks{}
+func (x *AdmissionHolds) Reset() {
+	*x = AdmissionHolds{}
 	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RegionMarks) String() string {
+func (x *AdmissionHolds) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RegionMarks) ProtoMessage() {}
+func (*AdmissionHolds) ProtoMessage() {}
 
-func (x *RegionMarks) ProtoReflect() protoreflect.Message {
+func (x *AdmissionHolds) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -806,12 +831,12 @@ func (x *RegionMarks) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RegionMarks.ProtoReflect.Descriptor instead.
-func (*RegionMarks) Descriptor() ([]byte, []int) {
+// Deprecated: Use AdmissionHolds.ProtoReflect.Descriptor instead.
+func (*AdmissionHolds) Descriptor() ([]byte, []int) {
 	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *RegionMarks) GetRemainingNanoseconds() map[string]int64 {
+func (x *AdmissionHolds) GetRemainingNanoseconds() map[string]int64 {
 	if x != nil {
 		return x.RemainingNanoseconds
 	}
@@ -983,6 +1008,94 @@ func (x *ListResponse) GetReplicas() map[string]*ReplicaReport {
 	return nil
 }
 
+type EntryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryRequest) Reset() {
+	*x = EntryRequest{}
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryRequest) ProtoMessage() {}
+
+func (x *EntryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
+func (*EntryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EntryRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+type EntryResponse struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Servers       []*EntryResponse_Server `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryResponse) Reset() {
+	*x = EntryResponse{}
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryResponse) ProtoMessage() {}
+
+func (x *EntryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryResponse.ProtoReflect.Descriptor instead.
+func (*EntryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EntryResponse) GetServers() []*EntryResponse_Server {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
 type RegionSummary_Server struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -994,7 +1107,7 @@ type RegionSummary_Server struct {
 
 func (x *RegionSummary_Server) Reset() {
 	*x = RegionSummary_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1119,7 @@ func (x *RegionSummary_Server) String() string {
 func (*RegionSummary_Server) ProtoMessage() {}
 
 func (x *RegionSummary_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,6 +1152,58 @@ func (x *RegionSummary_Server) GetNewViewerFreeBps() int64 {
 func (x *RegionSummary_Server) GetDisplacedFreeBps() int64 {
 	if x != nil {
 		return x.DisplacedFreeBps
+	}
+	return 0
+}
+
+type EntryResponse_Server struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Weight        int64                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryResponse_Server) Reset() {
+	*x = EntryResponse_Server{}
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryResponse_Server) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryResponse_Server) ProtoMessage() {}
+
+func (x *EntryResponse_Server) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryResponse_Server.ProtoReflect.Descriptor instead.
+func (*EntryResponse_Server) Descriptor() ([]byte, []int) {
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *EntryResponse_Server) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EntryResponse_Server) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
 	}
 	return 0
 }
@@ -1081,20 +1246,20 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06backup\x18\x04 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vbitrate_bps\x18\x05 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
-	"\x04live\x18\x06 \x01(\bR\x04live\"\xf3\x01\n" +
+	"\x04live\x18\x06 \x01(\bR\x04live\"\x89\x02\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
 	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x1a\n" +
-	"\bisolated\x18\x05 \x01(\bR\bisolated\x124\n" +
-	"\x05marks\x18\x06 \x01(\v2\x1e.bitlark.directory.RegionMarksR\x05marks\"?\n" +
+	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
+	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\"?\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\"i\n" +
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asources\"\xe9\x01\n" +
+	"\asources\x18\x02 \x03(\tR\asources\"\xaa\x02\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1102,15 +1267,18 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\tviewer_id\x18\x04 \x01(\x04R\bviewerId\x12'\n" +
 	"\x0fexcluded_server\x18\x05 \x01(\tR\x0eexcludedServer\x125\n" +
 	"\x05batch\x18\x06 \x03(\v2\x1f.bitlark.directory.RouteRequestR\x05batch\x12\x18\n" +
-	"\arefused\x18\a \x01(\bR\arefused\"\xc8\x01\n" +
+	"\arefused\x18\a \x01(\bR\arefused\x12!\n" +
+	"\fentry_server\x18\b \x01(\tR\ventryServer\x12\x1c\n" +
+	"\treturning\x18\t \x01(\bR\treturning\"\x80\x02\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
 	"\x05batch\x18\x03 \x03(\v2 .bitlark.directory.RouteResponseR\x05batch\x12:\n" +
-	"\x19refusal_delay_nanoseconds\x18\x04 \x01(\x03R\x17refusalDelayNanoseconds\"\x0e\n" +
-	"\fWatchRequest\"\xc5\x01\n" +
-	"\vRegionMarks\x12m\n" +
-	"\x15remaining_nanoseconds\x18\x01 \x03(\v28.bitlark.directory.RegionMarks.RemainingNanosecondsEntryR\x14remainingNanoseconds\x1aG\n" +
+	"\x19refusal_delay_nanoseconds\x18\x04 \x01(\x03R\x17refusalDelayNanoseconds\x126\n" +
+	"\bcommands\x18\x05 \x03(\v2\x1a.bitlark.directory.CommandR\bcommands\"\x0e\n" +
+	"\fWatchRequest\"\xcb\x01\n" +
+	"\x0eAdmissionHolds\x12p\n" +
+	"\x15remaining_nanoseconds\x18\x01 \x03(\v2;.bitlark.directory.AdmissionHolds.RemainingNanosecondsEntryR\x14remainingNanoseconds\x1aG\n" +
 	"\x19RemainingNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdc\x02\n" +
@@ -1130,15 +1298,23 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\breplicas\x18\x01 \x03(\v2-.bitlark.directory.ListResponse.ReplicasEntryR\breplicas\x1a]\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x012\xff\x03\n" +
+	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x01\"&\n" +
+	"\fEntryRequest\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\"\x84\x01\n" +
+	"\rEntryResponse\x12A\n" +
+	"\aservers\x18\x01 \x03(\v2'.bitlark.directory.EntryResponse.ServerR\aservers\x1a0\n" +
+	"\x06Server\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x03R\x06weight2\xd9\x04\n" +
 	"\tDirectory\x12R\n" +
 	"\x0fExchangeReports\x12\x1f.bitlark.directory.ServerReport\x1a\x1a.bitlark.directory.Command(\x010\x01\x12S\n" +
 	"\fLocateStream\x12 .bitlark.directory.LocateRequest\x1a!.bitlark.directory.LocateResponse\x12P\n" +
 	"\vRouteViewer\x12\x1f.bitlark.directory.RouteRequest\x1a .bitlark.directory.RouteResponse\x12U\n" +
-	"\x0eWatchSummaries\x12\x1f.bitlark.directory.WatchRequest\x1a .bitlark.directory.RegionSummary0\x01\x12O\n" +
+	"\x0eWatchSummaries\x12\x1f.bitlark.directory.WatchRequest\x1a .bitlark.directory.RegionSummary0\x01\x12R\n" +
 	"\n" +
-	"WatchMarks\x12\x1f.bitlark.directory.WatchRequest\x1a\x1e.bitlark.directory.RegionMarks0\x01\x12O\n" +
-	"\fListReplicas\x12\x1e.bitlark.directory.ListRequest\x1a\x1f.bitlark.directory.ListResponseBBZ@bitlark.example/bitlark/internal/placement/directory/directorypbb\x06proto3"
+	"WatchMarks\x12\x1f.bitlark.directory.WatchRequest\x1a!.bitlark.directory.AdmissionHolds0\x01\x12O\n" +
+	"\fListReplicas\x12\x1e.bitlark.directory.ListRequest\x1a\x1f.bitlark.directory.ListResponse\x12U\n" +
+	"\x10ListEntryServers\x12\x1f.bitlark.directory.EntryRequest\x1a .bitlark.directory.EntryResponseBBZ@bitlark.example/bitlark/internal/placement/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_placement_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -1152,7 +1328,7 @@ func file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP()
 	return file_internal_placement_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_placement_directory_directorypb_directory_proto_goTypes = []any{
 	(*ServerReport)(nil),         // 0: bitlark.directory.ServerReport
 	(*ServerLoad)(nil),           // 1: bitlark.directory.ServerLoad
@@ -1164,43 +1340,50 @@ var file_internal_placement_directory_directorypb_directory_proto_goTypes = []an
 	(*RouteRequest)(nil),         // 7: bitlark.directory.RouteRequest
 	(*RouteResponse)(nil),        // 8: bitlark.directory.RouteResponse
 	(*WatchRequest)(nil),         // 9: bitlark.directory.WatchRequest
-	(*RegionMarks)(nil),          // 10: bitlark.directory.RegionMarks
+	(*AdmissionHolds)(nil),       // 10: bitlark.directory.AdmissionHolds
 	(*RegionSummary)(nil),        // 11: bitlark.directory.RegionSummary
 	(*ListRequest)(nil),          // 12: bitlark.directory.ListRequest
 	(*ListResponse)(nil),         // 13: bitlark.directory.ListResponse
-	nil,                          // 14: bitlark.directory.RegionMarks.RemainingNanosecondsEntry
-	(*RegionSummary_Server)(nil), // 15: bitlark.directory.RegionSummary.Server
-	nil,                          // 16: bitlark.directory.ListResponse.ReplicasEntry
+	(*EntryRequest)(nil),         // 14: bitlark.directory.EntryRequest
+	(*EntryResponse)(nil),        // 15: bitlark.directory.EntryResponse
+	nil,                          // 16: bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
+	(*RegionSummary_Server)(nil), // 17: bitlark.directory.RegionSummary.Server
+	nil,                          // 18: bitlark.directory.ListResponse.ReplicasEntry
+	(*EntryResponse_Server)(nil), // 19: bitlark.directory.EntryResponse.Server
 }
 var file_internal_placement_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: bitlark.directory.ServerReport.load:type_name -> bitlark.directory.ServerLoad
 	2,  // 1: bitlark.directory.ServerReport.replicas:type_name -> bitlark.directory.ReplicaReport
 	3,  // 2: bitlark.directory.Command.location:type_name -> bitlark.directory.StreamLocation
-	10, // 3: bitlark.directory.Command.marks:type_name -> bitlark.directory.RegionMarks
+	10, // 3: bitlark.directory.Command.admission_holds:type_name -> bitlark.directory.AdmissionHolds
 	3,  // 4: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
 	7,  // 5: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
 	8,  // 6: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
-	14, // 7: bitlark.directory.RegionMarks.remaining_nanoseconds:type_name -> bitlark.directory.RegionMarks.RemainingNanosecondsEntry
-	15, // 8: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
-	16, // 9: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	2,  // 10: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 11: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 12: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 13: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 14: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	9,  // 15: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
-	12, // 16: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	4,  // 17: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 18: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 19: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	11, // 20: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	10, // 21: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.RegionMarks
-	13, // 22: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 7: bitlark.directory.RouteResponse.commands:type_name -> bitlark.directory.Command
+	16, // 8: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
+	17, // 9: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
+	18, // 10: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
+	19, // 11: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
+	2,  // 12: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 13: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 14: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 15: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 16: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	9,  // 17: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
+	12, // 18: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	14, // 19: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
+	4,  // 20: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 21: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 22: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	11, // 23: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	10, // 24: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
+	13, // 25: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	15, // 26: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_directory_directorypb_directory_proto_init() }
@@ -1214,7 +1397,7 @@ func file_internal_placement_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_directory_directorypb_directory_proto_rawDesc), len(file_internal_placement_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

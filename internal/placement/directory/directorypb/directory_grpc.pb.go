@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Directory_ExchangeReports_FullMethodName = "/bitlark.directory.Directory/ExchangeReports"
-	Directory_LocateStream_FullMethodName    = "/bitlark.directory.Directory/LocateStream"
-	Directory_RouteViewer_FullMethodName     = "/bitlark.directory.Directory/RouteViewer"
-	Directory_WatchSummaries_FullMethodName  = "/bitlark.directory.Directory/WatchSummaries"
-	Directory_WatchMarks_FullMethodName      = "/bitlark.directory.Directory/WatchMarks"
-	Directory_ListReplicas_FullMethodName    = "/bitlark.directory.Directory/ListReplicas"
+	Directory_ExchangeReports_FullMethodName  = "/bitlark.directory.Directory/ExchangeReports"
+	Directory_LocateStream_FullMethodName     = "/bitlark.directory.Directory/LocateStream"
+	Directory_RouteViewer_FullMethodName      = "/bitlark.directory.Directory/RouteViewer"
+	Directory_WatchSummaries_FullMethodName   = "/bitlark.directory.Directory/WatchSummaries"
+	Directory_WatchMarks_FullMethodName       = "/bitlark.directory.Directory/WatchMarks"
+	Directory_ListReplicas_FullMethodName     = "/bitlark.directory.Directory/ListReplicas"
+	Directory_ListEntryServers_FullMethodName = "/bitlark.directory.Directory/ListEntryServers"
 )
 
 // DirectoryClient is the client API for Directory service.
@@ -41,9 +42,11 @@ type DirectoryClient interface {
 	RouteViewer(ctx context.Context, in *RouteRequest, opts ...grpc.CallOption) (*RouteResponse, error)
 	// WatchSummaries fails while the node has no report, so the caller asks another node.
 	WatchSummaries(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RegionSummary], error)
-	// WatchMarks sends the marks that the node itself has set, at once and after each change.
-	WatchMarks(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RegionMarks], error)
+	// WatchMarks sends the admission holds that the node itself has set, at once and after each
+	// change. The method's name is part of the wire format.
+	WatchMarks(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AdmissionHolds], error)
 	ListReplicas(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
+	ListEntryServers(ctx context.Context, in *EntryRequest, opts ...grpc.CallOption) (*EntryResponse, error)
 }
 
 type directoryClient struct {
@@ -106,13 +109,13 @@ func (c *directoryClient) WatchSummaries(ctx context.Context, in *WatchRequest, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Directory_WatchSummariesClient = grpc.ServerStreamingClient[RegionSummary]
 
-func (c *directoryClient) WatchMarks(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RegionMarks], error) {
+func (c *directoryClient) WatchMarks(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AdmissionHolds], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Directory_ServiceDesc.Streams[2], Directory_WatchMarks_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[WatchRequest, RegionMarks]{ClientStream: stream}
+	x := &grpc.GenericClientStream[WatchRequest, AdmissionHolds]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -123,12 +126,22 @@ func (c *directoryClient) WatchMarks(ctx context.Context, in *WatchRequest, opts
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Directory_WatchMarksClient = grpc.ServerStreamingClient[RegionMarks]
+type Directory_WatchMarksClient = grpc.ServerStreamingClient[AdmissionHolds]
 
 func (c *directoryClient) ListReplicas(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListResponse)
 	err := c.cc.Invoke(ctx, Directory_ListReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *directoryClient) ListEntryServers(ctx context.Context, in *EntryRequest, opts ...grpc.CallOption) (*EntryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EntryResponse)
+	err := c.cc.Invoke(ctx, Directory_ListEntryServers_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -149,9 +162,11 @@ type DirectoryServer interface {
 	RouteViewer(context.Context, *RouteRequest) (*RouteResponse, error)
 	// WatchSummaries fails while the node has no report, so the caller asks another node.
 	WatchSummaries(*WatchRequest, grpc.ServerStreamingServer[RegionSummary]) error
-	// WatchMarks sends the marks that the node itself has set, at once and after each change.
-	WatchMarks(*WatchRequest, grpc.ServerStreamingServer[RegionMarks]) error
+	// WatchMarks sends the admission holds that the node itself has set, at once and after each
+	// change. The method's name is part of the wire format.
+	WatchMarks(*WatchRequest, grpc.ServerStreamingServer[AdmissionHolds]) error
 	ListReplicas(context.Context, *ListRequest) (*ListResponse, error)
+	ListEntryServers(context.Context, *EntryRequest) (*EntryResponse, error)
 	mustEmbedUnimplementedDirectoryServer()
 }
 
@@ -174,11 +189,14 @@ func (UnimplementedDirectoryServer) RouteViewer(context.Context, *RouteRequest) 
 func (UnimplementedDirectoryServer) WatchSummaries(*WatchRequest, grpc.ServerStreamingServer[RegionSummary]) error {
 	return status.Error(codes.Unimplemented, "method WatchSummaries not implemented")
 }
-func (UnimplementedDirectoryServer) WatchMarks(*WatchRequest, grpc.ServerStreamingServer[RegionMarks]) error {
+func (UnimplementedDirectoryServer) WatchMarks(*WatchRequest, grpc.ServerStreamingServer[AdmissionHolds]) error {
 	return status.Error(codes.Unimplemented, "method WatchMarks not implemented")
 }
 func (UnimplementedDirectoryServer) ListReplicas(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
+}
+func (UnimplementedDirectoryServer) ListEntryServers(context.Context, *EntryRequest) (*EntryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListEntryServers not implemented")
 }
 func (UnimplementedDirectoryServer) mustEmbedUnimplementedDirectoryServer() {}
 func (UnimplementedDirectoryServer) testEmbeddedByValue()                   {}
@@ -260,11 +278,11 @@ func _Directory_WatchMarks_Handler(srv interface{}, stream grpc.ServerStream) er
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(DirectoryServer).WatchMarks(m, &grpc.GenericServerStream[WatchRequest, RegionMarks]{ServerStream: stream})
+	return srv.(DirectoryServer).WatchMarks(m, &grpc.GenericServerStream[WatchRequest, AdmissionHolds]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Directory_WatchMarksServer = grpc.ServerStreamingServer[RegionMarks]
+type Directory_WatchMarksServer = grpc.ServerStreamingServer[AdmissionHolds]
 
 func _Directory_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRequest)
@@ -280,6 +298,24 @@ func _Directory_ListReplicas_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DirectoryServer).ListReplicas(ctx, req.(*ListRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Directory_ListEntryServers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EntryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServer).ListEntryServers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Directory_ListEntryServers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServer).ListEntryServers(ctx, req.(*EntryRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -302,6 +338,10 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReplicas",
 			Handler:    _Directory_ListReplicas_Handler,
+		},
+		{
+			MethodName: "ListEntryServers",
+			Handler:    _Directory_ListEntryServers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -60,7 +60,7 @@ func TestRefusalOfDisplacedViewerStopsNewViewersOfItsRegionOnEveryNode(t *testin
 	})
 }
 
-func TestStartingDirectoryNodeLearnsMarksBeforeItsFirstLookup(t *testing.T) {
+func TestStartingDirectoryNodeLearnsHoldsBeforeItsFirstLookup(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const restartedID = "west-directory-1"
 		f.directories[restartedID].stop()
@@ -88,7 +88,7 @@ func (f *fixture) refuseAtHopLimit(region string) {
 	}
 }
 
-func TestRefusalAtHopLimitMarksRegionOnlyIfMostServersAreFull(t *testing.T) {
+func TestRefusalAtHopLimitHoldsRegionOnlyIfMostServersAreFull(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		refusing := f.servers["east-server-0"]
 		refusing.updateState(func() { refusing.freeBps = 0 })

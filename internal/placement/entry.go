@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	// entryRegionCount is the number of regions in an entry list.
+	entryRegionCount = 2
+	// minWeightShare of its capacity is added to each server's weight, so that the servers of a full
+	// region share the handshakes of the joins that they redirect.
+	minWeightShare = 0.01
+	bitsPerMegabit = 1e6
+)
+
+// EntryServer is a server at which viewers may join, and its relative share of its region's joins.
+type EntryServer struct {
+	ID     cluster.NodeID
+	Weight int64
+}
+
+// NewEntryServer weights a server by its free capacity for new viewers, in Mbit/s. A raid then fills
+// all servers of a region at the same time, so none redirects while the region has room.
+func NewEntryServer(id cluster.NodeID, freeBps, capacityBps int64) EntryServer {
+	return EntryServer{ID: id, Weight: max((freeBps+int64(minWeightShare*float64(capacityBps)))/bitsPerMegabit, 1)}
+}
+
+// BuildEntryList returns the entry servers of the nearest two regions that have any, beginning with
+// region. The caller serializes it with the other calls of policy.
+func BuildEntryList(now time.Time, policy Policy, roster *cluster.Roster, region string) []EntryServer {
+	entries := collectEntryServers(roster, region, func(region string) []EntryServer { return policy.ListEntryServers(now, region) })
+	if len(entries) == 0 {
+		return BuildEntryListFromRoster(roster, region)
+	}
+	return entries
+}
+
+// BuildEntryListFromRoster is BuildEntryList for a node that has no report of a healthy server. It
+// takes the servers that have a lease and accept clients.
+func BuildEntryListFromRoster(roster *cluster.Roster, region string) []EntryServer {
+	return collectEntryServers(roster, region, func(region string) (entries []EntryServer) {
+		for _, member := range roster.ListMembers(cluster.RoleServer, region) {
+			if member.Live && member.AcceptsClients() {
+				entries = append(entries, NewEntryServer(member.ID, 0, member.CapacityBps))
+			}
+		}
+		return entries
+	})
+}
+
+func collectEntryServers(roster *cluster.Roster, region string, listServers func(region string) []EntryServer) []EntryServer {
+	var entries []EntryServer
+	regionCount := 0
+	for _, name := range append([]string{region}, roster.ListNearestRegions(region)...) {
+		if servers := listServers(name); len(servers) > 0 {
+			entries = append(entries, servers...)
+			if regionCount++; regionCount == entryRegionCount {
+				break
+			}
+		}
+	}
+	return entries
+}
+
+func (p *regionPolicy) ListEntryServers(wallTime time.Time, region string) []EntryServer {
+	now := p.convertTime(wallTime)
+	var servers []*serverState
+	if region == p.self.Region && !p.degraded.Load() {
+		servers = p.topology.Load().servers
+	} else if offer := p.ensureRegion(region).getOffer(now); offer != nil {
+		servers = offer.servers
+	}
+	var entries []EntryServer
+	for _, server := range servers {
+		if server.isUsable(now, p.areReportsLate(now)) && !server.degraded.Load() && server.displacedFreeBps.Load() > 0 {
+			entries = append(entries, NewEntryServer(server.id, server.newViewerFreeBps.Load(), server.capacityBps.Load()))
+		}
+	}
+	return entries
+}

@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"testing"
+	"time"
+)
+
+// enterViewers lets count viewers join at random servers, and returns how many were redirected.
+func (f *fixture) enterViewers(count int) (redirectedCount int) {
+	for range count {
+		entry := f.servers[f.random.IntN(len(f.servers))]
+		if replica := entry.replica; replica != nil && !replica.Draining {
+			replica.ViewerCount++
+			replica.AdmittedCount++
+		} else if !f.joinViewer(RouteRequest{EntryServer: entry.id}) {
+			f.t.Fatalf("join at %s failed", entry.id)
+		} else if entry.replica == nil || entry.replica.Draining {
+			redirectedCount++
+		}
+	}
+	return redirectedCount
+}
+
+// removeViewers lets each viewer leave with the given probability.
+func (f *fixture) removeViewers(probability float64) {
+	for _, server := range f.servers {
+		if server.replica != nil {
+			server.replica.ViewerCount -= f.drawBinomial(server.replica.ViewerCount, probability)
+		}
+	}
+}
+
+func (f *fixture) drawBinomial(trialCount int, probability float64) (count int) {
+	for range trialCount {
+		if f.random.Float64() < probability {
+			count++
+		}
+	}
+	return count
+}
+
+func TestRaidIsHostedWhereItArrives(t *testing.T) {
+	for _, test := range []struct{ serverCount, viewersPerTick, tickCount int }{{86, 1100, 25}, {86, 95, 300}, {8, 9, 300}} {
+		f := newFixture(t, test.serverCount, DefaultSettings())
+		redirectedCount := 0
+		for range test.tickCount {
+			redirectedCount += f.enterViewers(test.viewersPerTick)
+			f.advanceTime(PlanInterval)
+		}
+		if redirectedCount > test.serverCount {
+			t.Errorf("%+v: %d viewers were redirected, expected at most one for each server", test, redirectedCount)
+		}
+		f.checkReplicaCount(test.serverCount, test.serverCount)
+	}
+}
+
+func TestSteadyAudienceStaysPackedWhateverItsTurnover(t *testing.T) {
+	const viewerCount = 300
+	for _, watchTime := range []time.Duration{10 * time.Minute, 10 * time.Second} {
+		f := newFixture(t, 60, DefaultSettings())
+		f.joinViewers(viewerCount, 1)
+		f.advanceTime(time.Minute)
+		probability, peakCount := float64(PlanInterval)/float64(watchTime), 0
+		for range 5 * time.Minute / PlanInterval {
+			f.removeViewers(probability)
+			f.enterViewers(f.drawBinomial(viewerCount, probability))
+			f.advanceTime(PlanInterval)
+			peakCount = max(peakCount, len(f.listReplicas()))
+		}
+		if peakCount > 5 {
+			t.Errorf("with a mean watch time of %v, %d viewers had up to %d replicas, expected at most 5", watchTime, viewerCount, peakCount)
+		}
+	}
+}
+
+func TestSmallRaidIsPackedAfterItHasArrived(t *testing.T) {
+	f := newFixture(t, 40, DefaultSettings())
+	f.enterViewers(150)
+	f.checkReplicaCount(30, 40)
+	f.advanceTime(time.Minute)
+	f.checkReplicaCount(2, 3)
+}
+
+func TestEntryLookupsWithoutViewersLeaveNoReplica(t *testing.T) {
+	f := newFixture(t, 40, DefaultSettings())
+	for _, server := range f.servers {
+		f.lookUp(RouteRequest{EntryServer: server.id})
+	}
+	f.advanceTime(holdDuration + 2*time.Second)
+	f.checkReplicaCount(0, 0)
+}
+
+func TestViewerThatEntersOutsideItsRegionIsNotSentBack(t *testing.T) {
+	f := newFixture(t, 1, DefaultSettings())
+	f.addSummary("near", 1000)
+	f.advanceTime(PlanInterval)
+	f.checkTarget(RouteRequest{Region: "near", EntryServer: f.servers[0].id}, f.servers[0].id)
+}
+
+func TestSpilledViewerReturnsOnlyToAmpleRoom(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.joinViewers(1, 1)
+	request := RouteRequest{Region: "near", Kind: ViewerMoving, ViewerID: 1, ExcludedServer: f.servers[0].id, IsReturning: true}
+	f.checkTarget(request, "")
+	f.addSummary("near", 300)
+	f.advanceTime(PlanInterval)
+	f.checkTarget(request, "")
+	f.addSummary("near", 500)
+	f.advanceTime(PlanInterval)
+	f.checkTarget(request, "near-server")
+}
