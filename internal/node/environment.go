@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,6 +24,8 @@ type Environment struct {
 	Policy placement.PolicyFactory
 	// FairShare is egress.Options.FairShare.
 	FairShare bool
+	// MaxRandomDelay is egress.Options.MaxRandomDelay.
+	MaxRandomDelay time.Duration
 	// StopRequested is closed to make a node hand over its work, finish its requests and return.
 	StopRequested <-chan struct{}
 	Logger        *slog.Logger

@@ -13,14 +13,14 @@ import (
 type boundedLoadSettings struct {
 	// BalanceFactor is hash-balance-factor: a server's bound in percent of the mean load.
 	BalanceFactor int
-	Sources       SourceMode
+	commonSettings
 }
 
 func (s boundedLoadSettings) ValidateValues() error {
 	if s.BalanceFactor <= 100 {
 		return fmt.Errorf("balance_factor is %d, expected more than 100", s.BalanceFactor)
 	}
-	return s.Sources.validateMode()
+	return s.commonSettings.ValidateValues()
 }
 
 const haproxyPointsPerServer = 16

@@ -17,14 +17,14 @@ type dispersionSettings struct {
 	PollInterval time.Duration
 	// MaxLoad is the share of the link above which a cache is flagged unavailable.
 	MaxLoad float64
-	Sources SourceMode
+	commonSettings
 }
 
 func (s dispersionSettings) ValidateValues() error {
 	if s.Dispersion < 0 {
 		return fmt.Errorf("dispersion is %d, expected 0 (the whole group) or more", s.Dispersion)
 	}
-	return errors.Join(validatePollInterval(s.PollInterval), validateShare("max_load", s.MaxLoad), s.Sources.validateMode())
+	return errors.Join(validatePollInterval(s.PollInterval), validateShare("max_load", s.MaxLoad), s.commonSettings.ValidateValues())
 }
 
 const trafficRouterPointsPerServer = 999

@@ -16,12 +16,12 @@ type holderFirstSettings struct {
 	// A server has load grade 2 up to LowLoad, grade 1 up to HighLoad, and grade 0 above.
 	LowLoad  float64
 	HighLoad float64
-	Sources  SourceMode
+	commonSettings
 }
 
 func (s holderFirstSettings) ValidateValues() error {
 	return errors.Join(validatePollInterval(s.PollInterval), validateShare("low_load", s.LowLoad),
-		validateShare("high_load", s.HighLoad), s.Sources.validateMode())
+		validateShare("high_load", s.HighLoad), s.commonSettings.ValidateValues())
 }
 
 const (
@@ -43,8 +43,8 @@ func (b *holderFirstBalancer) acceptsSpill(s *server) bool {
 }
 
 func (b *holderFirstBalancer) chooseServer(q *query) cluster.NodeID {
-	q.markHolders()
-	if target := q.chooseUniformly(func(s *server) bool { return s.isHolder && b.acceptsSpill(s) }); target != "" {
+	q.flagReplicas()
+	if target := q.chooseUniformly(func(s *server) bool { return s.hasReplica && b.acceptsSpill(s) }); target != "" {
 		return target
 	}
 	if target := cmp.Or(q.chooseUniformly(b.acceptsSpill), q.chooseSpillServer(nearbyKilometers)); target != "" {
@@ -66,7 +66,7 @@ func (b *holderFirstBalancer) computeRank(s *server) int {
 	if s.polledShare <= b.settings.HighLoad {
 		rank++
 	}
-	if s.isHolder {
+	if s.hasReplica {
 		rank += holderRankBonus
 	}
 	return rank

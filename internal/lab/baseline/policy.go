@@ -1,5 +1,5 @@
-// Package baseline has our implementations of the routing algorithms of four existing systems, for
-// comparison in the lab, and the registry that selects a policy by name. In all four a replica
+// Package baseline has our implementations of the routing algorithms of five kinds of existing systems, for
+// comparison in the lab, and the registry that selects a policy by name. In each a replica
 // appears because a viewer reached a server that lacked it; none plans replica counts.
 package baseline
 
@@ -37,7 +37,7 @@ type SourceMode string
 const (
 	// SourcesOrigin pulls from the owner or the backup, as MistServer and Catalyst do.
 	SourcesOrigin SourceMode = "origin"
-	// SourcesRegional pulls from a holder in the region if there is one, like a mid-tier cache.
+	// SourcesRegional pulls from a replica in the region if there is one, like a mid-tier cache.
 	SourcesRegional SourceMode = "regional"
 )
 
@@ -60,8 +60,8 @@ type server struct {
 	pendingBps float64
 	// shareSum and shareCount average the reports between two polls.
 	shareSum, shareCount float64
-	// isEligible and isHolder are valid during one query.
-	isEligible, isHolder bool
+	// isEligible and hasReplica are valid during one query.
+	isEligible, hasReplica bool
 }
 
 func (s *server) getLoadShare() float64 {
@@ -78,7 +78,7 @@ func (s *server) startPoll(now time.Time, interval time.Duration) bool {
 	return true
 }
 
-type holding struct {
+type replicaEntry struct {
 	since time.Time
 	// isRegionalRoot is true if the replica is an origin or pulls directly from one.
 	isRegionalRoot bool
@@ -101,7 +101,7 @@ type policy struct {
 	servers        []*server // Ascending by ID.
 	serversByID    map[cluster.NodeID]*server
 	locations      map[string]cluster.StreamLocation
-	holders        map[string]map[*server]holding
+	replicas       map[string]map[*server]replicaEntry
 	summaries      map[string]summaryEntry
 }
 
@@ -110,7 +110,7 @@ func newPolicy(self cluster.Member, sources SourceMode, balancer balancer) *poli
 		self: self, sources: sources, balancer: balancer, roster: cluster.NewRoster(nil),
 		serversByID: make(map[cluster.NodeID]*server),
 		locations:   make(map[string]cluster.StreamLocation),
-		holders:     make(map[string]map[*server]holding),
+		replicas:    make(map[string]map[*server]replicaEntry),
 		summaries:   make(map[string]summaryEntry),
 	}
 }
@@ -152,38 +152,38 @@ func (p *policy) ApplyReport(now time.Time, report *placement.ServerReport) {
 	s := p.getServer(report.Server)
 	s.load, s.reportedAt = report.Load, now
 	if report.Complete {
-		p.removeHoldings(s)
+		p.removeReplicas(s)
 	}
 	for _, stream := range report.RemovedStreams {
-		p.removeHolding(s, stream)
+		p.removeReplica(s, stream)
 	}
 	for _, replica := range report.Replicas {
-		holders := p.holders[replica.Stream]
-		if holders == nil {
-			holders = make(map[*server]holding)
-			p.holders[replica.Stream] = holders
+		replicas := p.replicas[replica.Stream]
+		if replicas == nil {
+			replicas = make(map[*server]replicaEntry)
+			p.replicas[replica.Stream] = replicas
 		}
-		entry, found := holders[s]
+		entry, found := replicas[s]
 		if !found && !report.Complete {
 			entry.since = now
 		}
 		entry.isRegionalRoot = replica.Current && replica.Depth <= 1
-		holders[s] = entry
+		replicas[s] = entry
 	}
 	if s.member.CapacityBps > 0 {
 		p.balancer.observeReport(now, s)
 	}
 }
 
-func (p *policy) removeHoldings(s *server) {
-	for stream := range p.holders {
-		p.removeHolding(s, stream)
+func (p *policy) removeReplicas(s *server) {
+	for stream := range p.replicas {
+		p.removeReplica(s, stream)
 	}
 }
 
-func (p *policy) removeHolding(s *server, stream string) {
-	if delete(p.holders[stream], s); len(p.holders[stream]) == 0 {
-		delete(p.holders, stream)
+func (p *policy) removeReplica(s *server, stream string) {
+	if delete(p.replicas[stream], s); len(p.replicas[stream]) == 0 {
+		delete(p.replicas, stream)
 	}
 }
 
@@ -192,7 +192,7 @@ func (p *policy) RemoveServer(_ time.Time, id cluster.NodeID) {
 	defer p.mu.Unlock()
 	s := p.getServer(id)
 	s.reportedAt = time.Time{}
-	p.removeHoldings(s)
+	p.removeReplicas(s)
 }
 
 func (s *server) isHealthy(now time.Time) bool {
@@ -252,7 +252,7 @@ func (p *policy) ChooseSources(now time.Time, random *rand.Rand, stream string, 
 	}
 	var roots []cluster.NodeID
 	if p.sources == SourcesRegional {
-		for s, entry := range p.holders[stream] {
+		for s, entry := range p.replicas[stream] {
 			if entry.isRegionalRoot && s.member.ID != id && s.isHealthy(now) {
 				roots = append(roots, s.member.ID)
 			}

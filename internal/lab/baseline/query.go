@@ -12,23 +12,28 @@ import (
 // query is one routing decision. It is valid while the policy's mutex is held.
 type query struct {
 	*policy
-	now      time.Time
-	random   *rand.Rand
-	location cluster.StreamLocation
+	now         time.Time
+	random      *rand.Rand
+	location    cluster.StreamLocation
+	entryServer cluster.NodeID
 	// eligibleCount is the number of servers with isEligible.
 	eligibleCount int
 }
 
 func (p *policy) RouteViewer(now time.Time, random *rand.Rand, request placement.RouteRequest) placement.Decision {
+	if request.Kind != placement.ViewerNew && request.EntryServer != "" { // A switch or a resume stays where it is.
+		return placement.Decision{Target: request.EntryServer}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if directories := p.roster.ListMembers(cluster.RoleDirectory, request.Region); request.Region != p.self.Region &&
-		request.ExcludedServer == "" && !request.Forwarded && len(directories) > 0 && now.Sub(p.summaries[request.Region].receivedAt) < silenceTimeout {
+		request.EntryServer == "" && request.ExcludedServer == "" &&
+		!request.Forwarded && len(directories) > 0 && now.Sub(p.summaries[request.Region].receivedAt) < silenceTimeout {
 		return placement.Decision{Target: directories[random.IntN(len(directories))].ID}
 	}
-	q := &query{policy: p, now: now, random: random, location: p.locations[request.Stream]}
+	q := &query{policy: p, now: now, random: random, location: p.locations[request.Stream], entryServer: request.EntryServer}
 	for _, s := range p.servers {
-		s.isEligible, s.isHolder = s.isHealthy(now) && s.member.ID != request.ExcludedServer, false
+		s.isEligible, s.hasReplica = s.isHealthy(now) && s.member.ID != request.ExcludedServer, false
 		if s.isEligible {
 			q.eligibleCount++
 		}
@@ -39,10 +44,10 @@ func (p *policy) RouteViewer(now time.Time, random *rand.Rand, request placement
 	return placement.Decision{RetryAfter: minRetryAfter + time.Duration(random.Int64N(int64(minRetryAfter)))}
 }
 
-// markHolders sets isHolder on the servers whose last poll showed the stream.
-func (q *query) markHolders() {
-	for s, entry := range q.holders[q.location.Stream] {
-		s.isHolder = !entry.since.After(s.polledAt)
+// flagReplicas sets hasReplica on the servers whose last poll showed the stream.
+func (q *query) flagReplicas() {
+	for s, entry := range q.replicas[q.location.Stream] {
+		s.hasReplica = !entry.since.After(s.polledAt)
 	}
 }
 

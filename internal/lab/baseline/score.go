@@ -15,11 +15,11 @@ type scoreSettings struct {
 	HolderBonus int
 	// MaxLoad is the configured bandwidth limit, as a share of the link.
 	MaxLoad float64
-	Sources SourceMode
+	commonSettings
 }
 
 func (s scoreSettings) ValidateValues() error {
-	return errors.Join(validatePollInterval(s.PollInterval), validateShare("max_load", s.MaxLoad), s.Sources.validateMode())
+	return errors.Join(validatePollInterval(s.PollInterval), validateShare("max_load", s.MaxLoad), s.commonSettings.ValidateValues())
 }
 
 const (
@@ -47,7 +47,7 @@ func (b *scoreBalancer) computeFreeShare(s *server) float64 {
 func (b *scoreBalancer) acceptsSpill(s *server) bool { return b.computeFreeShare(s) > 0 }
 
 func (b *scoreBalancer) chooseServer(q *query) cluster.NodeID {
-	q.markHolders()
+	q.flagReplicas()
 	var best *server
 	var bestScore int
 	for _, s := range q.servers {
@@ -56,7 +56,7 @@ func (b *scoreBalancer) chooseServer(q *query) cluster.NodeID {
 			continue
 		}
 		score := int(bandwidthWeight * freeShare)
-		if s.isHolder {
+		if s.hasReplica {
 			score += b.settings.HolderBonus
 		}
 		if best == nil || score > bestScore {

@@ -10,7 +10,28 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"bitlark.example/bitlark/internal/timeouts"
 )
+
+// commonSettings are those of every baseline.
+type commonSettings struct {
+	Sources SourceMode
+	// DeliveryDelay is the limit of a uniform random delay before each continuing delivery. It keeps
+	// the viewers of a stream from filling the link at the same instant.
+	DeliveryDelay time.Duration
+	// EntryList lets viewers enter at servers. It is false for the systems that route every join.
+	EntryList bool
+}
+
+func (s commonSettings) getCommon() commonSettings { return s }
+
+func (s commonSettings) ValidateValues() error {
+	if s.DeliveryDelay < 0 || s.DeliveryDelay > timeouts.SegmentDuration {
+		return fmt.Errorf("delivery_delay is %v, expected 0s to %v", s.DeliveryDelay, timeouts.SegmentDuration)
+	}
+	return s.Sources.validateMode()
+}
 
 // applySettings sets the exported fields of the struct that settings points to, by their
 // snake_case names, and then calls its ValidateValues method if it has one. It returns every value.

@@ -36,7 +36,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return err
 	}
 	environment := node.Environment{
-		Dial: emulator.Dial, Listen: emulator.Listen, Policy: policy.Factory, FairShare: policy.FairShare,
+		Dial: emulator.Dial, Listen: emulator.Listen, Policy: policy.Factory, FairShare: policy.FairShare, MaxRandomDelay: policy.DeliveryDelay,
 		Logger: logger, Metrics: prometheus.NewRegistry(),
 	}
 	reader := loadReader{emulator: emulator, metrics: environment.Metrics}

@@ -70,9 +70,11 @@ func New(spec Spec) (*Plan, error) {
 	if err := spec.Access.ValidateAccess(); err != nil {
 		return nil, err
 	}
-	if _, err := spec.Policy.ResolvePolicy(); err != nil {
+	policy, err := spec.Policy.ResolvePolicy()
+	if err != nil {
 		return nil, err
 	}
+	spec.Access = policy.AdaptAccess(spec.Access)
 	file, err := workload.ParseFile(spec.Workload)
 	if err != nil {
 		return nil, fmt.Errorf("workload: %w", err)
