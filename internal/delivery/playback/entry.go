@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -70,7 +71,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 		var infos []segment.Info
 		waitUntil := restartDeadline
 		if len(snapshot.Segments) > 0 && (acceptsEnded || !snapshot.Ended) {
-			infos = s.catalog.listSegments(ctx, stream, snapshot, selection{maxCount: initialSegmentCount})
+			infos = s.catalog.listSegments(ctx, stream, fetchInitialSegments(ctx, session, snapshot), selection{maxCount: initialSegmentCount})
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
@@ -87,4 +88,27 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 			return nil, nil, err
 		}
 	}
+}
+
+// fetchInitialSegments returns snapshot with the initial segments that a new replica lacks, as far as
+// they arrive within listTimeout. The player is about to ask for them, and the replica's source is
+// nearer than a holder, which would otherwise have to list them.
+func fetchInitialSegments(ctx context.Context, session Session, snapshot *replica.Snapshot) *replica.Snapshot {
+	oldest := snapshot.Segments[0]
+	missingCount := min(uint64(max(initialSegmentCount-len(snapshot.Segments), 0)), oldest.Number-1)
+	if missingCount == 0 || oldest.PreviousNumber != oldest.Number-1 || snapshot.Ended {
+		return snapshot
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	fetched := make([]*segment.Segment, missingCount)
+	var fetches sync.WaitGroup
+	for index := range missingCount {
+		// After an error, the catalog lists the window.
+		fetches.Go(func() { fetched[index], _ = session.FetchSegment(ctx, oldest.Number-missingCount+index) })
+	}
+	fetches.Wait()
+	extended := *snapshot
+	extended.Segments = append(slices.DeleteFunc(fetched, func(result *segment.Segment) bool { return result == nil }), snapshot.Segments...)
+	return &extended
 }

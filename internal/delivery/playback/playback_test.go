@@ -58,8 +58,8 @@ func TestLivePlaylistGrowsAndSlides(t *testing.T) {
 		f.expectListed(t, target, max(18, newest-14), newest)
 		f.saveSegments(1, nil)
 	}
-	if f.listCount != 1 {
-		t.Errorf("%d window listings, expected 1", f.listCount)
+	if f.listCount != 0 {
+		t.Errorf("%d window listings, expected none: the entry fetches its segments from the source", f.listCount)
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// retentionDuration is the age after which the freshness promise has no use for a segment.
-	retentionDuration = timeouts.FreshnessBound
+	// retentionDuration covers the freshness promise, and the third newest segment until a late one
+	// displaces it. HLS players start there.
+	retentionDuration = timeouts.FreshnessBound + timeouts.SegmentDuration/2
 	// minRetentionDuration lets several viewers share an older segment that was fetched.
 	minRetentionDuration = 2 * time.Second
 	maxRetainedSegments  = 64
