@@ -15,13 +15,15 @@ const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontin
 
 // SetPlaybackHeaders sets the CORS headers that every playback response carries.
 func SetPlaybackHeaders(header http.Header) {
-	header["Access-Control-Allow-Origin"] = []string{"*"}
-	header["Access-Control-Expose-Headers"] = []string{exposedHeaders}
+	values := []string{"*", exposedHeaders}
+	header["Access-Control-Allow-Origin"] = values[0:1:1]
+	header["Access-Control-Expose-Headers"] = values[1:2:2]
 }
 
 // FormatDigest returns the RFC 9530 Repr-Digest value of digest.
 func FormatDigest(digest segment.Digest) string {
-	return "sha-256=:" + base64.StdEncoding.EncodeToString(digest[:]) + ":"
+	buffer := append(make([]byte, 0, 64), "sha-256=:"...)
+	return string(append(base64.StdEncoding.AppendEncode(buffer, digest[:]), ':'))
 }
 
 // GetBearerToken returns the credential of the Authorization header, or "" if it has none.

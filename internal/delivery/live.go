@@ -32,7 +32,7 @@ type poll struct {
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	api.SetPlaybackHeaders(header)
-	header["Cache-Control"] = []string{"no-store"}
+	header["Cache-Control"] = s.noStoreValue
 	query, err := parseLiveQuery(request)
 	if err == nil {
 		err = s.serveLive(writer, request, &query)
@@ -81,7 +81,7 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
 	if body.segment == nil {
 		p.commitResponse(header)
-		header[api.HeaderServer] = []string{string(s.options.Self.ID)}
+		header[api.HeaderServer] = s.serverValue
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
@@ -146,7 +146,7 @@ func (p *poll) startDeadline(ctx context.Context, header http.Header, body plann
 func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) error {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, sent.Info)
-	header[api.HeaderServer] = []string{string(s.service.options.Self.ID)}
+	header[api.HeaderServer] = s.service.serverValue
 	if _, err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body); err != nil {
 		s.service.metrics.failedDeliveries.Inc()
 		return err

@@ -68,6 +68,8 @@ type Service struct {
 	resetViewers sync.Map
 	resetNotices *rate.Limiter
 	metrics      *metrics
+	// noStoreValue and serverValue are read-only header values that all responses share.
+	noStoreValue, serverValue []string
 	// runnableCount is the number of requests that a wakeupQueue has resumed and that have yet to run.
 	runnableCount atomic.Int32
 }
@@ -77,6 +79,8 @@ func New(options Options) *Service {
 	service := &Service{
 		options:      options,
 		reservations: make(chan moveRequest, maxPendingReservations),
+		noStoreValue: []string{"no-store"},
+		serverValue:  []string{string(options.Self.ID)},
 		resetNotices: rate.NewLimiter(maxResetNoticeRate, maxResetNoticeRate),
 	}
 	service.slots = newSlotTable(&service.options)

@@ -18,7 +18,7 @@ func (c *Claims) RenewExpiry(now time.Time) { c.ExpiresAt = now.Add(Lifetime) }
 // that is refused for its own link is not displaced.
 func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err error) {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	if isProblem && (problem.Status != http.StatusServiceUnavailable || problem.Type == api.ProblemSlowLink) {
+	if request.URL.RawQuery == "" || isProblem && (problem.Status != http.StatusServiceUnavailable || problem.Type == api.ProblemSlowLink) {
 		return
 	}
 	query, now := request.URL.Query(), time.Now()

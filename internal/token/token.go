@@ -110,13 +110,13 @@ func (s *Signer) SignToken(claims Claims) string {
 	payload = append(payload, claims.Stream...)
 	payload = append(payload, claims.Server...)
 	signature := computeSignature(s.hasherPools[0], payload)
-	return base64.RawURLEncoding.EncodeToString(append(payload, signature[:]...))
+	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, maxTokenLength), append(payload, signature[:]...)))
 }
 
 // VerifyToken returns the claims of token. With ErrExpired the claims are still returned: they are
 // authentic, and identify a slot that is in use even if a wall clock is wrong.
 func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
-	if len(token) > maxTokenLength || strings.ContainsAny(token, "\r\n") {
+	if token == "" || len(token) > maxTokenLength || strings.ContainsAny(token, "\r\n") {
 		return Claims{}, ErrInvalid
 	}
 	var buffer [maxTokenLength]byte

@@ -1,0 +1,60 @@
+//go:build !race
+
+package delivery
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// discardingWriter allocates nothing.
+type discardingWriter struct {
+	header http.Header
+	status int
+}
+
+func (w *discardingWriter) Header() http.Header              { return w.header }
+func (w *discardingWriter) WriteHeader(status int)           { w.status = status }
+func (w *discardingWriter) Write(body []byte) (int, error)   { return len(body), nil }
+func (w *discardingWriter) SetWriteDeadline(time.Time) error { return nil }
+
+// measureAllocations returns the mean allocation count of server a for one of urls.
+func (f *fixture) measureAllocations(urls []string, expectedStatus int) float64 {
+	var requests []*http.Request
+	for _, url := range urls {
+		request := httptest.NewRequest(http.MethodGet, url, nil)
+		request.SetPathValue("stream", testStream)
+		request.Header.Set(api.HeaderTransfer, "time=130, size=1500")
+		requests = append(requests, request)
+	}
+	writer := &discardingWriter{header: http.Header{}}
+	return testing.AllocsPerRun(len(requests)-1, func() {
+		clear(writer.header)
+		writer.status = http.StatusOK
+		if f.servers["a"].handleLive(writer, requests[0]); writer.status != expectedStatus {
+			f.t.Fatalf("status = %d, expected %d", writer.status, expectedStatus)
+		}
+		requests = requests[1:]
+	})
+}
+
+func TestDeliveryAndRefusalAllocateLittle(t *testing.T) {
+	runScenarioWithCapacity(t, 25e9, func(t *testing.T, f *fixture) {
+		links := f.joinViewers("a", 100)
+		f.saveSegment(testStream, testBitrateBps)
+		if actual, limit := f.measureAllocations(links, http.StatusOK), 13.0; actual > limit {
+			t.Errorf("a delivery has %v allocations, expected at most %v", actual, limit)
+		}
+		f.hasWaitingViewers.Store(true)
+		for index := range links {
+			links[index] = formatJoinURL("a")
+		}
+		if actual, limit := f.measureAllocations(links, http.StatusServiceUnavailable), 14.0; actual > limit {
+			t.Errorf("a refusal has %v allocations, expected at most %v", actual, limit)
+		}
+	})
+}
