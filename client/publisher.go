@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,13 +23,17 @@ const DefaultMaxBacklog = 15 * time.Second
 const closeTimeout = 5 * time.Second
 
 // ErrSegmentDropped indicates that a segment was not acknowledged within MaxBacklog, or before an
-// outage ended its broadcast. It may or may not be saved. The stream continues with the next
-// segment, and with a discontinuity if this one is lost.
+// outage ended its broadcast. It is not saved, unless the error also matches ErrOutcomeUnknown. The
+// stream continues with the next segment, and with a discontinuity if this one is lost.
 var ErrSegmentDropped = errors.New("segment was not acknowledged within the backlog limit")
+
+// ErrOutcomeUnknown accompanies another error of PublishSegment if the whole segment was sent.
+var ErrOutcomeUnknown = errors.New("segment was sent and may be saved")
 
 // PublisherOptions configures a Publisher.
 type PublisherOptions struct {
-	// URLs are base URLs of directory nodes or servers, in order of preference.
+	// URLs are base URLs of directory nodes or servers, in order of preference. They must have one
+	// scheme. With https, the key is never sent to an http URL that the cluster names.
 	URLs   []string
 	Stream string
 	Key    string
@@ -36,7 +41,8 @@ type PublisherOptions struct {
 	// cluster's maximum.
 	BitrateBps int64
 	// MaxBacklog is the age at which an unacknowledged segment is dropped, so that a broadcast
-	// returns to live after an outage. An upload that began earlier gets at least 5 s.
+	// returns to live after an outage. An upload that began earlier gets at least 5 s, and
+	// continues for as long as its body makes progress.
 	// Default: DefaultMaxBacklog.
 	MaxBacklog time.Duration
 	// Transport must allow concurrent calls. Default: http.DefaultTransport.
@@ -75,6 +81,9 @@ type Publisher struct {
 func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if err := validateBaseURLs(options.URLs); err != nil {
 		return nil, err
+	}
+	if index := slices.IndexFunc(options.URLs, isPlainURL); index >= 0 && slices.ContainsFunc(options.URLs, func(baseURL string) bool { return !isPlainURL(baseURL) }) {
+		return nil, fmt.Errorf("cluster URL %q would get the stream key in clear text, expected https like the other URLs", options.URLs[index])
 	}
 	var err error
 	if options.Stream, err = api.ParseStreamName(options.Stream); err != nil {
@@ -119,10 +128,9 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	if timeout > 0 {
 		// In a full queue each segment has only its own duration left. On a slower path every upload
 		// would be canceled with its connection, and the publisher would never catch up.
-		timeout = max(timeout, min(attemptTimeout, p.options.MaxBacklog))
+		timeout = max(timeout, min(uploadIdleTimeout, p.options.MaxBacklog))
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrSegmentDropped)
-	defer cancel()
+	deadline := time.Now().Add(timeout)
 	if p.isInterrupted {
 		p.startBroadcast()
 	}
@@ -132,23 +140,29 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	// An index is used once even if its outcome is unknown.
 	defer func() { p.nextIndex++ }()
 
+	hasUnknownOutcome := false
 	for rejectionCount := 1; ; rejectionCount++ {
-		request := p.newUploadRequest(segment)
+		request := p.newUploadRequest(segment, deadline)
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.hedgeDelay = request.adaptHedgeDelay()
-			p.setUploadURLs(result.UploadURLs)
+			p.setUploadURLs(result.UploadURLs, request.baseURLs[request.final.nodeIndex])
 			return result.Number, nil
 		}
+		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
 		if p.isInterrupted = isInterruption(err); p.isInterrupted {
 			// A new broadcast could give this segment a second number, and a retry can wait for minutes.
 			err = errors.Join(ErrSegmentDropped, err)
 		} else if ctx.Err() == nil && p.resolveRejection(err) {
 			p.options.OnRetry(err)
-			if timing.SleepFor(ctx, max(getRetryAfter(err), computeBackoff(rejectionCount))) {
+			delay := min(max(getRetryAfter(err), computeBackoff(rejectionCount)), time.Until(deadline))
+			if timing.SleepFor(ctx, delay) && time.Now().Before(deadline) {
 				continue
 			}
-			err = errors.Join(context.Cause(ctx), err)
+			err = errors.Join(cmp.Or(context.Cause(ctx), ErrSegmentDropped), err)
+		}
+		if hasUnknownOutcome {
+			err = errors.Join(ErrOutcomeUnknown, err)
 		}
 		return 0, fmt.Errorf("publish index %d of stream %s: %w", p.nextIndex, p.options.Stream, err)
 	}
@@ -199,9 +213,17 @@ func isInterruption(err error) bool {
 	return isProblem && problem.Type == api.ProblemBroadcastInterrupted
 }
 
-func (p *Publisher) setUploadURLs(uploadURLs []string) {
+func isPlainURL(baseURL string) bool {
+	return !strings.HasPrefix(baseURL, "https://")
+}
+
+// setUploadURLs prefers the usable ones of uploadURLs, or else responderURL, which has sent them.
+func (p *Publisher) setUploadURLs(uploadURLs []string, responderURL string) {
+	if !isPlainURL(responderURL) {
+		uploadURLs = slices.DeleteFunc(uploadURLs, isPlainURL)
+	}
 	if validateBaseURLs(uploadURLs) != nil {
-		return
+		uploadURLs = []string{joinURL(responderURL, "")}
 	}
 	p.baseURLs = uploadURLs
 	for _, baseURL := range p.options.URLs {
@@ -223,9 +245,9 @@ func (p *Publisher) newRequest(method, pathSuffix string) *hedgedRequest {
 	}
 }
 
-func (p *Publisher) newUploadRequest(segment Segment) *hedgedRequest {
+func (p *Publisher) newUploadRequest(segment Segment, deadline time.Time) *hedgedRequest {
 	request := p.newRequest(http.MethodPut, "/segments/"+strconv.FormatUint(p.nextIndex, 10))
-	request.body = segment.Body
+	request.body, request.deadline = segment.Body, deadline
 	if segment.Duration != 0 {
 		request.header.Set(api.HeaderDuration, strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64))
 	}

@@ -4,7 +4,6 @@ package api
 import (
 	"fmt"
 	"strings"
-	"time"
 )
 
 // Route patterns for http.ServeMux.
@@ -54,15 +53,10 @@ type UploadResult struct {
 	Number uint64 `json:"number"`
 	// UploadURLs are base URLs: the owner first, then fallbacks.
 	UploadURLs []string `json:"upload_urls"`
-	// PacedMilliseconds is how long the save waited for the stream's viewers.
-	PacedMilliseconds int64 `json:"paced_ms,omitempty"`
 }
 
 // MaxRatePercent is the sustained share of its declared bitrate that a broadcast may send.
 const MaxRatePercent = 125
-
-// MaxPacedBacklog bounds the backlog that waits for viewers may add to a broadcaster's own.
-const MaxPacedBacklog = 45 * time.Second
 
 // ParseStreamName validates name and folds it to lower case.
 func ParseStreamName(name string) (string, error) {

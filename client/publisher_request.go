@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	// The hedge delay is how long an attempt may make no progress before the request also goes to another
+	// node. maxUploadHedgeDelay leaves 2 s of the 3 s failover target for the takeover and the save.
+	minUploadHedgeDelay = timeouts.PathAllowance
+	maxUploadHedgeDelay = time.Second
+	// slowUploadHedgeDelay is the limit while the owner itself answers later than maxUploadHedgeDelay.
+	slowUploadHedgeDelay = 4 * time.Second
+	// firstHedgeTimeout is the time without progress after which a third attempt replaces the second.
+	// It doubles with each replacement.
+	firstHedgeTimeout = 2500 * time.Millisecond
+	// uploadIdleTimeout is the time without progress that ends a request after its deadline.
+	uploadIdleTimeout    = 5 * time.Second
+	progressPollInterval = minUploadHedgeDelay / 4
+	// nodeRetryDelay is the least interval between a failure at a node and the next attempt there.
+	nodeRetryDelay = 250 * time.Millisecond
+)
+
+// hedgedRequest sends one idempotent request to several nodes until one gives a final response. At
+// most two attempts are in flight. The older is never given up for another, because a proxy or a
+// busy node may still be working on it.
+type hedgedRequest struct {
+	transport  http.RoundTripper
+	baseURLs   []string // In order of preference.
+	method     string
+	path       string
+	header     http.Header
+	body       []byte
+	onRetry    func(cause error)
+	hedgeDelay time.Duration
+	// deadline, unless zero, is the time after which no attempt starts. One that progresses continues.
+	deadline time.Time
+
+	startedAt time.Time
+	nodes     []uploadNodeState
+	inFlight  []*uploadAttempt // Oldest first.
+	// backoffEnd is the earliest start of an attempt after the latest failure.
+	backoffEnd                               time.Time
+	failureCount, refusalCount, timeoutCount int
+	lastErr                                  error
+	final                                    *uploadAttempt // Gave the final response.
+	isHedged                                 bool           // Two attempts have been in flight at once.
+	// hasUnknownOutcome is true if an attempt sent the whole body and got no final response.
+	hasUnknownOutcome bool
+}
+
+// uploadNodeState is the state of one of baseURLs during a hedgedRequest.
+type uploadNodeState struct {
+	attemptCount int
+	retryAt      time.Time
+}
+
+// sendUntilFinal returns the first success or permanent rejection. Otherwise its error wraps the
+// latest failure, and the cause of ctx or ErrSegmentDropped. No attempt outlives the call.
+func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, error) {
+	var exchanges sync.WaitGroup
+	defer func() {
+		for len(r.inFlight) > 0 {
+			r.abortAttempt(r.inFlight[0])
+		}
+		exchanges.Wait()
+	}()
+	r.startedAt, r.nodes = time.Now(), make([]uploadNodeState, len(r.baseURLs))
+	finished := make(chan *uploadAttempt)
+	for ctx.Err() == nil {
+		advancedAt := r.reviewAttempts()
+		delay := progressPollInterval
+		if !r.deadline.IsZero() && !time.Now().Before(r.deadline) {
+			if time.Since(advancedAt) >= uploadIdleTimeout {
+				return api.UploadResult{}, errors.Join(ErrSegmentDropped, r.lastErr)
+			}
+		} else if len(r.inFlight) < 2 {
+			nodeIndex, startAt := r.planAttempt()
+			if delay = min(delay, time.Until(startAt)); delay <= 0 {
+				exchanges.Go(r.addAttempt(ctx, nodeIndex, finished))
+				continue
+			}
+		}
+		if remaining := time.Until(r.deadline); remaining > 0 {
+			delay = min(delay, remaining)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		case attempt := <-finished:
+			if attempt.err == nil || !isTransient(attempt.err) || isInterruption(attempt.err) {
+				r.final = attempt
+				r.removeAttempt(attempt)
+				return attempt.result, attempt.err
+			}
+			if ctx.Err() == nil && slices.Contains(r.inFlight, attempt) {
+				r.removeAttempt(attempt)
+				r.recordFailure(attempt.nodeIndex, attempt.err)
+			}
+		}
+	}
+	return api.UploadResult{}, errors.Join(context.Cause(ctx), r.lastErr)
+}
+
+// reviewAttempts ends a second attempt that has stalled, or that takes the uplink from a first one
+// that has resumed. It returns the time of the latest progress of a body, or zero.
+func (r *hedgedRequest) reviewAttempts() time.Time {
+	if len(r.inFlight) == 0 {
+		return time.Time{}
+	}
+	older := r.inFlight[0].pollProgress()
+	if len(r.inFlight) == 1 {
+		return older.advancedAt
+	}
+	hedge := r.inFlight[1]
+	newer := hedge.pollProgress()
+	if len(r.body) > 0 && !newer.isRead && older.advancedAt.After(hedge.startedAt) {
+		r.abortAttempt(hedge)
+	} else if time.Since(hedge.getActivityTime()) >= firstHedgeTimeout<<r.timeoutCount {
+		r.timeoutCount++
+		r.abortAttempt(hedge)
+		r.recordFailure(hedge.nodeIndex, fmt.Errorf("%s: %w", r.baseURLs[hedge.nodeIndex], ErrStalled))
+	}
+	return timing.GetLater(older.advancedAt, newer.advancedAt)
+}
+
+// planAttempt returns the first node with the fewest attempts, and when to try it. The node of the
+// attempt in flight is tried again only if there is no other, since its connection may be broken.
+func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
+	nodeIndex = -1
+	for index, node := range r.nodes {
+		isInFlight := len(r.inFlight) > 0 && r.inFlight[0].nodeIndex == index
+		if !isInFlight && (nodeIndex < 0 || node.attemptCount < r.nodes[nodeIndex].attemptCount) {
+			nodeIndex = index
+		}
+	}
+	idleTime := r.hedgeDelay
+	if nodeIndex < 0 {
+		nodeIndex, idleTime = 0, uploadIdleTimeout
+	}
+	startAt = timing.GetLater(r.backoffEnd, r.nodes[nodeIndex].retryAt)
+	if len(r.inFlight) > 0 {
+		startAt = timing.GetLater(startAt, r.inFlight[0].getActivityTime().Add(idleTime))
+	}
+	return nodeIndex, startAt
+}
+
+// addAttempt returns the function that runs the attempt and, unless it is aborted, sends it to finished.
+func (r *hedgedRequest) addAttempt(ctx context.Context, nodeIndex int, finished chan<- *uploadAttempt) func() {
+	ctx, cancel := context.WithCancel(ctx)
+	attempt := &uploadAttempt{nodeIndex: nodeIndex, startedAt: time.Now(), cancel: cancel}
+	r.nodes[nodeIndex].attemptCount++
+	r.inFlight = append(r.inFlight, attempt)
+	r.isHedged = r.isHedged || len(r.inFlight) > 1
+	return func() {
+		if attempt.result, attempt.err = attempt.exchangeRequest(ctx, r); attempt.err != nil {
+			attempt.err = fmt.Errorf("%s: %w", r.baseURLs[nodeIndex], attempt.err)
+		}
+		select {
+		case finished <- attempt:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *hedgedRequest) abortAttempt(attempt *uploadAttempt) {
+	attempt.abortExchange()
+	r.removeAttempt(attempt)
+}
+
+func (r *hedgedRequest) removeAttempt(attempt *uploadAttempt) {
+	attempt.cancel()
+	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *uploadAttempt) bool { return other == attempt })
+	r.hasUnknownOutcome = r.hasUnknownOutcome || (attempt != r.final && attempt.pollProgress().isRead)
+}
+
+// recordFailure schedules the next attempt. A refusal has cost the cluster a whole upload, so
+// repeated ones slow the attempts to one for each segment duration, the load of a healthy broadcast.
+func (r *hedgedRequest) recordFailure(nodeIndex int, err error) {
+	r.failureCount++
+	backoff := computeBackoff(r.failureCount)
+	if _, isRefusal := errors.AsType[*Problem](err); isRefusal {
+		if r.refusalCount++; r.refusalCount > 1 {
+			mean := min(nodeRetryDelay<<min(r.refusalCount-2, 8), timeouts.SegmentDuration)
+			backoff = mean*3/4 + rand.N(mean/2)
+		}
+	}
+	r.lastErr, r.backoffEnd = err, time.Now().Add(backoff)
+	r.nodes[nodeIndex].retryAt = time.Now().Add(max(getRetryAfter(err), nodeRetryDelay))
+	r.onRetry(err)
+}
+
+// adaptHedgeDelay returns the hedge delay that follows an acknowledgement of r. It is twice the
+// wait for that acknowledgement, and falls by at most a sixteenth at a time. It exceeds
+// maxUploadHedgeDelay only for the upload after one that the first node acknowledged late.
+func (r *hedgedRequest) adaptHedgeDelay() time.Duration {
+	isFirstAttemptFinal := r.final.nodeIndex == 0 && r.nodes[0].attemptCount == 1
+	if wait := time.Since(r.startedAt); isFirstAttemptFinal && wait > maxUploadHedgeDelay {
+		return min(wait+wait/2, slowUploadHedgeDelay) // Other nodes only forward to the same slow owner.
+	}
+	if r.isHedged {
+		return maxUploadHedgeDelay
+	}
+	return min(max(2*time.Since(r.final.getActivityTime()), r.hedgeDelay*15/16, minUploadHedgeDelay), maxUploadHedgeDelay)
+}
