@@ -39,7 +39,7 @@ the first fragment then did not wait for the new `init.mp4`, and was saved with 
 
 Cutting between transport packets keeps the bytes, but must trust the random access flag and cannot
 repeat parameter sets. Remultiplexing with mediacommon finds real IDR frames, at the price of a fixed
-list of codecs. Tests compare every decoded frame with the input.
+list of codecs. That price turned out to be silent loss, and [the cutter was replaced](packet-cutting.md).
 
 The demo source encodes H.264 with only raw and skipped macroblocks. That needs no encoder and no
 embedded clip, stays under 1 Mbit/s, and can show the time of capture.
@@ -51,3 +51,28 @@ copies the track's sample list for each run. It limits the samples of one run, b
 23 kB upload with 200 runs made it allocate 5.9 GB in 6 s (measured), so any holder of a stream key could
 exhaust a server. The sum of the durations needs no samples, so `internal/media/fragment.go` reads the three
 boxes itself. A test compares its result with the library's on ffmpeg's output.
+
+## Variable frame rates
+
+"The duration comes from the media" was a wrong guess. MPEG-TS does not say how long the last frame lasts. With 0.5 s of frames in every 2 s,
+each file measured 0.52 s, and the gap before the next looked like a restart. Taking the longest track does not help: ffmpeg's first
+file had 0.52 s of video and 0.47 s of audio, and was listed as 2 s. Nothing in it tells it from a true 0.52 s file.
+
+So the first option above is now combined with the third. A file waits for its playlist, which ffmpeg sends next, and falls back to the
+media after 0.8 s. That costs ffmpeg's uploads the time of one more connection. A client that sends the playlist only after the response would wait
+for every file, so a timeout suspends the waiting for 16 s. A forward gap of up to 60 s is a long frame, not a restart.
+
+## Proxies
+
+Saved of 10 segments of 5 Mbit/s, one run each, with ffmpeg 5.1, nginx 1.22 and HAProxy 2.6 (measured). The shaped loopback had `tbf` at 500 Mbit/s for all rows at once.
+
+| Path | Loopback | Shaped |
+|---|---|---|
+| No proxy, TLS | 10 | 10 |
+| nginx, `deploy/nginx.conf`; also without TLS | 10 | 10 |
+| The same with `proxy_ignore_client_abort off` | 0 | 0 |
+| The same with TLS 1.3 session tickets | 0 | 0 |
+| HAProxy, `deploy/haproxy.cfg` (TLS 1.2); also without TLS | 10 | 10 |
+| The same with TLS 1.3 | 8 | 0 |
+| TLS 1.3 with `no-tls-tickets` | 6 | 0 |
+| TLS 1.3 with `no-tls-tickets` and `tune.ssl.cachesize 0` | 9 | 0 |

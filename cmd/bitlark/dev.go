@@ -69,7 +69,7 @@ Start a raid, and watch its replicas spread on the dashboard:
 Show the cluster, create a stream key, and publish a file with it:
   export BITLARK_URL=%[1]s BITLARK_ADMIN_TOKEN_FILE=%[2]s
   bitlark status
-  ffmpeg -re -i video.mp4 -c copy -f hls -hls_time 2 -method PUT "%[1]s/ingest/mine/$(bitlark key mine)/index.m3u8"
+  ffmpeg -re -i video.mp4 -c copy -f mpegts - | BITLARK_STREAM_KEY=$(bitlark key mine) bitlark publish mine
 
 Press Ctrl-C to stop.
 `, url, tokenPath)

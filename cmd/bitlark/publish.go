@@ -29,7 +29,7 @@ func (c *PublishCommand) Run(ctx context.Context) error {
 	}
 	bitrateBps := int64(c.BitrateMbps * 1e6)
 	source := func(emitSegment func(media.Segment) error) error {
-		return media.CutMPEGTS(os.Stdin, c.SegmentDuration, emitSegment)
+		return media.CutMPEGTS(os.Stdin, c.SegmentDuration, emitSegment, func(message string) { fmt.Fprintln(os.Stderr, "warning:", message) })
 	}
 	if c.Demo {
 		source, bitrateBps = demo.GenerateSegments, demo.BitrateBps
@@ -43,9 +43,13 @@ func (c *PublishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	savedCount, droppedCount := 0, 0
+	var savedCount, droppedCount, unconfirmedCount int
 	err = broadcast.PublishSource(ctx, publisher, source, func(outcome broadcast.Outcome) {
-		if outcome.Err != nil {
+		if errors.Is(outcome.Err, client.ErrOutcomeUnknown) {
+			unconfirmedCount++
+			fmt.Fprintf(os.Stderr, "unconfirmed: %v\n", outcome.Err)
+			return
+		} else if outcome.Err != nil {
 			droppedCount++
 			fmt.Fprintf(os.Stderr, "dropped a segment: %v\n", outcome.Err)
 			return
@@ -55,9 +59,13 @@ func (c *PublishCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "segment %d: %.2f s, %.2f Mbit/s, saved in %d ms\n", outcome.Number, segment.Duration.Seconds(),
 			float64(len(segment.Body))*8/1e6/segment.Duration.Seconds(), time.Since(segment.CompletedAt).Milliseconds())
 	})
-	fmt.Fprintf(os.Stderr, "%d segments saved, %d dropped\n", savedCount, droppedCount)
-	if err == nil && droppedCount > 0 && savedCount == 0 {
-		return errors.New("no segment was saved")
+	fmt.Fprintf(os.Stderr, "%d segments saved, %d dropped", savedCount, droppedCount)
+	if unconfirmedCount > 0 {
+		fmt.Fprintf(os.Stderr, ", %d unconfirmed", unconfirmedCount)
+	}
+	fmt.Fprintln(os.Stderr)
+	if err == nil && ctx.Err() == nil && savedCount == 0 {
+		return errors.New("no segment was acknowledged")
 	}
 	return err
 }

@@ -15,8 +15,8 @@ const (
 	// MaxLead is how far the media of a source that is faster than real time, such as a file, may
 	// run ahead. It is the three segments that an HLS player needs to start.
 	MaxLead = 6 * time.Second
-	// queueCapacity holds the Publisher's longest backlog, 60 s, of 1 s segments. A full queue blocks the
-	// source until the Publisher drops the oldest segment.
+	// queueCapacity holds the 1 s segments that complete during the Publisher's backlog and its slowest
+	// upload. A full queue blocks the source until the Publisher drops the oldest segment.
 	queueCapacity = 61
 	// clockToleranceDivisor lets a live source whose clock is up to 0.1% fast pass without delay.
 	clockToleranceDivisor = 1000
@@ -28,7 +28,7 @@ type Source func(emitSegment func(media.Segment) error) error
 // Outcome is the result of one upload.
 type Outcome struct {
 	Segment client.Segment
-	// Number is 0 if the segment was dropped. Err then tells why.
+	// Number is 0 if the segment was not acknowledged. Err then tells why.
 	Number uint64
 	Err    error
 }
@@ -36,6 +36,7 @@ type Outcome struct {
 // PublishSource publishes source until it ends, ctx ends or the cluster rejects an upload
 // permanently, and then ends the broadcast. The end of ctx is not an error. It does not wait for a
 // source that is blocked in a read; such a source ends at its next call of emitSegment.
+// reportOutcome gets every segment that was due, including those that an early end leaves unsent.
 func PublishSource(ctx context.Context, publisher *client.Publisher, source Source, reportOutcome func(Outcome)) error {
 	sourceContext, cancel := context.WithCancel(ctx)
 	queue := make(chan client.Segment, queueCapacity)
@@ -46,6 +47,9 @@ func PublishSource(ctx context.Context, publisher *client.Publisher, source Sour
 	}()
 	err := publishQueue(ctx, publisher, queue, reportOutcome)
 	cancel()
+	for len(queue) > 0 {
+		reportOutcome(Outcome{Segment: <-queue, Err: errors.New("the broadcast ended before its upload")})
+	}
 	if ctx.Err() != nil {
 		err = nil
 	} else if err != nil {
@@ -57,12 +61,14 @@ func PublishSource(ctx context.Context, publisher *client.Publisher, source Sour
 	return errors.Join(err, publisher.Close(context.WithoutCancel(ctx)))
 }
 
+// paceSource never delays a source that runs in real time, whatever its segment durations.
 func paceSource(ctx context.Context, source Source, queue chan<- client.Segment) error {
-	dueAt := time.Now().Add(-MaxLead)
+	mediaTime := time.Now() // When the next segment would start in real time.
 	return source(func(segment media.Segment) error {
-		// A source that has stalled may catch up by MaxLead, and no more.
-		dueAt = timing.GetLater(dueAt, time.Now().Add(-MaxLead))
-		dueAt = dueAt.Add(segment.Duration - segment.Duration/clockToleranceDivisor)
+		// A source that has stalled may catch up by the backlog that the cluster accepts at once.
+		mediaTime = timing.GetLater(mediaTime, time.Now().Add(MaxLead-client.DefaultMaxBacklog-segment.Duration))
+		dueAt := mediaTime.Add(min(segment.Duration-MaxLead, 0))
+		mediaTime = mediaTime.Add(segment.Duration - segment.Duration/clockToleranceDivisor)
 		if !timing.SleepFor(ctx, time.Until(dueAt)) {
 			return ctx.Err()
 		}
@@ -88,10 +94,10 @@ func publishQueue(ctx context.Context, publisher *client.Publisher, queue <-chan
 				return nil
 			}
 			number, err := publisher.PublishSegment(ctx, segment)
+			reportOutcome(Outcome{Segment: segment, Number: number, Err: err})
 			if err != nil && !errors.Is(err, client.ErrSegmentDropped) {
 				return err
 			}
-			reportOutcome(Outcome{Segment: segment, Number: number, Err: err})
 		}
 	}
 }

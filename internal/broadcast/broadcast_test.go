@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -73,6 +74,46 @@ func TestOutageDropsOnlySegmentsOlderThanTheBacklog(t *testing.T) {
 		savedAt, droppedCount := publishFile(t, &outageTransport{outageStart: now.Add(time.Second), outageEnd: now.Add(39500 * time.Millisecond)}, 33)
 		if last := savedAt[len(savedAt)-1]; droppedCount != 11 || last != time.Minute {
 			t.Errorf("%d dropped and the last saved at %v, expected 11 and 1m", droppedCount, last)
+		}
+	})
+}
+
+func TestLiveSourceIsNeverHeld(t *testing.T) {
+	// Each step is the time for which the encoder is silent, and the duration of its next segment, in seconds.
+	for name, steps := range map[string][][2]time.Duration{
+		"long segments": {{10, 10}, {10, 10}, {2, 2}, {25, 25}, {1, 1}},
+		"stall":         {{2, 2}, {12, 2}, {0, 2}, {0, 2}, {0, 2}, {0, 2}, {0, 2}, {2, 2}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			_ = paceSource(t.Context(), func(emitSegment func(media.Segment) error) error {
+				for index, step := range steps {
+					time.Sleep(step[0] * time.Second)
+					completedAt := time.Now()
+					if err := emitSegment(media.Segment{Duration: step[1] * time.Second}); err != nil || time.Since(completedAt) > 0 {
+						t.Errorf("%s: segment %d is held for %v, %v", name, index, time.Since(completedAt), err)
+					}
+				}
+				return nil
+			}, make(chan client.Segment, len(steps)))
+		})
+	}
+}
+
+func TestInterruptionReportsTheUnsentSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &outageTransport{outageEnd: time.Now().Add(5 * time.Second)}
+		publisher, _ := client.NewPublisher(client.PublisherOptions{URLs: []string{"http://node"}, Stream: "a", Key: "k", Transport: transport})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		outcomeCount := 0
+		err := PublishSource(ctx, publisher, func(emitSegment func(media.Segment) error) (err error) {
+			for err == nil {
+				err = emitSegment(media.Segment{Body: []byte{1}, Duration: 2 * time.Second})
+			}
+			return err
+		}, func(Outcome) { outcomeCount++ })
+		if err != nil || outcomeCount != 4 {
+			t.Errorf("PublishSource = %v with %d outcomes, expected success with 4", err, outcomeCount)
 		}
 	})
 }

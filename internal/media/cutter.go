@@ -1,101 +1,241 @@
 package media
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
-	"time"
+	"maps"
+	"math"
+	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+	"github.com/asticode/go-astits"
 )
 
 const (
-	// maxFrameTicks separates a long frame from a timestamp jump.
-	maxFrameTicks = 5 * ClockRate
-	// maxSegmentDuration and maxSegmentBytes bound the buffer when the input has no keyframes.
-	maxSegmentDuration = 30 * time.Second
-	maxSegmentBytes    = 128 << 20
+	// maxSegmentBytes is the highest size limit that a cluster can have.
+	maxSegmentBytes = 128 << 20
+	// maxStartBytes bounds the input before the first frame.
+	maxStartBytes = 16 << 20
+	// maxHoldTicks is how far the main track may advance while a segment waits for the end of a PES
+	// packet of another track. The rest of that packet then goes to the next segment.
+	maxHoldTicks = ClockRate / 2
+	noOffset     = math.MaxInt
 )
 
-// Segment is a piece of MPEG-TS that a decoder can start at.
-type Segment struct {
-	Body     []byte
-	Duration time.Duration
-	// Discontinuity is true if the timestamps do not continue those of the previous segment.
-	Discontinuity bool
-}
-
-// cutter multiplexes frames into segments that start at keyframes of the main track.
+// cutter distributes transport packets to segments, and keeps each PES packet in one segment.
 type cutter struct {
-	targetDuration time.Duration
-	emitSegment    func(Segment) error
-	writer         mpegts.Writer
+	emitSegment   func(Segment) error
+	reportWarning func(message string)
+	tables        *programTables
+	tracks        map[uint16]*track
+	main          *track // The track whose frames decide the cuts, or nil.
+	timeline      timeline
 
-	buffer        bytes.Buffer
-	isOpen        bool // A keyframe has started the current segment.
-	discontinuity bool // Of the next segment that is emitted.
-	decoder       mpegts.TimeDecoder
-	hasFrame      bool
-	frameStart    int64 // Decode timestamp of the latest main frame, without wrapping.
-	frameTicks    int64 // Duration of the main frame before it.
-	segmentTicks  int64 // From the start of the segment to frameStart.
+	hasProgram bool
+	early      []byte // The packets before the first PMT.
+
+	buffer        []byte   // The current segment.
+	discontinuity bool     // Of the current segment.
+	mapPIDs       []uint16 // The PMTs at the start of the current segment.
+	// trackEndOffset follows the latest packet of a track in buffer.
+	trackEndOffset int
+	// changeOffset is where, since the latest main frame, the tracks changed or another track jumped.
+	changeOffset int
+	hasNewTracks bool
+
+	closed *closedSegment
 }
 
-// writeMainFrame ends the current segment if a cut is due, and then calls writeFrame, unless no
-// keyframe has arrived yet.
-func (c *cutter) writeMainFrame(dts int64, isKeyframe bool, writeFrame func() error) error {
-	frameStart := c.decoder.Decode(dts)
-	interval := frameStart - c.frameStart
-	hasJumped := c.hasFrame && (interval < 0 || interval > maxFrameTicks)
-	c.hasFrame, c.frameStart = true, frameStart
-	if !hasJumped {
-		c.frameTicks = interval
-	}
-	c.segmentTicks += c.frameTicks
-
-	// The tolerance keeps a keyframe interval just below the target from doubling the duration.
-	isDue := convertTicks(c.segmentTicks, ClockRate) >= c.targetDuration*9/10
-	if hasJumped || (isKeyframe && isDue) {
-		if err := c.closeSegment(); err != nil {
-			return err
-		}
-		c.discontinuity = c.discontinuity || hasJumped
-	}
-	if isKeyframe && !c.isOpen {
-		c.isOpen, c.segmentTicks = true, 0
-		if _, err := c.writer.WriteTables(); err != nil {
-			return fmt.Errorf("write MPEG-TS tables: %w", err)
-		}
-	}
-	if duration := convertTicks(c.segmentTicks, ClockRate); duration > maxSegmentDuration {
-		return fmt.Errorf("input has no keyframe for %v; set the encoder's keyframe interval to %v", maxSegmentDuration, c.targetDuration)
-	}
-	return c.writeSecondaryFrame(writeFrame)
+// closedSegment has been cut, and waits for the tracks with isInClosedSegment.
+type closedSegment struct {
+	Segment
+	mapPIDs        []uint16
+	decodePosition int64
 }
 
-// writeSecondaryFrame calls writeFrame if a segment is open.
-func (c *cutter) writeSecondaryFrame(writeFrame func() error) error {
-	if !c.isOpen {
-		return nil
-	}
-	if c.buffer.Len() > maxSegmentBytes {
+func (c *cutter) addPacket(next packet) error {
+	if !c.timeline.hasFrame && len(c.early)+len(c.buffer) > maxStartBytes {
+		return fmt.Errorf("input has no program with audio or video frames in its first %d bytes", maxStartBytes)
+	} else if len(c.buffer) > maxSegmentBytes || (c.closed != nil && len(c.closed.Body) > maxSegmentBytes) {
 		return fmt.Errorf("input has no keyframe for %d bytes", maxSegmentBytes)
 	}
-	return writeFrame()
+	switch pid := next.getPID(); {
+	case pid == nullPID:
+	case c.tables.isTablePID(pid):
+		packets, hasChanged := c.tables.addPacket(next)
+		if c.buffer = append(c.buffer, packets...); hasChanged && pid != patPID {
+			return c.updateTracks()
+		}
+	case !c.hasProgram:
+		c.early = append(c.early, next...)
+	case c.tracks[pid] == nil:
+		c.buffer = append(c.buffer, next...)
+	default:
+		return c.addTrackPacket(c.tracks[pid], next)
+	}
+	return nil
 }
 
-// finishInput emits the last segment, whose last frame is assumed to be as long as the one before.
-func (c *cutter) finishInput() error {
-	c.segmentTicks += c.frameTicks
-	return c.closeSegment()
+// updateTracks applies a new PMT.
+func (c *cutter) updateTracks() error {
+	previous := c.tracks
+	c.tracks = make(map[uint16]*track)
+	for pid, format := range c.tables.listFormats() {
+		if c.tracks[pid] = previous[pid]; previous[pid] != nil && previous[pid].format == format {
+			continue
+		}
+		c.tracks[pid] = &track{pid: pid, format: format}
+		if codec := format.streamType; codec.IsVideo() && codec != astits.StreamTypeH264Video && codec != astits.StreamTypeH265Video {
+			c.reportWarning(fmt.Sprintf("track %#x is %v, which is kept but does not play in browsers (ffmpeg: -c:v libx264)", pid, codec))
+		}
+	}
+	if c.main != nil && c.tracks[c.main.pid] != c.main {
+		c.main = nil
+	}
+	if !c.timeline.hasFrame {
+		c.mapPIDs = c.tables.mapPIDs
+	} else if !maps.Equal(previous, c.tracks) {
+		c.hasNewTracks, c.changeOffset = true, min(c.changeOffset, c.trackEndOffset)
+	}
+	early := c.early
+	c.hasProgram, c.early = true, nil
+	for next := range slices.Chunk(packet(early), packetSize) {
+		if err := c.addPacket(next); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (c *cutter) closeSegment() error {
-	segment := Segment{Body: c.buffer.Bytes(), Duration: convertTicks(c.segmentTicks, ClockRate), Discontinuity: c.discontinuity}
-	wasOpen := c.isOpen
-	c.buffer, c.isOpen, c.segmentTicks = bytes.Buffer{}, false, 0
-	if !wasOpen || segment.Duration <= 0 {
+func (c *cutter) addTrackPacket(source *track, next packet) error {
+	next.setCounter(next.getCounter() + source.counterOffset)
+	if next.isUnitStart() {
+		source.unitOffset, source.isInClosedSegment = c.trackEndOffset, false
+	}
+	started, hasFrame := source.addPacket(next)
+	if source.isInClosedSegment {
+		c.closed.Body = append(c.closed.Body, next...)
+		source.isInClosedSegment = !source.isUnitComplete()
+	} else {
+		c.buffer = append(c.buffer, next...)
+		c.trackEndOffset = len(c.buffer)
+	}
+	if hasFrame {
+		if err := c.addFrame(source, started); err != nil {
+			return err
+		}
+	}
+	if c.closed == nil || c.isClosedSegmentWaiting() {
 		return nil
 	}
-	c.discontinuity = false
-	return c.emitSegment(segment)
+	return c.emitClosedSegment()
+}
+
+// addFrame cuts before started if that is due. Video is the main track while it has frames, and
+// another track takes over once it has advanced by maxFrameTicks alone.
+func (c *cutter) addFrame(source *track, started frame) error {
+	// An encoder whose video input has ended sends its last frames only when it exits.
+	isLate := source.clock.hasTimestamp && subtractTimestamps(started.dts, c.timeline.dts) < -maxFrameTicks
+	intervalTicks, hasJumped := source.clock.advanceClock(started.dts, started.audioBytes)
+	context := frameContext{reorderTicks: maxReorderTicks, frameTicks: source.clock.estimateLastTicks(), hasNewTracks: c.hasNewTracks}
+	if source != c.main {
+		if hasJumped {
+			c.changeOffset = min(c.changeOffset, source.unitOffset)
+		} else {
+			source.leadTicks += intervalTicks
+		}
+		if source.unitOffset == noOffset || (c.main != nil && (!source.isPreferredTo(c.main) || isLate) && source.leadTicks <= maxFrameTicks) {
+			return nil
+		}
+		c.main, context.reorderTicks = source, maxFrameTicks
+	} else if source.kind == kindVideo && started.isKeyframe {
+		context.reorderTicks = 0
+	}
+	for _, other := range c.tracks {
+		context.coveredTicks, other.leadTicks = max(context.coveredTicks, other.leadTicks), 0
+	}
+	decided, isDue := c.timeline.addFrame(started, context)
+	offset := source.unitOffset
+	if decided.isDiscontinuity {
+		offset = min(offset, c.changeOffset)
+	}
+	if c.changeOffset = noOffset; !isDue {
+		return nil
+	}
+	if err := c.emitClosedSegment(); err != nil {
+		return err
+	}
+	c.closeSegment(offset, decided)
+	if started.isKeyframe {
+		c.buffer = append(c.buffer[:source.unitOffset], source.insertParameterSets(c.buffer[source.unitOffset:])...)
+		c.trackEndOffset = len(c.buffer)
+	} else if !decided.isDiscontinuity {
+		c.reportWarning(fmt.Sprintf("input has no keyframe for %v, so a segment starts without one; set the encoder's keyframe interval to %v",
+			maxKeyframeInterval, c.timeline.targetDuration))
+	}
+	return nil
+}
+
+// closeSegment moves to c.closed the packets before offset, and those that continue their PES packets.
+func (c *cutter) closeSegment(offset int, decided cut) {
+	tail := slices.Clone(c.buffer[offset:])
+	c.closed = &closedSegment{
+		Segment: Segment{Body: c.buffer[:offset], Duration: decided.duration, Discontinuity: c.discontinuity},
+		mapPIDs: c.mapPIDs, decodePosition: c.timeline.decodePosition,
+	}
+	c.buffer, c.mapPIDs = c.tables.copyPackets(), c.tables.mapPIDs
+	c.discontinuity, c.hasNewTracks = decided.isDiscontinuity, false
+	for _, source := range c.tracks {
+		source.unitOffset, source.isInClosedSegment = noOffset, !source.isUnitComplete()
+	}
+	isPrefix := true
+	for next := range slices.Chunk(packet(tail), packetSize) {
+		source := c.tracks[next.getPID()]
+		if isPrefix = isPrefix && source == nil; isPrefix && c.tables.byPID[next.getPID()] != nil && len(next.getPayload()) > 0 {
+			continue // The latest tables replace it.
+		}
+		if source != nil && next.isUnitStart() {
+			source.unitOffset, source.isInClosedSegment = len(c.buffer), false
+		}
+		if source != nil && source.unitOffset == noOffset {
+			c.closed.Body = append(c.closed.Body, next...)
+		} else {
+			c.buffer = append(c.buffer, next...)
+		}
+	}
+	c.trackEndOffset = len(c.buffer)
+}
+
+func (c *cutter) isClosedSegmentWaiting() bool {
+	for _, source := range c.tracks {
+		if source.isInClosedSegment {
+			return c.timeline.decodePosition-c.closed.decodePosition < maxHoldTicks
+		}
+	}
+	return false
+}
+
+func (c *cutter) emitClosedSegment() error {
+	closed := c.closed
+	if closed == nil {
+		return nil
+	}
+	c.closed = nil
+	for _, source := range c.tracks {
+		if source.isInClosedSegment { // A track that has ended must not delay the later segments too.
+			source.isInClosedSegment, source.receivedBytes = false, 0
+		}
+	}
+	c.tables.renumberPackets(closed.Body, closed.mapPIDs)
+	return c.emitSegment(closed.Segment)
+}
+
+func (c *cutter) finishInput() error {
+	if !c.timeline.hasFrame {
+		return errors.New("input reached EOF before the first audio or video frame of an MPEG-TS program")
+	}
+	if err := c.emitClosedSegment(); err != nil {
+		return err
+	}
+	c.closeSegment(len(c.buffer), cut{duration: c.timeline.estimateDuration()})
+	return c.emitClosedSegment()
 }

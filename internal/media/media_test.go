@@ -30,7 +30,7 @@ func cutSegments(input []byte, targetDuration time.Duration) ([]media.Segment, e
 	err := media.CutMPEGTS(bytes.NewReader(input), targetDuration, func(segment media.Segment) error {
 		segments = append(segments, segment)
 		return nil
-	})
+	}, func(string) {})
 	return segments, err
 }
 
@@ -56,7 +56,8 @@ func TestEverySegmentDecodesAlone(t *testing.T) {
 				durations = append(durations, segment.Duration.Round(100*time.Millisecond))
 				frames = append(frames, mediatest.DecodeFrames(t, segment.Body)...)
 				timing, err := media.MeasureMPEGTS(segment.Body)
-				if err != nil || (timing.Duration-segment.Duration).Abs() > 10*time.Millisecond || (index > 0 && !timing.IsContinuationOf(previous)) {
+				gap, _ := timing.MeasureGap(previous)
+				if err != nil || (timing.Duration-segment.Duration).Abs() > 10*time.Millisecond || (index > 0 && gap.Abs() > time.Millisecond) {
 					t.Errorf("segment %d of %v measures %+v, %v after %+v", index, segment.Duration, timing, err, previous)
 				}
 				previous = timing
@@ -91,10 +92,10 @@ func TestAudioWithoutVideoIsCut(t *testing.T) {
 
 func TestUnusableInputIsRejected(t *testing.T) {
 	for expected, input := range map[string][]byte{
-		"sync byte":      []byte("FLV\x01"),
-		"EOF":            nil,
-		"expected H.264": mediatest.RunFFmpeg(t, nil, strings.Fields("-v error -f lavfi -i testsrc -t 1 -f mpegts -")...),
-		"no keyframe":    encodeMPEGTS(t, 32, "-g", "9999", "-r", "2"),
+		"sync byte":                     []byte("FLV\x01"),
+		"EOF":                           nil,
+		"no packet in the 262144 bytes": make([]byte, 1<<20),
+		"no program":                    bytes.Repeat(append([]byte{0x47, 1, 0, 0x10}, make([]byte, 184)...), 100_000),
 	} {
 		if _, err := cutSegments(input, 2*time.Second); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)

@@ -2,14 +2,12 @@
 package media
 
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 )
 
 // Content types of segments.
@@ -23,10 +21,9 @@ const (
 const ClockRate = 90000
 
 const (
-	packetSize = 188
 	// timestampPeriod is the time after which a 33-bit MPEG-TS timestamp wraps.
 	timestampPeriod = (1 << 33) * time.Second / ClockRate
-	// maxTimestampError allows for variable frame rates between consecutive segments.
+	// maxTimestampError bounds the estimated duration of the last frame of a segment.
 	maxTimestampError = time.Second
 )
 
@@ -35,18 +32,20 @@ type Timing struct {
 	Start, Duration time.Duration
 }
 
-// IsContinuationOf reports whether t starts where previous ends.
-func (t Timing) IsContinuationOf(previous Timing) bool {
-	offset := (t.Start - previous.Start - previous.Duration).Abs()
-	return offset <= maxTimestampError || (offset-timestampPeriod).Abs() <= maxTimestampError
+// MeasureGap returns the time from the end of previous to the start of t. isContinuation is true if
+// the last frame of previous can have lasted that much longer, as it does at a variable frame rate.
+func (t Timing) MeasureGap(previous Timing) (gap time.Duration, isContinuation bool) {
+	if gap = t.Start - previous.Start - previous.Duration; gap < -timestampPeriod/2 {
+		gap += timestampPeriod
+	}
+	return gap, gap >= -maxTimestampError && gap <= MaxSegmentDuration
 }
 
-// MeasureMPEGTS returns the Timing of the first video stream of segment, or of its first other
-// stream if it has no video. The last packet is assumed to have the mean duration.
+// MeasureMPEGTS returns the Timing of the first video track of segment, or else of its first audio
+// track. MPEG-TS does not state the duration of the last frame, which is therefore an estimate.
 func MeasureMPEGTS(segment []byte) (Timing, error) {
-	demuxer := astits.NewDemuxer(context.Background(), bytes.NewReader(segment), astits.DemuxerOptPacketSize(packetSize))
-	var track trackTimestamps
-	for {
+	var main trackSpan
+	for demuxer := newDemuxer(segment); ; {
 		data, err := demuxer.NextData()
 		if errors.Is(err, astits.ErrNoMorePackets) {
 			break
@@ -54,42 +53,44 @@ func MeasureMPEGTS(segment []byte) (Timing, error) {
 			return Timing{}, fmt.Errorf("demultiplex MPEG-TS: %w", err)
 		}
 		if data.PES != nil {
-			track.addPacket(data.PID, data.PES.Header)
+			main.addPacket(data.PID, data.PES)
 		}
 	}
-	if track.packetCount < 2 || track.span <= 0 {
-		return Timing{}, fmt.Errorf("MPEG-TS has %d timestamps over %d ticks, expected at least 2 increasing ones", track.packetCount, track.span)
+	if main.spanTicks <= 0 {
+		return Timing{}, fmt.Errorf("MPEG-TS timestamps span %d ticks, expected at least 2 increasing ones", main.spanTicks)
 	}
 	return Timing{
-		Start:    convertTicks(track.first, ClockRate),
-		Duration: convertTicks(track.span+track.span/(track.packetCount-1), ClockRate),
+		Start:    convertTicks(main.firstTimestamp, ClockRate),
+		Duration: convertTicks(main.spanTicks, ClockRate) + min(convertTicks(main.clock.estimateLastTicks(), ClockRate), maxTimestampError),
 	}, nil
 }
 
-// trackTimestamps accumulates the decode timestamps of the main track.
-type trackTimestamps struct {
-	pid                      uint16
-	isVideo                  bool
-	packetCount, first, span int64
-	decoder                  mpegts.TimeDecoder
+// trackSpan accumulates the decode timestamps of the first track of the highest kind.
+type trackSpan struct {
+	pid                       uint16
+	kind                      trackKind
+	clock                     trackClock
+	firstTimestamp, spanTicks int64
 }
 
-func (t *trackTimestamps) addPacket(pid uint16, header *astits.PESHeader) {
-	if header.OptionalHeader == nil || header.OptionalHeader.PTS == nil {
+func (t *trackSpan) addPacket(pid uint16, pes *astits.PESData) {
+	header := pes.Header.OptionalHeader
+	if header == nil || header.PTS == nil {
 		return
 	}
-	timestamp := header.OptionalHeader.PTS.Base
-	if header.OptionalHeader.DTS != nil {
-		timestamp = header.OptionalHeader.DTS.Base
+	timestamp := cmp.Or(header.DTS, header.PTS).Base
+	if kind := classifyStreamID(pes.Header.StreamID); !t.clock.hasTimestamp || kind > t.kind {
+		*t = trackSpan{pid: pid, kind: kind, firstTimestamp: timestamp}
 	}
-	isVideo := header.StreamID&0xF0 == 0xE0
-	if t.packetCount == 0 || (isVideo && !t.isVideo) {
-		*t = trackTimestamps{pid: pid, isVideo: isVideo, first: timestamp}
+	if pid != t.pid {
+		return
 	}
-	if pid == t.pid {
-		t.span = t.decoder.Decode(timestamp)
-		t.packetCount++
+	audioBytes := len(pes.Data)
+	if t.kind == kindVideo {
+		audioBytes = 0
 	}
+	intervalTicks, _ := t.clock.advanceClock(timestamp, audioBytes)
+	t.spanTicks += intervalTicks
 }
 
 func convertTicks(ticks, ticksPerSecond int64) time.Duration {

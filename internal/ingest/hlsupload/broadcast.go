@@ -73,6 +73,7 @@ func (e *encoder) endBroadcast(ctx context.Context, key string, lastIndex uint64
 	if _, err := e.sequencer.waitForTurn(ctx, queued, false); err != nil {
 		return err
 	}
+	e.losses.recordEnd(ctx, lastIndex)
 	e.broadcastID = "" // Another server may have started a later broadcast.
 	return e.closeBroadcast(ctx, key)
 }
@@ -87,7 +88,7 @@ func (e *encoder) closeBroadcast(ctx context.Context, key string) error {
 		if err := e.service.options.Ingest.EndBroadcast(ctx, e.stream, key, e.broadcastID); err != nil {
 			return err
 		}
-		e.broadcastID, e.previous, e.skipped, e.repeatCount = "", nil, skippedRange{}, 0
+		e.broadcastID, e.previous, e.skipped, e.repeatCount, e.losses.savedNumber = "", nil, skippedRange{}, 0, 0
 		e.sequencer.setNextIndex(0)
 		return nil
 	})

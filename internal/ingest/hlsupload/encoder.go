@@ -2,12 +2,12 @@ package hlsupload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -31,8 +31,8 @@ type encoder struct {
 	stream    string
 	sequencer *sequencer
 	usedAt    time.Time // Guarded by service.mu.
-	// listedDuration is the last duration in the latest playlist, for media that cannot be parsed.
-	listedDuration atomic.Int64
+	listings  *listings
+	losses    *lossDetector
 
 	// Owned by the request that has the turn.
 	broadcastID string      // Empty if it must be read from the stream record.
@@ -47,6 +47,7 @@ type fileRecord struct {
 	digest         segment.Digest
 	timing         media.Timing // Zero if the media cannot be parsed.
 	initialization []byte       // Nil for MPEG-TS.
+	isListed       bool         // The saved duration is that of the encoder's playlist.
 }
 
 // skippedRange is the latest indexes, from first to before end, that did not arrive in time.
@@ -57,6 +58,7 @@ type skippedRange struct {
 
 // saveSegment waits for the turn of queued and saves upload, which lacks a broadcast and duration.
 func (e *encoder) saveSegment(ctx context.Context, queued *ticket, upload ingest.Upload, needsInitialization bool) (ingest.Result, error) {
+	arrivedAt := time.Now()
 	initialization, err := e.sequencer.waitForTurn(ctx, queued, needsInitialization)
 	if err != nil {
 		return ingest.Result{}, err
@@ -73,8 +75,8 @@ func (e *encoder) saveSegment(ctx context.Context, queued *ticket, upload ingest
 		upload.Body = slices.Concat(initialization, upload.Body)
 	}
 	file := describeFile(upload)
-	if upload.Duration = file.timing.Duration; upload.Duration == 0 {
-		upload.Duration = time.Duration(e.listedDuration.Load())
+	if upload.Duration, file.isListed = e.listings.waitForDuration(ctx, file.index, queued.startedAt, arrivedAt); !file.isListed {
+		upload.Duration = cmp.Or(file.estimateDuration(e.previous), e.listings.getLastDuration())
 	}
 
 	isRestart := e.previous != nil && file.isRestartAfter(e.previous)
@@ -84,6 +86,9 @@ func (e *encoder) saveSegment(ctx context.Context, queued *ticket, upload ingest
 	}
 	if e.previous != nil && file.index > e.previous.index+1 {
 		e.skipped = skippedRange{first: e.previous.index + 1, end: file.index, skippedAt: time.Now()}
+	}
+	if err == nil {
+		e.losses.recordSave(file.index, result.Number)
 	}
 	e.previous = file
 	e.sequencer.setNextIndex(file.index + 1)
@@ -113,8 +118,21 @@ func (f *fileRecord) isRestartAfter(previous *fileRecord) bool {
 	case !bytes.Equal(f.initialization, previous.initialization):
 		return true
 	default:
-		return f.timing.Duration != 0 && previous.timing.Duration != 0 && !f.timing.IsContinuationOf(previous.timing)
+		_, isContinuation := f.timing.MeasureGap(previous.timing)
+		return f.timing.Duration != 0 && previous.timing.Duration != 0 && !isContinuation
 	}
+}
+
+// estimateDuration returns the duration of the media, or 0 if it cannot be parsed. It adds what the
+// estimate for previous, which may be nil, has left out, so that the sum follows the timestamps.
+func (f *fileRecord) estimateDuration(previous *fileRecord) time.Duration {
+	duration := f.timing.Duration
+	if duration != 0 && previous != nil && previous.index+1 == f.index && previous.timing.Duration != 0 && !previous.isListed {
+		if gap, isContinuation := f.timing.MeasureGap(previous.timing); isContinuation && duration+gap >= media.MinSegmentDuration {
+			duration += gap
+		}
+	}
+	return min(duration, media.MaxSegmentDuration)
 }
 
 // isRestartResponse reports whether the cluster's response to file shows a restart that this
@@ -140,8 +158,8 @@ func (e *encoder) isRestartResponse(ctx context.Context, file *fileRecord, resul
 
 // isNewestSegment returns true unless the window is known to have a segment above number.
 func (e *encoder) isNewestSegment(ctx context.Context, number uint64) bool {
-	infos, err := e.service.options.Ingest.ListWindow(ctx, e.stream)
-	return err != nil || len(infos) == 0 || infos[len(infos)-1].Number <= number
+	newestNumber, err := e.service.readNewestNumber(ctx, e.stream)
+	return err != nil || newestNumber <= number
 }
 
 // recoverInitialization reads the initialization section, which ffmpeg sends only once, from the

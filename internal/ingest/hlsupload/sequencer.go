@@ -41,7 +41,8 @@ type sequencer struct {
 type ticket struct {
 	index     uint64
 	hasIndex  bool
-	isWaiting bool // The body has arrived.
+	startedAt time.Time // Immutable.
+	isWaiting bool      // The body has arrived.
 }
 
 func newSequencer() *sequencer {
@@ -56,7 +57,7 @@ func (s *sequencer) addTicket(index uint64, hasIndex bool) (*ticket, error) {
 		return nil, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
 			"the stream already has %d uploads in progress", maxTicketCount).WithRetryAfter(time.Second)
 	}
-	added := &ticket{index: index, hasIndex: hasIndex}
+	added := &ticket{index: index, hasIndex: hasIndex, startedAt: time.Now()}
 	s.tickets = append(s.tickets, added)
 	return added, nil
 }

@@ -1,7 +1,7 @@
 // Package hlsupload accepts the output of ffmpeg's `-f hls -method PUT` and turns it into a broadcast.
 //
 // ffmpeg ignores responses, so no decision can be left to the client. The number in a file name is
-// the upload index and the duration comes from the media, so any server can continue a broadcast.
+// the upload index, and a file needs no playlist, so any server can continue a broadcast.
 package hlsupload
 
 import (
@@ -68,6 +68,7 @@ type Service struct {
 	options      Options
 	rejections   *prometheus.CounterVec
 	restartCount prometheus.Counter
+	lostCount    prometheus.Counter
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
 	encoders map[string]*encoder
@@ -84,6 +85,9 @@ func New(options Options) *Service {
 		}, []string{"status"}),
 		restartCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_restarts_total", Help: "Encoder restarts that HLS ingest has detected.",
+		}),
+		lostCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_hls_ingest_lost_files_total", Help: "Segment files that an encoder has numbered and that no server has saved.",
 		}),
 	}
 }
@@ -107,7 +111,7 @@ func (s *Service) useEncoder(stream string) *encoder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.encoders[stream] == nil {
-		s.encoders[stream] = &encoder{service: s, stream: stream, sequencer: newSequencer()}
+		s.encoders[stream] = &encoder{service: s, stream: stream, sequencer: newSequencer(), listings: newListings(), losses: &lossDetector{service: s, stream: stream}}
 	}
 	s.encoders[stream].usedAt = time.Now()
 	return s.encoders[stream]
@@ -184,12 +188,12 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 		return api.NewInvalidRequest("the playlist is malformed: %.200s", err.Error())
 	}
 	if listed, isMedia := parsed.(*playlist.Media); isMedia && len(listed.Segments) > 0 {
-		last := listed.Segments[len(listed.Segments)-1]
-		source.listedDuration.Store(int64(last.Duration))
+		source.listings.addPlaylist(listed.Segments)
+		ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
+		defer cancel()
+		lastIndex, _ := parseFileIndex(listed.Segments[len(listed.Segments)-1].URI)
+		source.losses.recordPlaylist(ctx, lastIndex)
 		if listed.Endlist {
-			ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
-			defer cancel()
-			lastIndex, _ := parseFileIndex(last.URI)
 			if err := source.endBroadcast(ctx, request.PathValue("key"), lastIndex); err != nil {
 				return err
 			}
@@ -208,6 +212,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	}
 	var hasIndex bool
 	upload.Index, hasIndex = parseFileIndex(name)
+	source.losses.recordFileRequest()
 	// The ticket makes later files wait while this body arrives.
 	queued, err := source.sequencer.addTicket(upload.Index, hasIndex)
 	if err != nil {

@@ -204,7 +204,7 @@ func TestDurationAndContinuityComeFromTheMedia(t *testing.T) {
 	})
 	cluster := &fakeCluster{}
 	server := newTestServer(cluster)
-	server.putFile("index.m3u8", strings.TrimSuffix(formatEndedPlaylist(0), "#EXT-X-ENDLIST\n"))
+	server.putFile("index.m3u8", strings.TrimSuffix(formatEndedPlaylist(99), "#EXT-X-ENDLIST\n"))
 	for index, body := range []string{bodies[0], bodies[1], bodies[0], "opaque"} {
 		server.putFile(fmt.Sprintf("index%d.ts", index), body)
 	}

@@ -1,0 +1,163 @@
+package media
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// PES packets (ISO/IEC 13818-1, 2.4.3.6).
+const (
+	startCode = "\x00\x00\x01"
+	// pesLengthEnd is the offset from which PES_packet_length counts.
+	pesLengthEnd       = 6
+	pesFixedHeaderSize = 9
+	timestampSize      = 5
+)
+
+// trackKind is ordered: cuts follow a track of the highest kind that has frames.
+type trackKind int
+
+const (
+	kindData trackKind = iota
+	kindAudio
+	kindVideo
+)
+
+// frame describes the start of a PES packet of audio or video that has a timestamp.
+type frame struct {
+	pts, dts   int64
+	isKeyframe bool
+	audioBytes int
+}
+
+// track follows the PES packets of one PID.
+type track struct {
+	pid     uint16
+	format  trackFormat
+	kind    trackKind
+	clock   trackClock
+	scanner keyframeScanner
+
+	// The fields below describe the latest PES packet.
+	head                []byte // Its bytes, for as long as isScanning.
+	isScanning          bool
+	hasRandomAccessFlag bool
+	receivedBytes       int
+	// totalBytes is 0 if the packet ends only where the next begins.
+	totalBytes int
+
+	// The fields below belong to the cutter.
+	unitOffset int // In its buffer: the latest PES packet, with the tables directly before it.
+	// isInClosedSegment is true while the rest of the latest PES packet belongs to the previous segment.
+	isInClosedSegment bool
+	// leadTicks is how far this track has advanced since the latest frame of the main track.
+	leadTicks int64
+	// counterOffset is the number of packets that have been inserted.
+	counterOffset byte
+}
+
+func (t *track) isPreferredTo(other *track) bool {
+	return t.kind > other.kind || (t.kind == other.kind && t.pid < other.pid)
+}
+
+func (t *track) isUnitComplete() bool {
+	return t.receivedBytes == 0 || (t.totalBytes > 0 && t.receivedBytes >= t.totalBytes)
+}
+
+// addPacket returns a frame at the first packet that tells whether it is a keyframe.
+func (t *track) addPacket(next packet) (started frame, hasFrame bool) {
+	if next.isUnitStart() {
+		if t.isScanning {
+			t.scanner.finishUnit(t.head)
+		}
+		t.head, t.isScanning, t.hasRandomAccessFlag = t.head[:0], true, next.hasRandomAccessFlag()
+		t.receivedBytes, t.totalBytes, t.scanner.frameScan = 0, 0, frameScan{}
+	}
+	t.receivedBytes += len(next.getPayload())
+	if !t.isScanning {
+		return frame{}, false
+	}
+	if t.head = append(t.head, next.getPayload()...); len(t.head) < pesFixedHeaderSize {
+		return frame{}, false
+	}
+	if !bytes.HasPrefix(t.head, []byte(startCode)) { // Sections, such as SCTE-35, or scrambled data.
+		t.isScanning, t.totalBytes = false, t.receivedBytes
+		return frame{}, false
+	}
+	return t.parseHead()
+}
+
+func (t *track) parseHead() (started frame, hasFrame bool) {
+	if length := int(binary.BigEndian.Uint16(t.head[pesLengthEnd-2:])); length > 0 {
+		t.totalBytes = pesLengthEnd + length
+	}
+	if t.kind = classifyStreamID(t.head[3]); t.format.streamType.IsVideo() {
+		t.kind = kindVideo
+	} else if t.format.isPrivateAudio || t.format.streamType.IsAudio() {
+		t.kind = max(t.kind, kindAudio)
+	}
+	hasPTS, hasDTS, optionalSize := t.head[7]&0x80 != 0, t.head[7]&0x40 != 0, int(t.head[8])
+	headerSize := pesFixedHeaderSize + optionalSize
+	if t.isScanning = t.kind != kindData && hasPTS && optionalSize >= timestampSize; !t.isScanning || len(t.head) < headerSize {
+		return frame{}, false
+	}
+	started.pts = parseTimestamp(t.head[pesFixedHeaderSize:])
+	if started.dts = started.pts; hasDTS && optionalSize >= 2*timestampSize {
+		started.dts = parseTimestamp(t.head[pesFixedHeaderSize+timestampSize:])
+	}
+	if t.kind == kindAudio {
+		started.isKeyframe, started.audioBytes, hasFrame = true, max(t.totalBytes-headerSize, 0), true
+	} else {
+		started.isKeyframe, hasFrame = t.scanner.scanFrame(t.format.streamType, t.head, headerSize, t.hasRandomAccessFlag)
+	}
+	t.isScanning = !hasFrame
+	return started, hasFrame
+}
+
+// insertParameterSets adds the parameter sets that the latest frame lacks, because a viewer can
+// start at any segment. packets must have that frame's packets so far, and no earlier one of t.
+// Zero bytes, which may follow any NAL unit, pad the insertion to whole packets.
+func (t *track) insertParameterSets(packets []byte) []byte {
+	sets := t.scanner.encodeMissingSets()
+	if len(sets) == 0 {
+		return packets
+	}
+	packetCount := (len(sets) + maxPayloadSize - 1) / maxPayloadSize
+	padding := make([]byte, packetCount*maxPayloadSize-len(sets))
+	payload := slices.Concat(t.head[:t.scanner.insertionOffset], sets, padding, t.head[t.scanner.insertionOffset:])
+	if t.totalBytes > 0 {
+		length := t.totalBytes - pesLengthEnd + packetCount*maxPayloadSize
+		if length > math.MaxUint16 {
+			length = 0 // Video may leave it unspecified.
+		}
+		binary.BigEndian.PutUint16(payload[pesLengthEnd-2:], uint16(length))
+	}
+	for range packetCount {
+		added := newPacket(t.pid, nil)
+		added.setCounter(packet(packets[len(packets)-packetSize:]).getCounter() + 1)
+		packets = append(packets, added...)
+		t.counterOffset++
+	}
+	for next := range slices.Chunk(packet(packets), packetSize) {
+		if next.getPID() == t.pid {
+			payload = payload[copy(next.getPayload(), payload):]
+		}
+	}
+	return packets
+}
+
+func classifyStreamID(streamID byte) trackKind {
+	switch {
+	case streamID&0xF0 == 0xE0:
+		return kindVideo
+	case streamID&0xE0 == 0xC0:
+		return kindAudio
+	}
+	return kindData
+}
+
+func parseTimestamp(field []byte) int64 {
+	return int64(field[0]>>1&0x07)<<30 | int64(binary.BigEndian.Uint16(field[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(field[3:])>>1)
+}
