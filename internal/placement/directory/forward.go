@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -67,7 +68,13 @@ func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Reque
 	request.Header.Set(api.HeaderRequestID, strconv.FormatUint(rand.Uint64(), 10))
 	key := cmp.Or(request.PathValue("key"), api.GetBearerToken(request.Header))
 	err := useSlot(f.uploadSlots, request, func(stream string) error {
-		return f.bodies.UseBody(writer, request, stream, key, func(body []byte) error { return f.forwardRequest(writer, request, stream, body) })
+		err := f.bodies.UseBody(writer, request, stream, key, func(body []byte) error { return f.forwardRequest(writer, request, stream, body) })
+		// ffmpeg does not read the response. A client without a key must not be able to fill the log.
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		if err != nil && request.PathValue("file") != "" && (!isProblem || problem.Status != http.StatusUnauthorized) {
+			f.options.Logger.Warn("HLS ingest rejected a file", "stream", stream, "error", err)
+		}
+		return err
 	})
 	if err != nil {
 		api.WriteError(writer, err)
