@@ -41,7 +41,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 }
 
 // routeEntry asks the directory whether this server, which has capacity, should start a replica for
-// the viewer. It returns nil unless the answer is another server.
+// the viewer. It returns nil unless the answer is another node.
 func (s *Session) routeEntry(ctx context.Context) *Redirect {
 	request := s.newRouteRequest()
 	request.EntryServer = s.service.options.Self.ID
@@ -50,7 +50,7 @@ func (s *Session) routeEntry(ctx context.Context) *Redirect {
 	} else if s.isResume() && s.viewer.claims.Server != request.EntryServer {
 		request.ExcludedServer = s.viewer.claims.Server // The viewer may know of its failure before the directory.
 	}
-	if target, _ := s.service.routeViewer(ctx, request); target.Role == cluster.RoleServer {
+	if target, _ := s.service.routeViewer(ctx, request); target.ID != "" {
 		return s.newRedirect(target, api.RedirectReasonPlacement)
 	}
 	return nil
