@@ -44,7 +44,7 @@ A segment of 2 s needs 1.53 s of the link, or 1.62 s of the full server, as in t
 
 ## The flush
 
-[The capacity page](../docs/capacity.md#after-a-fault) has the rules. On one machine a backlog of 14 s passes in under a second, or about 2 s later if the restart has saturated a server.
+`docs/capacity.md` at 1924d69 has the rules. On one machine a backlog of 14 s passes in under a second, or about 2 s later if the restart has saturated a server.
 
 Wrong guesses:
 
