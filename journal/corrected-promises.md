@@ -22,6 +22,8 @@ Options that lost:
 - **A replay that never restarts.** At the declared bitrate a backlog never drains, so after one stall nothing would ever be owed again. The replay restarts
   when the viewer has had to wait for a save.
 - **A replay that continues from each real delivery.** It owes more than the clause says, whenever a server has used spare capacity.
+- **A replay at a slow link's nominal rate alone.** On a link of 0.8 times the bitrate, headers and retransmissions cost 0.1 to 0.2 s for each segment, which add up. Four skips
+  in 4,376 deliveries looked owed at 3.4 to 4.0 s, and would really have arrived after 4.4 s. Below the bitrate, the replay now never runs ahead of the link.
 - **One worst wait for each segment**, as the lab's summaries had. An excused viewer then hides an unexcused one. Ordinary waits still cost one instant for each
   segment; waits after a failure, on a slow link or over 6 s keep their server.
 - **Slow viewers that read slowly.** Behind a large receive buffer the server's kernel sees a fast link, and behind a small one a closed window. Neither is

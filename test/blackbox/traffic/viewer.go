@@ -18,6 +18,8 @@ const (
 	directoryStallTimeout = 700 * time.Millisecond
 )
 
+const maxTLSRecordBits = 8 * 16 << 10
+
 // viewerSpec describes one viewer.
 type viewerSpec struct {
 	name string
@@ -70,8 +72,11 @@ func (l *Load) runStockViewer(ctx context.Context, exchange history.Exchange, vi
 		if nextURL == "" {
 			poll.url = entryURLs[entryIndex%len(entryURLs)] + resumePath
 		}
-		if !l.cluster.IsServer(l.cluster.FindNodeID(poll.url)) && !exchange.HasSlowLink {
+		if !l.cluster.IsServer(l.cluster.FindNodeID(poll.url)) {
 			poll.stallTimeout = directoryStallTimeout
+		}
+		if viewer.linkRatio > 0 { // The timeouts are for a silent socket, and TLS returns only whole records.
+			poll.stallTimeout += time.Duration(maxTLSRecordBits / (viewer.linkRatio * float64(l.options.BitrateBps)) * float64(time.Second))
 		}
 		result := l.sendRequest(ctx, transport, poll)
 		switch {
