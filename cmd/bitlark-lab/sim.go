@@ -26,6 +26,7 @@ type simCommand struct {
 	Seed     *uint64 `help:"Random seed. Default: the workload's."`
 	Report   string  `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
 	baseline.Flags
+	workload.Access
 	Directories int           `default:"3" help:"Directory nodes per region."`
 	Ramp        time.Duration `default:"30s" help:"Virtual time in which the initial audience joins."`
 	Settle      time.Duration `default:"20s" help:"Virtual time between the ramp and the measured period."`
@@ -57,7 +58,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		debug.SetMemoryLimit(simMemoryLimitBytes)
 	}
 	result, err := simulator.SimulateWorkload(ctx, scenario, simulator.Options{
-		Policy: policy, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle,
+		Policy: policy, Access: c.Access, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle,
 		ReportProgress: func(now time.Duration) {
 			if now%simProgressInterval == 0 {
 				fmt.Fprintf(os.Stderr, "virtual time %v of %v\n", now, scenario.Duration)

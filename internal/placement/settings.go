@@ -68,6 +68,8 @@ func DefaultSettings() Settings {
 const (
 	// ReportTimeout is the silence after which a server gets no viewers.
 	ReportTimeout = 700 * time.Millisecond
+	// SessionTimeout is the silence after which a server's report session ends, and its replicas are forgotten.
+	SessionTimeout = 3 * time.Second
 	// SummaryTimeout is the silence after which a region gets no spilled viewers.
 	SummaryTimeout = 3 * SummaryInterval
 	// holdDuration keeps a new replica until the redirected viewer has arrived.

@@ -11,7 +11,7 @@ type event struct {
 	number  int32
 }
 
-const nearStepCount = 64
+const nearStepCount = 1024
 
 // calendar holds events in one bucket per step. A bucket is in insertion order. An event for a past
 // step runs in the current one but keeps its exact time, so the step size does not accumulate as

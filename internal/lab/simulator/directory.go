@@ -25,6 +25,8 @@ type node struct {
 	region *region
 	member cluster.Member
 	state  nodeState
+	// handleRequest answers a request that has reached the node while it is running or isolated.
+	handleRequest func(at time.Duration, q *request)
 }
 
 func (n *node) getMember() cluster.Member {
@@ -71,6 +73,16 @@ func (d *directory) routeViewer(at time.Duration, request placement.RouteRequest
 	return decision
 }
 
+func (d *directory) handleLookup(at time.Duration, q *request) {
+	route := q.buildRouteRequest()
+	route.MayReturn = true
+	decision, hopCount := d.routeViewer(at, route), q.hopCount
+	if !decision.HasReplica {
+		hopCount = max(hopCount, 1)
+	}
+	q.sendDecision(&d.node, at, decision, hopCount)
+}
+
 func (d *directory) sendCommands(at time.Duration, commands []placement.Command) {
 	r := d.region
 	for _, command := range commands {
@@ -84,7 +96,11 @@ func (d *directory) sendCommands(at time.Duration, commands []placement.Command)
 
 // chooseDirectory returns a random running directory node of the region, or nil.
 func (r *region) chooseDirectory() *directory {
-	first := r.random.IntN(len(r.directories))
+	return r.findRunningDirectory(r.random.IntN(len(r.directories)))
+}
+
+// findRunningDirectory searches from index first, and returns nil if no directory node is running.
+func (r *region) findRunningDirectory(first int) *directory {
 	for offset := range r.directories {
 		if d := r.directories[(first+offset)%len(r.directories)]; d.state == nodeRunning {
 			return d

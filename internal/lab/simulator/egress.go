@@ -8,8 +8,8 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 )
 
-// liveStartDeadline is the latest start of a delivery, from the segment's save.
-const liveStartDeadline = 5500 * time.Millisecond
+// Viewers share one random delay in groups that together use at most 1/delayGroupDivisor of the link.
+const delayGroupDivisor = 16
 
 // advanceQueueTime returns at on the clock of s.queue, which never runs backwards.
 func (s *server) advanceQueueTime(at time.Duration) time.Duration {
@@ -20,7 +20,7 @@ func (s *server) advanceQueueTime(at time.Duration) time.Duration {
 // sendToViewers starts t when the scheduler grants it, or at once if the scheduler is off.
 func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer) {
 	if s.queue == nil {
-		s.startDelivery(at, t)
+		s.startUnscheduled(at, class, t)
 		return
 	}
 	r := s.region
@@ -31,10 +31,30 @@ func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer)
 		item = new(egress.Item[transfer])
 	}
 	now := s.advanceQueueTime(at)
-	deadline := t.getSaveTime(t.number) + liveStartDeadline - r.simulation.startAt
+	previousNumber := t.number - 1
+	if class == egress.ClassFirst {
+		previousNumber = noSegment
+	}
+	deadline := t.chooseSegment(at, previousNumber, t.number).LatestStart.Sub(convertTime(r.simulation.startAt))
 	*item = egress.Item[transfer]{Class: class, Bytes: int(t.segmentBytes), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
 	s.queue.Push(now, item)
 	s.startGrants(at)
+}
+
+// startUnscheduled starts t at once or, if it continues a stream, after the policy's random delay.
+func (s *server) startUnscheduled(at time.Duration, class egress.Class, t transfer) {
+	r := s.region
+	maxDelay := r.simulation.options.Policy.DeliveryDelay
+	if maxDelay == 0 || class == egress.ClassFirst {
+		s.startDelivery(at, t)
+		return
+	}
+	groupSize := int32(max(s.member.CapacityBps/linksim.ReferenceRateBps/delayGroupDivisor, 1))
+	for remainingCount := t.count; remainingCount > 0; remainingCount -= groupSize {
+		group := t
+		group.count = min(remainingCount, groupSize)
+		r.scheduleCall(r, at+r.drawDuration(maxDelay), func(at time.Duration) { s.startDelivery(at, group) })
+	}
 }
 
 func (s *server) startGrants(at time.Duration) {
@@ -58,8 +78,9 @@ func (s *server) startDelivery(at time.Duration, t transfer) {
 		s.link.startFlow(&s.link.viewers, at, segmentBytes, t)
 		return
 	}
-	t.slot.viewer.join.grantedAt = at
-	delay, _ := computeSlowStartDelay(t.slot.roundTrip, s.link.viewers.byteRate, segmentBytes, linksim.InitialWindowBytes)
+	t.slot.first.grantedAt = at
+	t.slot.sendHeaders(at)
+	delay, _ := computeSlowStartDelay(t.slot.roundTrip, s.link.viewers.byteRate, segmentBytes, s.region.simulation.getInitialWindowBytes())
 	s.region.scheduleCall(s.region, at+delay, func(at time.Duration) { s.link.startFlow(&s.link.viewers, at, segmentBytes, t) })
 }
 

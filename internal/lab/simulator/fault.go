@@ -6,18 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
 	// takeoverDelay is from an origin's failure to the next epoch.
 	takeoverDelay = 1300 * time.Millisecond
-	// An isolated server gives up its viewers evenly from minEvacuationAge to staleProofTimeout.
-	minEvacuationAge  = 2750 * time.Millisecond
-	staleProofTimeout = 4500 * time.Millisecond
 	// leaseTimeout is how long the roster shows a failed node as live.
 	leaseTimeout = 5 * time.Second
 )
@@ -28,6 +25,12 @@ func (s *simulation) addEvents() {
 	for _, e := range s.scenario.Events {
 		s.hasFaults = s.hasFaults || e.IsFault()
 		switch e.Type {
+		case workload.EventRaid:
+			if e.Notice > 0 {
+				s.addAction(e.At-e.Notice, func() { s.announceRaid(e) })
+			}
+		case workload.EventCPULimit:
+			s.unmodeledEvents = append(s.unmodeledEvents, fmt.Sprintf("%s at %v", e.Type, e.At))
 		case workload.EventLookups:
 			s.regions[e.LookupRegion].startLookups(e)
 		case workload.EventBroadcasterRestart:
@@ -41,6 +44,17 @@ func (s *simulation) addEvents() {
 			s.addAction(e.At, func() { s.stopNodes(e, nodePaused, e.For) })
 		case workload.EventPartition:
 			s.addAction(e.At, func() { s.stopNodes(e, nodeIsolated, e.For) })
+		}
+	}
+}
+
+// announceRaid gives the raid's target stream to every server of its audience.
+func (s *simulation) announceRaid(e workload.Event) {
+	for _, r := range s.regions {
+		for _, candidate := range r.servers {
+			if audience := candidate.replicas[e.FromStream]; audience != nil && len(audience.slots) > 0 {
+				candidate.acquireReplica(s.now, s.streams[e.Stream]).holdUntil(e.At + timeouts.SlotLease)
+			}
 		}
 	}
 }
@@ -106,6 +120,7 @@ func (s *simulation) stopNodes(e workload.Event, state nodeState, duration time.
 	for _, stopped := range servers {
 		stopped.dropState()
 	}
+	s.addAction(s.now+placement.SessionTimeout, s.expireSessions)
 	s.addAction(s.now+takeoverDelay, s.replaceFailedOrigins)
 	s.addAction(s.now+leaseTimeout, s.updateRoster)
 	if duration == 0 {
@@ -135,11 +150,8 @@ func (s *server) dropState() {
 			s.rejectSubscriber(r.now, child.replica)
 		}
 		for _, lost := range slices.Clone(held.slots) {
-			wasIdle := lost.state == slotIdle
 			lost.releaseSlot(r.now)
-			if !wasIdle {
-				s.displaceViewer(lost.viewer, held.receivedAt)
-			}
+			lost.displaceViewer(r.now, s.state)
 		}
 	}
 	s.resetState()
@@ -150,19 +162,36 @@ func (s *server) dropState() {
 	}
 }
 
-func (s *server) displaceViewer(v *viewer, lastSegmentAt time.Duration) {
-	r := s.region
-	if v.join == nil {
-		v.startJoin(r, &join{arrivedAt: r.now, lostServer: s})
+// displaceViewer tells the viewer of a released slot that its server has failed in the manner of state.
+func (s *slot) displaceViewer(at time.Duration, state nodeState) {
+	r, v, polledAt := s.replica.server.region, s.viewer, s.replica.receivedAt
+	first := s.first
+	if first == nil {
+		r.scheduleCall(v.region, at, func(at time.Duration) {
+			if v.isServedBy(s) {
+				v.loseServer(at, polledAt, state)
+			}
+		})
+		return
 	}
-	noticedAt := r.now + getClientRoundTrip(v.region, r)/2 + r.drawDuration(failureBackoff)
-	switch s.state {
-	case nodePaused:
-		noticedAt = max(noticedAt, lastSegmentAt+client.DefaultStallTimeout)
-	case nodeIsolated:
-		noticedAt += minEvacuationAge + r.drawDuration(staleProofTimeout-minEvacuationAge)
+	at += s.roundTrip / 2
+	first.reportEvent(r, at, func(at time.Duration) { first.join.policy.RecordProgress(at, first.attempt) })
+	if state != nodePaused {
+		first.reportFailure(r, at)
 	}
-	v.sendLookup(r, noticedAt)
+}
+
+// expireSessions ends the report sessions of which one end has been silent.
+func (s *simulation) expireSessions() {
+	for _, r := range s.regions {
+		for _, d := range r.directories {
+			for _, reporter := range r.servers {
+				if d.state != nodeRunning || reporter.state != nodeRunning {
+					d.policy.RemoveServer(convertTime(s.now), reporter.member.ID)
+				}
+			}
+		}
+	}
 }
 
 // replaceFailedOrigins starts a new epoch for each live stream that has lost its owner or backup.

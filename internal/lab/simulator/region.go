@@ -28,7 +28,10 @@ type region struct {
 	neighbors   []*region // The other regions, nearest first.
 	servers     []*server
 	directories []*directory
-	hasRoom     bool // Changes only at a barrier.
+	// hasFailed is true while every node is killed or paused. Both change only at a barrier.
+	hasRoom, hasFailed bool
+	entryLists         []entryList // The oldest first.
+	directoryOrders    [][]*node
 
 	calendar calendar
 	now      time.Duration // The start of the current step.
@@ -42,8 +45,7 @@ type region struct {
 
 	measurements      *report.Measurements
 	joins             []joinRecord
-	startedJoinCount  int
-	finishedJoinCount int
+	pendingJoinCount  int
 	lateDeliveryCount int64
 	controlCounts     controlCounts
 }
@@ -65,12 +67,14 @@ func newRegion(s *simulation, index int) *region {
 	for serverIndex := range spec.ServerCount {
 		server := &server{node: newNode(cluster.RoleServer, serverIndex)}
 		server.member.CapacityBps = s.scenario.ServerCapacityBps
+		server.handleRequest, s.nodesByID[server.member.ID] = server.handleJoin, &server.node
 		server.resetState()
 		r.servers, s.serversByID[server.member.ID] = append(r.servers, server), server
 	}
 	for directoryIndex := range s.options.DirectoryCount {
 		d := &directory{node: newNode(cluster.RoleDirectory, directoryIndex)}
-		r.directories, s.directoryByID[d.member.ID] = append(r.directories, d), d
+		d.handleRequest, s.nodesByID[d.member.ID] = d.handleLookup, &d.node
+		r.directories = append(r.directories, d)
 	}
 	return r
 }
@@ -93,6 +97,10 @@ func (r *region) startNodes() {
 	for _, d := range r.directories {
 		d.startPolicy()
 		r.repeatCall(placement.PlanInterval, d.planReplicas)
+	}
+	r.directoryOrders = r.listDirectoryOrders()
+	if r.simulation.options.Access.EntersAtServers() {
+		r.repeatCall(entryListInterval, r.fetchEntryList)
 	}
 	r.repeatCall(placement.SummaryInterval, r.sendSummary)
 	for _, s := range r.servers {
@@ -153,7 +161,9 @@ func (r *region) runUntilBarrier() {
 
 func (r *region) updateRoom() {
 	var freeBps int64
+	r.hasFailed = r.findRunningDirectory(0) == nil
 	for _, s := range r.servers {
+		r.hasFailed = r.hasFailed && (s.state == nodeKilled || s.state == nodePaused)
 		if s.state == nodeRunning {
 			freeBps += s.budget.GetFreeBps(placement.ViewerNew)
 		}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/linksim"
@@ -8,44 +9,54 @@ import (
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
-// finishJoin records v.join, whose first segment came from region current and arrived at time at,
-// or workload.Never.
-func (v *viewer) finishJoin(current *region, at time.Duration) {
-	j, scenario := v.join, current.simulation.scenario
+// finishJoin records v.join, whose first segment came from region source and arrived at time at. For a
+// viewer that was never served, at is workload.Never.
+func (v *viewer) finishJoin(at time.Duration, source *region, stages stageTimes) {
+	j, r := v.join, v.region
 	if v.join = nil; j == nil || j.arrivedAt < 0 {
 		return
 	}
-	current.finishedJoinCount++
+	r.pendingJoinCount--
 	latency := workload.Never
 	if at != workload.Never {
 		latency = at - j.arrivedAt
 	}
-	if j.lostServer != nil {
+	if j.isResume {
 		if v.stream.location.Live {
-			report.RecordLatency(latency, &current.measurements.DisplacedResume)
+			report.RecordLatency(latency, &r.measurements.DisplacedResume)
 		}
 		return
 	}
 	outcome := report.Join{
-		ArrivedAt: j.arrivedAt, Latency: latency, Region: v.region.index,
+		ArrivedAt: j.arrivedAt, Latency: latency, Region: r.index,
 		RedirectCount: int(j.redirectCount), Refused: j.isRefused, Raid: j.isRaid, Slow: v.isSlow,
 	}
+	if j.hasFailedRegion {
+		outcome.FailedRegionFloor = v.computeRemoteFloor(0, cmp.Or(source, r))
+	} else if at != workload.Never && source != r {
+		outcome.SpillFloor = v.computeRemoteFloor(getClientRoundTrip(r, r), source)
+	}
 	if at != workload.Never {
-		if current != v.region {
-			path := linksim.Path{RoundTrip: getClientRoundTrip(v.region, v.region.findRegionWithRoom(current)), RateBps: linksim.ReferenceRateBps}
-			outcome.SpillFloor = linksim.ComputeJoinFloor(getClientRoundTrip(v.region, v.region), path, v.stream.segmentBytes)
-		}
 		convertDuration := func(duration time.Duration) float32 { return float32(report.ConvertDuration(duration)) }
-		current.joins = append(current.joins, joinRecord{
+		r.joins = append(r.joins, joinRecord{
 			stages: [4]float32{
-				convertDuration(j.admittedAt - j.arrivedAt), convertDuration(j.segmentReadyAt - j.admittedAt),
-				convertDuration(j.grantedAt - j.segmentReadyAt), convertDuration(at - j.grantedAt),
+				convertDuration(stages.admittedAt - j.arrivedAt), convertDuration(stages.segmentReadyAt - stages.admittedAt),
+				convertDuration(stages.grantedAt - stages.segmentReadyAt), convertDuration(at - stages.grantedAt),
 			},
 			latency: convertDuration(outcome.Latency), redirectCount: int16(j.redirectCount),
-			isRaid: j.isRaid, isSpilled: current != v.region, isRefused: j.isRefused,
+			isRaid: j.isRaid, isSpilled: source != r, isRefused: j.isRefused,
 		})
 	}
-	current.measurements.RecordJoin(scenario, outcome)
+	r.measurements.RecordJoin(r.simulation.scenario, outcome)
+}
+
+// computeRemoteFloor returns the shortest join at the nearest region with room, or else at source.
+func (v *viewer) computeRemoteFloor(redirectRoundTrip time.Duration, source *region) time.Duration {
+	access := v.region.simulation.options.Access
+	return linksim.ComputeJoinFloor(redirectRoundTrip, linksim.Path{
+		RoundTrip: getClientRoundTrip(v.region, v.region.findRegionWithRoom(source)), RateBps: linksim.ReferenceRateBps,
+		InitialWindow: access.InitialWindow, TLS: access.UsesTLS(),
+	}, v.stream.segmentBytes)
 }
 
 // sampleCluster runs at a barrier.
@@ -53,12 +64,12 @@ func (s *simulation) sampleCluster() report.ClusterSample {
 	sample := report.ClusterSample{Second: int(s.now/time.Second) - 1}
 	raidStream := s.scenario.FindRaidStream()
 	for _, r := range s.regions {
-		for _, holder := range r.servers {
-			load := holder.budget.GetLoad()
+		for _, candidate := range r.servers {
+			load := candidate.budget.GetLoad()
 			sample.ViewerCount += load.ViewerCount
-			sample.ReplicaCount += len(holder.replicas)
-			sample.BusiestServerShare = max(sample.BusiestServerShare, float64(load.ViewerBps)/float64(holder.member.CapacityBps))
-			if held := holder.replicas[raidStream]; held != nil {
+			sample.ReplicaCount += len(candidate.replicas)
+			sample.BusiestServerShare = max(sample.BusiestServerShare, float64(load.ViewerBps)/float64(candidate.member.CapacityBps))
+			if held := candidate.replicas[raidStream]; held != nil {
 				sample.RaidReplicaCount++
 				sample.RaidViewerCount += len(held.slots)
 			}
@@ -73,10 +84,10 @@ func (s *simulation) buildReport(wallTime time.Duration) *report.Report {
 		if v.join != nil && v.join.arrivedAt < 0 {
 			unservedInitialCount++
 		}
-		v.finishJoin(v.region, workload.Never)
+		v.finishJoin(workload.Never, nil, stageTimes{})
 		for _, missed := range v.switches {
-			v.startJoin(v.region, &join{arrivedAt: missed.At, isRaid: true})
-			v.finishJoin(v.region, workload.Never)
+			v.join = &join{arrivedAt: missed.At, isRaid: true}
+			v.finishJoin(workload.Never, nil, stageTimes{})
 		}
 	}
 	measurements := report.NewMeasurements(s.scenario)
@@ -91,6 +102,7 @@ func (s *simulation) buildReport(wallTime time.Duration) *report.Report {
 		control.ReplicaStartCount += r.controlCounts.ReplicaStartCount
 	}
 	run := s.options.Policy.NewRun(report.ModeSim)
+	run.Access = s.options.Access
 	run.WallSeconds, run.SegmentBytes, run.CheckedPromises = wallTime.Seconds(), int(s.streams[0].segmentBytes), []string{}
 	// Freshness under a fault depends on proofs and gap markers, which are not modeled.
 	if !s.hasFaults {

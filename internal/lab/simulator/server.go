@@ -20,8 +20,10 @@ const (
 
 type server struct {
 	node
-	link   link
-	budget *admission.Budget
+	// directoryIndex is the directory node that the server asks first.
+	directoryIndex int
+	link           link
+	budget         *admission.Budget
 	// queue is nil if the scheduler is off.
 	queue *egress.Queue[transfer]
 	// queueNow is the last time given to queue, counted from the start of the simulation.
@@ -44,7 +46,8 @@ type server struct {
 func (s *server) resetState() {
 	r := s.region
 	*s = server{
-		node: s.node, link: newLink(s.member.CapacityBps, r.now), budget: admission.NewBudget(s.member.CapacityBps),
+		node: s.node, directoryIndex: r.random.IntN(r.simulation.options.DirectoryCount),
+		link: newLink(s.member.CapacityBps, r.now), budget: admission.NewBudget(s.member.CapacityBps),
 		replicas: make(map[int]*replica), connections: make(map[*server]*peerConnection),
 		reportedAt: r.now - placement.ReportInterval, needsCompleteReport: true,
 	}
@@ -138,7 +141,7 @@ func (s *server) acquireReplica(at time.Duration, stream *stream) *replica {
 	}
 	started := s.addReplica(at, stream)
 	var sources []cluster.NodeID
-	if d := s.region.chooseDirectory(); d != nil {
+	if d := s.getDirectory(); d != nil {
 		sources = d.policy.ChooseSources(convertTime(s.region.now), s.region.random, stream.location.Stream, s.member.ID)
 	}
 	started.setSources(at+s.region.getRoundTrip(s.region), sources)

@@ -1,5 +1,5 @@
-// Package simulator runs a workload in virtual time on the product's placement, admission and
-// egress code, with the link model of linksim. docs/simulator.md lists what it models.
+// Package simulator runs a workload in virtual time on the product's placement, admission, segment
+// choice, egress and retry code, with the link model of linksim. docs/simulator.md lists what it models.
 //
 // Each region has its own calendar, random source and measurements, and the regions run in
 // parallel between barriers. State that several regions read changes only at a barrier, so a
@@ -38,6 +38,7 @@ const (
 // Options configure a simulation.
 type Options struct {
 	Policy baseline.Selection
+	Access workload.Access
 	// DirectoryCount is the number of directory nodes per region.
 	DirectoryCount int
 	// The initial audience joins during Ramp, and the measured period starts Settle later.
@@ -59,7 +60,7 @@ type simulation struct {
 	roundTrips    [][]time.Duration
 	roster        *cluster.Roster
 	serversByID   map[cluster.NodeID]*server
-	directoryByID map[cluster.NodeID]*directory
+	nodesByID     map[cluster.NodeID]*node
 	streams       []*stream
 	streamsByName map[string]*stream
 	viewers       []*viewer
@@ -77,6 +78,10 @@ func SimulateWorkload(ctx context.Context, scenario *workload.Scenario, options 
 		return nil, fmt.Errorf("directory count is %d, ramp %v and settle %v, expected at least 1, more than 0s and at least %v",
 			options.DirectoryCount, options.Ramp, options.Settle, -segmentsStartAt)
 	}
+	if err := options.Access.ValidateAccess(); err != nil {
+		return nil, err
+	}
+	options.Access = options.Policy.AdaptAccess(options.Access)
 	wallStart := time.Now()
 	s := newSimulation(scenario, options)
 	for ; s.now < scenario.Duration || (s.now < scenario.Duration+completionTimeout && s.hasPendingJoins()); s.now += barrierInterval {
@@ -100,7 +105,7 @@ func newSimulation(scenario *workload.Scenario, options Options) *simulation {
 		scenario: scenario, options: options, startAt: startAt, now: startAt,
 		random:        rand.New(rand.NewPCG(scenario.Seed, 1<<32)),
 		serversByID:   make(map[cluster.NodeID]*server),
-		directoryByID: make(map[cluster.NodeID]*directory),
+		nodesByID:     make(map[cluster.NodeID]*node),
 		streamsByName: make(map[string]*stream),
 		actions:       make(map[int64][]func()),
 	}
@@ -157,11 +162,11 @@ func (s *simulation) runBarrier() {
 }
 
 func (s *simulation) hasPendingJoins() bool {
-	pendingCount := 0
-	for _, r := range s.regions {
-		pendingCount += r.startedJoinCount - r.finishedJoinCount
-	}
-	return pendingCount > 0
+	return slices.ContainsFunc(s.regions, func(r *region) bool { return r.pendingJoinCount > 0 })
+}
+
+func (s *simulation) getInitialWindowBytes() int64 {
+	return linksim.ComputeInitialWindow(s.options.Access.InitialWindow)
 }
 
 func (s *simulation) isMeasured(at time.Duration) bool { return at >= 0 && at < s.scenario.Duration }

@@ -22,6 +22,11 @@ events:
 
 func simulateEvents(t *testing.T, flags baseline.Flags, events string) *report.Report {
 	t.Helper()
+	return simulateAccess(t, flags, workload.NewDefaultAccess(), events)
+}
+
+func simulateAccess(t *testing.T, flags baseline.Flags, access workload.Access, events string) *report.Report {
+	t.Helper()
 	file, err := workload.ParseFile([]byte(smallFleet + events))
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +39,7 @@ func simulateEvents(t *testing.T, flags baseline.Flags, events string) *report.R
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := SimulateWorkload(t.Context(), scenario, Options{Policy: policy, DirectoryCount: 3, Ramp: 4 * time.Second, Settle: 4 * time.Second})
+	result, err := SimulateWorkload(t.Context(), scenario, Options{Policy: policy, Access: access, DirectoryCount: 3, Ramp: 4 * time.Second, Settle: 4 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,12 +49,24 @@ func simulateEvents(t *testing.T, flags baseline.Flags, events string) *report.R
 const smallRaid = "  - {at: 2s, type: raid, to: {rank: 20}, viewers: 1500, over: 10s}\n"
 
 func TestUncontendedJoinMatchesTheClosedFormFloor(t *testing.T) {
-	result := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, smallRaid)
-	roundTrip := linksim.ClientRoundTrip + workload.LocalRoundTrip
-	floor := linksim.ComputeJoinFloor(roundTrip, linksim.Path{RoundTrip: roundTrip, RateBps: linksim.ReferenceRateBps}, 1_500_000)
-	if actual, expected := result.RaidJoin.P50, report.ConvertDuration(floor); math.Abs(float64(actual-expected)) > 3 {
-		t.Errorf("raid join p50 = %v ms, expected the floor of %v ms", actual, expected)
+	const roundTrip = linksim.ClientRoundTrip + workload.LocalRoundTrip
+	for access, extraRoundTripCount := range map[workload.Access]time.Duration{
+		workload.NewDefaultAccess(): 0,
+		{Transport: workload.TransportPlain, Entry: workload.EntryDirectories, InitialWindow: 10}:        2,
+		{Transport: workload.TransportTLS, Entry: workload.EntryDirectories, InitialWindow: 10}:          3,
+		{Transport: workload.TransportTLS, Entry: workload.EntryServers, InitialWindow: 32, HLSShare: 1}: 2,
+	} {
+		path := linksim.Path{RoundTrip: roundTrip, RateBps: linksim.ReferenceRateBps, InitialWindow: access.InitialWindow, TLS: access.UsesTLS()}
+		expected := report.ConvertDuration(path.ComputeColdFetch(1_500_000) + extraRoundTripCount*roundTrip)
+		result := simulateAccess(t, baseline.Flags{Policy: baseline.ProductPolicy}, access, smallRaid)
+		if actual := result.RaidJoin.P50; math.Abs(float64(actual-expected)) > 3 || result.Access != access {
+			t.Errorf("raid join p50 with %+v = %v ms, expected the floor of %v ms", result.Access, actual, expected)
+		}
 	}
+}
+
+func TestEveryViewerIsServed(t *testing.T) {
+	result := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, smallRaid)
 	if result.RaidJoin.Count != 1500 || result.RaidJoin.InfiniteCount != 0 || result.ViolationCount != 0 {
 		t.Errorf("raid joins = %+v with %d violations, expected 1500 served and none", result.RaidJoin, result.ViolationCount)
 	}
@@ -62,7 +79,7 @@ func TestUncontendedJoinMatchesTheClosedFormFloor(t *testing.T) {
 
 func TestResultDependsOnlyOnTheSeed(t *testing.T) {
 	events := smallRaid + "  - {at: 5s, type: kill, target: {role: server, count: 2}, restart_after: 5s}\n"
-	for _, policy := range []string{baseline.ProductPolicy, "score", "holder-first"} {
+	for _, policy := range []string{baseline.ProductPolicy, "score", "holder-first", "pull-through"} {
 		first, second := simulateEvents(t, baseline.Flags{Policy: policy}, events), simulateEvents(t, baseline.Flags{Policy: policy}, events)
 		if second.WallSeconds = first.WallSeconds; !reflect.DeepEqual(first, second) {
 			t.Errorf("two runs of policy %s differ:\n%s%s", policy, first.FormatSummary(), second.FormatSummary())
@@ -102,6 +119,54 @@ func TestViewersOfAFailedServerResume(t *testing.T) {
 		if resumed := result.DisplacedResume; resumed.Count == 0 || resumed.InfiniteCount > 0 || len(result.CheckedPromises) > 0 {
 			t.Errorf("after %s, resumes = %+v and checked promises = %v, expected all to resume and no promise checked", fault, resumed, result.CheckedPromises)
 		}
+	}
+}
+
+func TestRandomDelayShortensTheJoinsOfABaseline(t *testing.T) {
+	simulateDelay := func(delay string) *report.Report {
+		return simulateEvents(t, baseline.Flags{Policy: "score", PolicySetting: map[string]string{"delivery_delay": delay}}, smallRaid)
+	}
+	synchronized, delayed := simulateDelay("0s"), simulateDelay("1s")
+	if delayed.RaidJoin.P99 >= synchronized.RaidJoin.P99 || delayed.Entry != workload.EntryDirectories {
+		t.Errorf("raid join p99 = %v ms with entry %s, expected under %v ms through directories", delayed.RaidJoin.P99, delayed.Entry, synchronized.RaidJoin.P99)
+	}
+}
+
+func TestPullThroughRedirectsNobodyAndCopiesMore(t *testing.T) {
+	product := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, smallRaid)
+	result := simulateEvents(t, baseline.Flags{Policy: "pull-through"}, smallRaid)
+	if result.RedirectsPerJoinP99 != 0 || result.CopyBytesPerDeliveredByte < 1.5*product.CopyBytesPerDeliveredByte {
+		t.Errorf("pull-through gave:\n%sexpected no redirect and over 1.5 times the copy bytes of:\n%s", result.FormatSummary(), product.FormatSummary())
+	}
+}
+
+func TestNoticeHidesTheFirstCopy(t *testing.T) {
+	const raid = "  - {at: 12s, type: raid, from: {rank: 1}, to: {rank: 40}, viewers: 400, shape: step"
+	sudden := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, raid+"}\n")
+	announced := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, raid+", notice: 10s}\n")
+	getReplicaWait := func(result *report.Report) float64 {
+		return result.Details[breakdownKey].([]breakdown)[0].ReplicaWaitMs
+	}
+	if getReplicaWait(announced) != 0 || getReplicaWait(sudden) == 0 {
+		t.Errorf("mean wait for a replica = %v ms with notice and %v ms without, expected 0 and more", getReplicaWait(announced), getReplicaWait(sudden))
+	}
+}
+
+func TestJoinsPassAPausedServerInAFewRoundTrips(t *testing.T) {
+	result := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, "  - {at: 1s, type: pause, target: {role: server, count: 1}, for: 20s}\n"+smallRaid)
+	if p99 := result.RaidJoin.P99; p99 < 400 || p99 > 600 {
+		t.Errorf("raid join p99 = %v ms, expected one handshake timeout above the floor", p99)
+	}
+}
+
+func TestSpilledViewersReturnOnceWhenTheirRegionHasRoom(t *testing.T) {
+	const raid = "  - {at: 1s, type: raid, to: {rank: 1}, viewers: 1600, over: 2s, viewer_weights: [1, 0, 0]}\n"
+	full := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy, PolicySetting: map[string]string{"shrink_delay": "1h"}}, raid)
+	result := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy, PolicySetting: map[string]string{"shrink_delay": "1h"}},
+		raid+"  - {at: 5s, type: leave, stream: {rank: 1}, share: 0.6, over: 1s}\n")
+	remainingCount := result.SpilledJoinAboveFloor.Count * 4 / 10
+	if actual := result.MovedViewerCount; actual < remainingCount*6/10 || actual > remainingCount*12/10 || full.MovedViewerCount >= actual/4 {
+		t.Errorf("%d of about %d spilled viewers moved, and %d while the region stayed full, expected nearly all and few", actual, remainingCount, full.MovedViewerCount)
 	}
 }
 

@@ -1,55 +1,68 @@
 package simulator
 
 import (
-	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/retry"
+	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/lab/workload"
-	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// slotIdleTimeout is how long a server keeps the slot of a silent viewer.
-const slotIdleTimeout = 10 * time.Second
+// hlsPlaylistCount is the number of playlists that a stock player loads before its first segment.
+const hlsPlaylistCount = 2
 
+// slotState says how a slot receives segments.
 type slotState uint8
 
 const (
+	// slotIdle has no open request.
+	slotIdle slotState = iota
 	// slotWaiting waits for the replica's first segment.
-	slotWaiting slotState = iota
+	slotWaiting
 	slotReceivingFirst
+	// slotEstablished receives each segment in the replica's batch.
 	slotEstablished
-	// slotIdle belongs to a viewer that has gone silent.
-	slotIdle
-	// slotReleased must not use its viewer, which may belong to another region by now.
 	slotReleased
 )
 
-// slot is one admitted viewer of one replica.
+// stageTimes are the times at which a join has reached each stage on its server.
+type stageTimes struct{ admittedAt, segmentReadyAt, grantedAt time.Duration }
+
+// slot is one admitted viewer of one replica. Other regions read only replica.
 type slot struct {
 	viewer    *viewer
 	replica   *replica
 	roundTrip time.Duration
-	index     int32 // In replica.slots.
-	state     slotState
+	lease     admission.Lease
+	// first is nil unless the slot is waiting for or receiving its first segment.
+	first *firstDelivery
+	index int32 // In replica.slots.
+	state slotState
 }
 
-// addSlot requires that the server's budget has reserved the viewer's bitrate.
-func (s *server) addSlot(at time.Duration, v *viewer) *slot {
-	target := s.acquireReplica(at, v.stream)
+type firstDelivery struct {
+	*request
+	stageTimes
+}
+
+// addSlot requires that the server's budget has reserved the stream's bitrate.
+func (s *server) addSlot(at time.Duration, v *viewer, watched *stream) *slot {
+	target := s.acquireReplica(at, watched)
 	added := &slot{viewer: v, replica: target, roundTrip: getClientRoundTrip(v.region, s.region), index: int32(len(target.slots))}
 	target.slots = append(target.slots, added)
-	target.admittedCount++
 	target.markChanged()
 	return added
 }
 
-func (s *slot) startDelivery(at time.Duration) {
-	s.viewer.join.admittedAt = at
+func (s *slot) startDelivery(at time.Duration, q *request) {
+	s.state, s.first = slotWaiting, &firstDelivery{q, stageTimes{admittedAt: at}}
+	s.lease.BeginRequest(convertTime(at))
+	s.replica.admittedCount++
 	switch {
 	case at < segmentsStartAt:
-		s.viewer.join = nil
-		s.establishSlot(at)
+		s.finishFirstSegment(at+s.roundTrip/2, s.replica.newestNumber)
 	case s.replica.newestNumber == noSegment:
 		s.replica.waitingSlots = append(s.replica.waitingSlots, s)
 	default:
@@ -58,50 +71,92 @@ func (s *slot) startDelivery(at time.Duration) {
 }
 
 func (s *slot) sendFirstSegment(at time.Duration) {
-	at = max(at, s.viewer.join.admittedAt)
-	s.state, s.viewer.join.segmentReadyAt = slotReceivingFirst, at
-	first := s.replica.newTransfer(s.replica.newestNumber, 1)
-	first.slot = s
-	s.replica.server.sendToViewers(at, egress.ClassFirst, first)
+	send := func(at time.Duration) {
+		if s.state == slotWaiting {
+			s.state, s.first.segmentReadyAt = slotReceivingFirst, at
+			first := s.replica.newTransfer(s.replica.newestNumber, 1)
+			first.slot = s
+			s.replica.server.sendToViewers(at, egress.ClassFirst, first)
+		}
+	}
+	if at = max(at, s.first.admittedAt); !s.viewer.isHLS {
+		send(at)
+		return
+	}
+	r, playlistTime := s.replica.server.region, hlsPlaylistCount*s.roundTrip
+	s.first.admittedAt += playlistTime // It counts as routing.
+	s.sendHeaders(at)
+	r.scheduleCall(r, at+playlistTime, send)
 }
 
-// finishFirstSegment ends the join, and sends the segments that have arrived in the meantime.
+func (s *slot) sendHeaders(at time.Duration) {
+	q := s.first.request
+	q.reportEvent(s.replica.server.region, at+s.roundTrip/2, func(time.Duration) {
+		// The bytes of a body are not modeled, so it counts as progressing until its deadline.
+		q.join.policy.RecordHeaders(at+timeouts.BodyDeadline, q.attempt, retry.Never)
+	})
+}
+
+// finishFirstSegment ends the join when segment number arrives at time at, unless the viewer has
+// canceled the request.
 func (s *slot) finishFirstSegment(at time.Duration, number int32) {
-	target := s.replica
-	s.viewer.finishJoin(target.server.region, at)
+	r, first, v := s.replica.server.region, s.first, s.viewer
+	s.first = nil
+	s.lease.CommitState(admission.LeaseActive)
 	s.establishSlot(at)
-	if number < target.newestNumber {
-		target.server.region.scheduleCall(target.server.region, at+s.roundTrip/2, func(at time.Duration) {
-			if s.state == slotEstablished {
-				target.server.sendToViewers(at, egress.ClassLive, target.newTransfer(number+1, 1))
-			}
-		})
+	r.scheduleCall(v.region, at, func(at time.Duration) {
+		if !first.isInFlight() {
+			v.region.scheduleCall(r, at, s.releaseSlot)
+			return
+		}
+		if v.slot != nil {
+			v.sendToSlot(at, v.slot.releaseSlot)
+		}
+		v.finishJoin(at, r, first.stageTimes)
+		v.adoptSlot(at, s)
+	})
+	if newestNumber := s.replica.newestNumber; number < newestNumber {
+		r.scheduleCall(r, at+s.roundTrip/2, func(at time.Duration) { s.sendMissedSegments(at, number, newestNumber) })
 	}
 }
 
-// establishSlot adds the slot to the replica's batch, and schedules the viewer's next action.
+// sendMissedSegments sends or skips the segments after number that arrived during the first transfer.
+func (s *slot) sendMissedSegments(at time.Duration, number, newestNumber int32) {
+	for ; number < newestNumber && s.state == slotEstablished; number++ {
+		if number+1 == newestNumber || s.replica.chooseSegment(at, number, newestNumber).Action == selection.SendSuccessor {
+			s.replica.server.sendToViewers(at, egress.ClassLive, s.replica.newTransfer(number+1, 1))
+		} else if r := s.replica.server.region; r.simulation.isMeasured(at) {
+			r.measurements.SkippedSegmentCount++
+		}
+	}
+}
+
+// establishSlot adds the slot to the replica's batch. Its polls count as one open request.
 func (s *slot) establishSlot(at time.Duration) {
 	s.state = slotEstablished
 	s.replica.establishedCount++
-	r, v := s.replica.server.region, s.viewer
-	if len(v.switches) > 0 {
-		r.scheduleCall(r, max(at, v.switches[0].At), s.switchChannel)
-	} else if v.leaveAt != workload.Never {
-		r.scheduleCall(r, max(at, v.leaveAt), s.leaveStream)
+	if s.viewer.region != s.replica.server.region {
+		s.scheduleReturn(at)
 	}
 }
 
-func (s *slot) leaveStream(at time.Duration) {
-	switch {
-	case s.state != slotEstablished:
-	case s.viewer.isSilent:
+// endRequest ends the polls of a viewer that has gone silent or is switching.
+func (s *slot) endRequest(at time.Duration) {
+	if s.state == slotEstablished {
 		s.state = slotIdle
 		s.replica.establishedCount--
-		r := s.replica.server.region
-		r.scheduleCall(r, at+slotIdleTimeout, s.releaseSlot)
-	default:
-		s.releaseSlot(at)
+		s.startLeaseTimer(at)
 	}
+}
+
+func (s *slot) startLeaseTimer(at time.Duration) {
+	s.lease.EndRequest(convertTime(at))
+	r := s.replica.server.region
+	r.scheduleCall(r, at+timeouts.SlotLease, func(at time.Duration) {
+		if s.lease.GetState(convertTime(at)) == admission.LeaseExpired {
+			s.releaseSlot(at)
+		}
+	})
 }
 
 func (s *slot) releaseSlot(at time.Duration) {
@@ -126,62 +181,4 @@ func (s *slot) detachReplica(at time.Duration) {
 	}
 	target.markChanged()
 	target.removeIfUnused(at)
-}
-
-// switchChannel moves the slot to the viewer's next stream on the same server. The switch
-// interrupts a long poll, so the viewer opens a new connection.
-func (s *slot) switchChannel(at time.Duration) {
-	if s.state != slotEstablished {
-		return
-	}
-	v, holder := s.viewer, s.replica.server
-	r, previous := holder.region, v.stream
-	v.startJoin(r, &join{arrivedAt: v.switches[0].At, isRaid: true})
-	v.stream, v.switches = r.simulation.streams[v.switches[0].Stream], v.switches[1:]
-	s.state = slotIdle
-	s.replica.establishedCount--
-	r.scheduleCall(r, at+3*s.roundTrip/2, func(at time.Duration) {
-		switch {
-		case s.state == slotReleased:
-			v.sendLookup(r, at)
-		case holder.budget.ChangeBitrate(previous.location.BitrateBps, v.stream.location.BitrateBps):
-			s.detachReplica(at)
-			holder.addSlot(at, v).startDelivery(at)
-		default:
-			s.releaseSlot(at)
-			v.followDecision(r, at+s.roundTrip/2, holder.routeElsewhere(at, v, v.buildRouteRequest()))
-		}
-	})
-}
-
-// moveViewers moves the established viewers of a draining replica to other servers of the region.
-// The target reserves the slot first, so a viewer whose move fails stays.
-func (r *replica) moveViewers(at time.Duration) {
-	own, location := r.server.region, &r.stream.location
-	for _, moved := range slices.Clone(r.slots) {
-		d := own.chooseDirectory()
-		if moved.state != slotEstablished || d == nil {
-			continue
-		}
-		v := moved.viewer
-		decision := d.routeViewer(at, placement.RouteRequest{
-			Stream: location.Stream, Region: v.region.name, Kind: placement.ViewerMoving, ViewerID: v.id, ExcludedServer: r.server.member.ID,
-		})
-		target := own.simulation.serversByID[decision.Target]
-		if target == nil || target.region != own || target.state != nodeRunning || !target.budget.AdmitViewer(placement.ViewerMoving, location.BitrateBps) {
-			continue
-		}
-		moved.releaseSlot(at)
-		// The viewer has the newest segment, so it joins the target's batch after that has left.
-		added := target.addSlot(at, v)
-		added.state = slotIdle
-		own.scheduleCall(own, at+workload.SegmentDuration/2, func(at time.Duration) {
-			if added.state == slotIdle {
-				added.establishSlot(at)
-			}
-		})
-		if own.simulation.isMeasured(at) {
-			own.measurements.MovedViewerCount++
-		}
-	}
 }

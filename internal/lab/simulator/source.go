@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/lab/linksim"
 )
 
 const (
@@ -92,7 +91,7 @@ func (s *server) acceptSubscriber(at time.Duration, child *replica) {
 	})
 	connection := s.connections[child.server]
 	if connection == nil {
-		connection = &peerConnection{readyAt: at + roundTrip, windowBytes: linksim.InitialWindowBytes}
+		connection = &peerConnection{readyAt: at + roundTrip, windowBytes: own.simulation.getInitialWindowBytes()}
 		s.connections[child.server] = connection
 	}
 	var delay time.Duration

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
 )
@@ -41,6 +42,20 @@ func (s segmentSchedule) getNewestNumber(at time.Duration) int32 {
 		number--
 	}
 	return number
+}
+
+// chooseSegment applies the product's rule to a viewer on an unmeasured link that has segment number,
+// or noSegment.
+func (s segmentSchedule) chooseSegment(at time.Duration, number, newestNumber int32) selection.Choice {
+	describeSegment := func(number int32) selection.Candidate {
+		return selection.Candidate{SavedAt: convertTime(s.getSaveTime(number)), Size: int(s.segmentBytes)}
+	}
+	now := convertTime(at)
+	state := selection.State{Now: now, CurrentAt: now, IsFirst: number == noSegment, Newest: describeSegment(newestNumber)}
+	if !state.IsFirst && number+1 < newestNumber {
+		state.IsBehind, state.Successor = true, describeSegment(number+1)
+	}
+	return selection.ChooseSegment(state)
 }
 
 func (s *simulation) addStreams() {
@@ -136,8 +151,8 @@ func (s *simulation) endBroadcast(ended *stream) {
 	ended.location.Live = false
 	s.updatePolicies(func(now time.Time, policy placement.Policy) { policy.SetStream(now, ended.location) })
 	for _, r := range s.regions {
-		for _, holder := range r.servers {
-			held := holder.replicas[ended.index]
+		for _, candidate := range r.servers {
+			held := candidate.replicas[ended.index]
 			if held == nil {
 				continue
 			}
@@ -145,11 +160,13 @@ func (s *simulation) endBroadcast(ended *stream) {
 			if held.isOwner {
 				copyCount++
 			}
-			holder.addCopyBps(-int64(copyCount) * ended.location.BitrateBps)
+			candidate.addCopyBps(-int64(copyCount) * ended.location.BitrateBps)
 			held.removeFromServer(s.now)
 			for _, occupied := range slices.Clone(held.slots) {
 				occupied.releaseSlot(s.now)
-				occupied.viewer.finishJoin(r, workload.Never)
+				if occupied.first != nil {
+					occupied.first.reportOffline(r, s.now)
+				}
 			}
 		}
 	}

@@ -3,58 +3,51 @@ package simulator
 import (
 	"time"
 
-	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/lab/workload"
-	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/token"
 )
 
-// The behavior of client.Viewer and of the servers' redirects.
-const (
-	// lookupTimeout is the silence after which a viewer asks another directory node.
-	lookupTimeout = 700 * time.Millisecond
-	// failureBackoff follows a reset connection.
-	failureBackoff = 100 * time.Millisecond
-	// maxRetryJitter bounds the retry hint of a server that does not redirect.
-	maxRetryJitter = 3 * time.Second
-)
-
-// viewer belongs to the region that handles its current request, or that has its slot.
+// viewer belongs to its own region. Other regions read only the fields of its profile.
 type viewer struct {
-	id       uint64
-	region   *region
+	profile
 	stream   *stream
 	leaveAt  time.Duration
 	switches []workload.Switch
-	isSilent bool
-	isSlow   bool
+	// slot is the last slot that has served the viewer, or nil.
+	slot *slot
 	// join is nil while the viewer has a slot and its first segment.
 	join *join
 }
 
-// join is one attempt to get a first segment, across redirects and retries.
+// profile is immutable.
+type profile struct {
+	id                      uint64
+	region                  *region
+	isSilent, isSlow, isHLS bool
+}
+
+// join is the wait for one first segment, across redirects and retries.
 type join struct {
 	arrivedAt time.Duration
-	// The times at which the join reached each stage.
-	admittedAt, segmentReadyAt, grantedAt time.Duration
-	// directory is the last directory node asked, to which a connection is open.
-	directory *directory
-	// lostServer is set if the viewer has a token of a server that has failed.
-	lostServer *server
-	// directoryOffset counts the directory nodes that the viewer has given up on.
-	directoryOffset int32
-	redirectCount   int32
-	hopCount        int32
-	isRaid          bool
-	isRefused       bool
-	isForwarded     bool
+	policy    *retry.Policy[*node]
+	// wakeAt is the time of the earliest scheduled call of advanceJoin.
+	wakeAt time.Duration
+	// refusedBy is the node of the last refusal, to which a connection is open.
+	refusedBy     *node
+	redirectCount int32
+	// isResume is true if the viewer has lost its server.
+	isRaid, isResume, isRefused, hasFailedRegion bool
 }
 
 func (s *simulation) addViewers() {
 	for spec := range s.scenario.GenerateViewers() {
+		isHLS := s.options.Access.IsHLSViewer(spec.Index)
 		added := &viewer{
-			id: uint64(spec.Index) + 1, region: s.regions[spec.Region], stream: s.streams[spec.Stream],
-			leaveAt: spec.LeaveAt, switches: spec.Switches, isSilent: spec.Silent, isSlow: spec.Slow,
+			profile: profile{id: uint64(spec.Index)<<1 | 1, region: s.regions[spec.Region], isSilent: spec.Silent || isHLS, isSlow: spec.Slow, isHLS: isHLS},
+			stream:  s.streams[spec.Stream], leaveAt: spec.LeaveAt, switches: spec.Switches,
 			join: &join{arrivedAt: spec.JoinAt, isRaid: spec.Origin == workload.OriginRaid},
 		}
 		if spec.Origin == workload.OriginInitial {
@@ -64,111 +57,114 @@ func (s *simulation) addViewers() {
 	}
 }
 
-// startJoin begins v.join in region current.
-func (v *viewer) startJoin(current *region, started *join) {
-	v.join = started
+// startJoin gives started the product's retry policy. If current is not nil, the policy is in the
+// state of a viewer that current has just served.
+func (v *viewer) startJoin(at time.Duration, started *join, current *server) {
+	r := v.region
+	v.join, started.wakeAt, started.hasFailedRegion = started, retry.Never, r.hasFailed
 	if started.arrivedAt >= 0 {
-		current.startedJoinCount++
+		r.pendingJoinCount++
 	}
+	started.policy = retry.NewPolicy(r.drawCandidates(started.arrivedAt), timeouts.SilenceTimeout, r.random.Uint64())
+	if current == nil {
+		return
+	}
+	id := started.policy.Advance(at).Attempt
+	started.policy.RecordRedirect(at, id, &current.node)
+	started.policy.RecordCompletion(at, id, false)
+	started.policy.SetStandbys(v.listStandbys(current))
+}
+
+func (v *viewer) listStandbys(current *server) (standbys []*node) {
+	s := v.region.simulation
+	for _, member := range delivery.SelectStandbys(s.roster, current.region.name, token.Claims{ViewerID: v.id, Server: current.member.ID}, 1) {
+		standbys = append(standbys, &s.serversByID[member.ID].node)
+	}
+	return standbys
 }
 
 func (v *viewer) handleArrival() {
-	v.startJoin(v.region, v.join)
-	v.sendLookup(v.region, v.join.arrivedAt)
+	v.startJoin(v.join.arrivedAt, v.join, nil)
+	v.advanceJoin(v.join.arrivedAt)
 }
 
-func (v *viewer) buildRouteRequest() placement.RouteRequest {
-	request := placement.RouteRequest{Stream: v.stream.location.Stream, Region: v.region.name, Forwarded: v.join.isForwarded}
-	if lost := v.join.lostServer; lost != nil {
-		request.Kind, request.ViewerID, request.ExcludedServer = placement.ViewerDisplaced, v.id, lost.member.ID
+// advanceJoin sends the attempt that the retry policy starts at time at, if any.
+func (v *viewer) advanceJoin(at time.Duration) {
+	j := v.join
+	if step := j.policy.Advance(at); step.Attempt != 0 {
+		(&request{viewer: v, join: j, attempt: step.Attempt, stream: v.stream, previous: v.slot, isResume: j.isResume}).sendTo(at, step.Node)
 	}
-	return request
-}
-
-// sendLookup asks the viewer's next directory node: those of its own region, then those of the
-// nearest regions. The request leaves the client at time at.
-func (v *viewer) sendLookup(current *region, at time.Duration) {
-	offset, target := int(v.join.directoryOffset), v.region
-	if regionOffset := offset / len(target.directories) % (len(target.neighbors) + 1); regionOffset > 0 {
-		target = target.neighbors[regionOffset-1]
-	}
-	v.join.hopCount, v.join.isForwarded = 0, false
-	v.sendToDirectory(current, at, target.directories[(int(v.id)+offset)%len(target.directories)])
-}
-
-func (v *viewer) sendToDirectory(current *region, at time.Duration, d *directory) {
-	roundTrip := getClientRoundTrip(v.region, d.region)
-	if v.join.directory != d {
-		v.join.directory = d
-		at += roundTrip
-	}
-	current.scheduleCall(d.region, at+roundTrip/2, func(at time.Duration) {
-		switch {
-		case !v.stream.location.Live:
-			v.finishJoin(d.region, workload.Never)
-		case d.state == nodeKilled:
-			v.join.directoryOffset++
-			v.sendLookup(d.region, at-roundTrip/2+d.region.drawDuration(failureBackoff))
-		case d.state == nodePaused:
-			v.join.directoryOffset++
-			v.sendLookup(d.region, at-3*roundTrip/2+lookupTimeout)
-		default:
-			decision := d.routeViewer(at, v.buildRouteRequest())
-			if d.state == nodeIsolated {
-				v.join.directoryOffset += int32(len(d.region.directories))
+	if wakeAt := max(j.policy.GetWakeTime(), at); wakeAt < j.wakeAt {
+		j.wakeAt = wakeAt
+		v.region.scheduleCall(v.region, wakeAt, func(at time.Duration) {
+			if v.join == j && j.wakeAt == at {
+				j.wakeAt = retry.Never
+				v.advanceJoin(at)
 			}
-			v.followDecision(d.region, at+roundTrip/2, decision)
-		}
-	})
+		})
+	}
 }
 
-// followDecision continues after a redirect or a refusal that reaches the client at time at.
-func (v *viewer) followDecision(current *region, at time.Duration, decision placement.Decision) {
-	s := current.simulation
-	if decision.Target == "" {
-		if v.join.lostServer != nil && !v.join.isRefused && s.isMeasured(at) {
-			current.measurements.DroppedViewerCount++
-		}
-		v.join.isRefused = true
-		v.sendLookup(current, at+max((decision.RetryAfter+time.Second-1).Truncate(time.Second), time.Second))
-		return
+// adoptSlot schedules the viewer's next action on adopted.
+func (v *viewer) adoptSlot(at time.Duration, adopted *slot) {
+	v.slot = adopted
+	actionAt, runAction := v.leaveAt, v.leaveStream
+	if len(v.switches) > 0 {
+		actionAt, runAction = v.switches[0].At, v.switchChannel
 	}
-	v.join.redirectCount++
-	if target := s.serversByID[decision.Target]; target != nil {
-		v.sendToServer(current, at, target)
-		return
+	if actionAt != workload.Never {
+		v.region.scheduleCall(v.region, max(at, actionAt), func(at time.Duration) {
+			if v.isServedBy(adopted) {
+				runAction(at)
+			}
+		})
 	}
-	v.join.isForwarded = true
-	v.sendToDirectory(current, at, s.directoryByID[decision.Target])
 }
 
-// sendToServer opens a connection to target at time at and requests the first segment.
-func (v *viewer) sendToServer(current *region, at time.Duration, target *server) {
-	own := target.region
-	roundTrip := getClientRoundTrip(v.region, own)
-	current.scheduleCall(own, at+3*roundTrip/2, func(arrivedAt time.Duration) {
-		request := v.buildRouteRequest()
-		switch {
-		case !v.stream.location.Live:
-			v.finishJoin(own, workload.Never)
-		case target.state == nodeKilled:
-			v.sendLookup(own, at+roundTrip+own.drawDuration(failureBackoff))
-		case target.state == nodePaused:
-			v.sendLookup(own, at+client.DefaultStallTimeout)
-		case target.state == nodeRunning && target.budget.AdmitViewer(request.Kind, v.stream.location.BitrateBps):
-			target.addSlot(arrivedAt, v).startDelivery(arrivedAt)
-		default:
-			v.followDecision(own, arrivedAt+roundTrip/2, target.routeElsewhere(arrivedAt, v, request))
-		}
-	})
+func (v *viewer) isServedBy(serving *slot) bool { return v.slot == serving && v.join == nil }
+
+// sendToSlot calls run in the region of v.slot, after a one-way trip.
+func (v *viewer) sendToSlot(at time.Duration, run func(at time.Duration)) {
+	destination := v.slot.replica.server.region
+	v.region.scheduleCall(destination, at+getClientRoundTrip(v.region, destination)/2, run)
 }
 
-// routeElsewhere is the answer of a server that cannot admit v.
-func (s *server) routeElsewhere(at time.Duration, v *viewer, request placement.RouteRequest) placement.Decision {
-	d := s.region.chooseDirectory()
-	if v.join.hopCount++; v.join.hopCount > api.MaxHops || d == nil || s.state != nodeRunning {
-		return placement.Decision{RetryAfter: s.region.drawDuration(maxRetryJitter)}
+func (v *viewer) leaveStream(at time.Duration) {
+	if v.isSilent {
+		v.sendToSlot(at, v.slot.endRequest)
+	} else {
+		v.sendToSlot(at, v.slot.releaseSlot)
 	}
-	request.ExcludedServer = s.member.ID
-	return d.routeViewer(at, request)
+	v.slot = nil
+}
+
+// switchChannel interrupts a long poll, so the viewer opens a new connection to its server.
+func (v *viewer) switchChannel(at time.Duration) {
+	v.sendToSlot(at, v.slot.endRequest)
+	v.startJoin(at, &join{arrivedAt: v.switches[0].At, isRaid: true}, v.slot.replica.server)
+	v.stream, v.switches = v.region.simulation.streams[v.switches[0].Stream], v.switches[1:]
+	v.join.policy.CancelAttempts(at)
+	v.advanceJoin(at)
+}
+
+// loseServer starts the resume of a viewer whose poll has been open since polledAt, when its server
+// fails in the manner of state.
+func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState) {
+	lost, resume := v.slot.replica.server, &join{arrivedAt: at, isResume: true}
+	v.startJoin(polledAt, resume, lost)
+	poll := &request{viewer: v, join: resume, attempt: resume.policy.Advance(polledAt).Attempt, stream: v.stream, previous: v.slot, isResume: true}
+	switch standbys := v.listStandbys(lost); {
+	case state == nodeKilled:
+		poll.reportFailure(v.region, at+getClientRoundTrip(v.region, lost.region)/2)
+	case state == nodeIsolated && len(standbys) > 0:
+		// The server answers polls until it gives up the viewer. A standby stands in for its lookup.
+		target := standbys[0]
+		if target.state == nodeIsolated {
+			target = standbys[len(standbys)-1]
+		}
+		releaseAge := timeouts.MinEvacuationAge + v.region.drawDuration(timeouts.MaxProofAge-timeouts.MinEvacuationAge)
+		poll.reportRedirect(v.region, at+releaseAge, target, 0)
+	default:
+		v.advanceJoin(at)
+	}
 }

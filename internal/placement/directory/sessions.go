@@ -14,13 +14,9 @@ import (
 	"bitlark.example/bitlark/internal/placement/directory/wire"
 )
 
-const (
-	// sessionTimeout is the silence after which a server's replicas are forgotten.
-	sessionTimeout = 3 * time.Second
-	// commandQueueSize bounds the commands that wait for one server. Further ones are dropped:
-	// a viewer that arrives starts its replica, and the planner repeats the other commands.
-	commandQueueSize = 1024
-)
+// commandQueueSize bounds the commands that wait for one server. Further ones are dropped:
+// a viewer that arrives starts its replica, and the planner repeats the other commands.
+const commandQueueSize = 1024
 
 // session is the report stream of one server. Service.mutex guards its state.
 type session struct {
@@ -114,8 +110,8 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 // expireSessions counts planning rounds, so that a pause of this node expires no session. It requires s.mutex.
 func (s *Service) expireSessions(now time.Time) {
 	for server, current := range s.sessions {
-		if current.silentRoundCount++; current.silentRoundCount > int(sessionTimeout/placement.PlanInterval) {
-			s.options.Logger.Warn("server stopped reporting", "server", server, "timeout", sessionTimeout)
+		if current.silentRoundCount++; current.silentRoundCount > int(placement.SessionTimeout/placement.PlanInterval) {
+			s.options.Logger.Warn("server stopped reporting", "server", server, "timeout", placement.SessionTimeout)
 			s.removeSession(now, server)
 		}
 	}
