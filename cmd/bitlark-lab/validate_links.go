@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/realnet/validation"
+	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 type validateLinksCommand struct {
+	workload.Access `embed:""`
+
 	ServerMbps        int64    `help:"Payload rate of the server's link." default:"1000"`
 	Viewers           []int    `help:"Existing viewers in each scenario; 0 is an idle server." default:"0,80"`
 	Joins             int      `help:"Joins in each run. A run takes half a second for each." default:"40"`
@@ -19,13 +22,18 @@ type validateLinksCommand struct {
 }
 
 func (c validateLinksCommand) Run(ctx context.Context) error {
+	if err := c.ValidateAccess(); err != nil {
+		return err
+	}
 	if c.ServerMbps < 1 {
 		return fmt.Errorf("server-mbps is %d, expected at least 1", c.ServerMbps)
 	}
 	fmt.Print("Join times in ms. A percentage is the emulated time's error against that row.\n\n",
 		"| Viewers | Links | p50 | Mean | p90 | Max | Late packets |\n|---|---|---|---|---|---|---|\n")
 	for _, viewerCount := range c.Viewers {
-		scenario := validation.Scenario{ServerRateBps: c.ServerMbps * 1e6, ViewerCount: viewerCount, JoinCount: c.Joins, BurstPackets: c.BurstPackets}
+		scenario := validation.Scenario{
+			Access: c.Access, ServerRateBps: c.ServerMbps * 1e6, ViewerCount: viewerCount, JoinCount: c.Joins, BurstPackets: c.BurstPackets,
+		}
 		for range c.Repeats {
 			emulated, err := validation.MeasureEmulated(ctx, scenario)
 			if err != nil {

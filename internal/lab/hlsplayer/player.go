@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -27,19 +27,26 @@ const (
 	playlistTimeout = 3 * time.Second
 )
 
-// Options configures a Player.
-type Options struct {
-	// EntryURLs are base URLs of nodes. Each failure moves the player to the next one.
-	EntryURLs      []string
-	Stream, Region string
-	Transport      http.RoundTripper
-	// OnRetry is called with each failure, and the delay until the player reopens the stream.
-	OnRetry func(cause error, delay time.Duration)
+// Viewer is a *client.Viewer or a *Player.
+type Viewer interface {
+	ReceiveSegment(ctx context.Context) (client.Delivery, error)
+	SwitchStream(stream string) error
+	Close(ctx context.Context) error
 }
 
-// Player has the methods of client.Viewer. It is not safe for concurrent use.
+// NewViewer returns a Player if isHLS is true, and otherwise a viewer of the live endpoint.
+func NewViewer(options client.ViewerOptions, isHLS bool) (Viewer, error) {
+	if isHLS {
+		return NewPlayer(options), nil
+	}
+	return client.NewViewer(options)
+}
+
+// Player reopens its stream after a failure, as a person would. It is not safe for concurrent use.
 type Player struct {
-	options      Options
+	options client.ViewerOptions
+	// Each failure moves the player to the next of candidates.
+	candidates   []string
 	failureCount int
 	// entryURL is the base URL of the next entry request, which is due while playlistURL is nil.
 	entryURL    string
@@ -57,9 +64,16 @@ type listedSegment struct {
 	url    *url.URL
 }
 
-// NewPlayer returns a Player that has sent no request.
-func NewPlayer(options Options) *Player {
-	return &Player{options: options, entryURL: options.EntryURLs[0]}
+// NewPlayer returns a Player that has sent no request. It tries the same nodes as a client.Viewer.
+func NewPlayer(options client.ViewerOptions) *Player {
+	var serverURLs []string
+	if list := options.EntryList; list != nil {
+		for _, index := range retry.DrawEntries(list.Servers, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))) {
+			serverURLs = append(serverURLs, list.Servers[index].URL)
+		}
+	}
+	candidates := retry.ListCandidates(serverURLs, options.DirectoryURLs)
+	return &Player{options: options, candidates: candidates, entryURL: candidates[0]}
 }
 
 // ReceiveSegment returns the next segment. It retries until ctx ends, the stream is offline or its
@@ -95,12 +109,14 @@ func (p *Player) ReceiveSegment(ctx context.Context) (client.Delivery, error) {
 func (p *Player) scheduleReopening(cause error) bool {
 	delay := reopenDelay + rand.N(reopenDelay)
 	p.failureCount++
-	p.entryURL = p.options.EntryURLs[p.failureCount%len(p.options.EntryURLs)]
+	p.entryURL = p.candidates[p.failureCount%len(p.candidates)]
 	p.playlistURL, p.pending, p.requestAt = nil, nil, time.Now().Add(delay)
 	if problem, isProblem := errors.AsType[*client.Problem](cause); isProblem && problem.Type == api.ProblemStreamOffline {
 		return false
 	}
-	p.options.OnRetry(cause, delay)
+	if p.options.OnRetry != nil {
+		p.options.OnRetry(cause, delay)
+	}
 	return true
 }
 
@@ -110,7 +126,7 @@ func (p *Player) SwitchStream(stream string) error {
 		p.entryURL = p.playlistURL.Scheme + "://" + p.playlistURL.Host
 	}
 	p.options.Stream = stream
-	*p = Player{options: p.options, entryURL: p.entryURL}
+	*p = Player{options: p.options, candidates: p.candidates, entryURL: p.entryURL}
 	return nil
 }
 

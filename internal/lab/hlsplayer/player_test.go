@@ -66,7 +66,7 @@ func TestPlayerSendsAStockPlayersRequests(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := &fakeCluster{startedAt: time.Now(), moveStatus: test.moveStatus}
-				player := NewPlayer(Options{EntryURLs: test.entryURLs, Stream: "show", Transport: cluster, OnRetry: func(error, time.Duration) {}})
+				player := NewPlayer(client.ViewerOptions{DirectoryURLs: test.entryURLs, Stream: "show", Transport: cluster, OnRetry: func(error, time.Duration) {}})
 				var err error
 				for err == nil {
 					_, err = player.ReceiveSegment(t.Context())

@@ -58,6 +58,7 @@ type forwarder struct {
 	descriptors  [2]int
 	delay        time.Duration
 	byteDuration float64 // Nanoseconds per payload byte on a client's link.
+	lossShare    float64
 
 	slots       [][]delayedPacket // A timing wheel.
 	nextSlot    int64
@@ -71,6 +72,7 @@ func newForwarder(descriptors [2]int, options Options) *forwarder {
 	return &forwarder{
 		descriptors:  descriptors,
 		delay:        delay,
+		lossShare:    options.LossShare,
 		byteDuration: 8 * float64(time.Second) / float64(options.ClientRateBps),
 		slots:        make([][]delayedPacket, (delay+2*accessBufferDuration)/slotDuration),
 	}
@@ -97,6 +99,9 @@ func (f *forwarder) readPackets(side int, now time.Duration) (packetCount int) {
 		length, err := syscall.Read(f.descriptors[side], buffer)
 		if err != nil {
 			break // The queue is empty.
+		}
+		if length = offloadHeaderBytes + applyLoss(buffer[offloadHeaderBytes:length], f.lossShare); length == offloadHeaderBytes {
+			continue
 		}
 		packet := delayedPacket{data: buffer[:length], sideTo: 1 - side, arriveAt: now + f.delay}
 		if side == routerSide {

@@ -4,19 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
+
+	"bitlark.example/bitlark/internal/lab/labtls"
+	"bitlark.example/bitlark/internal/lab/runner/wire"
 )
 
-// DialFunc opens a connection to a host:port.
-type DialFunc func(ctx context.Context, address string) (net.Conn, error)
-
-// NewTransport returns an HTTP transport with no open connections.
-func NewTransport(dial DialFunc) *http.Transport {
-	return &http.Transport{
-		DialContext:        func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
-		DisableCompression: true,
-	}
+// NewTransport returns an HTTP transport with no open connections. It uses TLS unless identity is nil.
+func NewTransport(dialSocket labtls.DialFunc, identity *labtls.Identity) *http.Transport {
+	return wire.NewPooledTransport(labtls.WrapDialer(dialSocket, identity))
 }
 
 // FetchBody follows redirects from url, and returns the body of a 200 response with a length.

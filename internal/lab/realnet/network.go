@@ -30,6 +30,10 @@ type Options struct {
 	// BurstPackets, from 1 to MaxBurstPackets, is how many packets a sender's segmentation offload
 	// joins. The forwarder keeps time up to about 0.3 Gbit/s with 1, and 2.5 Gbit/s with 8.
 	BurstPackets int
+	// InitialWindow is the initial congestion window of every host, in packets. 0 means the kernel's.
+	InitialWindow int
+	// LossShare is the probability that a packet to or from a client is lost.
+	LossShare float64
 }
 
 // Network is one region: hosts on a bridge, and clients behind a link with real delay and a
@@ -119,11 +123,12 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 		len(n.hosts), host.GetPath())); err != nil {
 		return nil, err
 	}
+	routeOptions := fmt.Sprintf(" congctl %s initcwnd %d", n.options.CongestionControl, n.options.InitialWindow)
 	commands := []string{
 		"ip address add " + host.IP + "/24 dev uplink noprefixroute",
 		fmt.Sprintf("ip link set uplink gso_max_segs %d up", n.options.BurstPackets),
-		"ip route add 198.18.0.0/24 dev uplink congctl " + n.options.CongestionControl,
-		"ip route add default via " + routerAddress + " congctl " + n.options.CongestionControl,
+		"ip route add 198.18.0.0/24 dev uplink" + routeOptions,
+		"ip route add default via " + routerAddress + routeOptions,
 	}
 	if rateBps > 0 {
 		wireBps := rateBps * (mtuBytes + ethernetHeaderBytes) / segmentPayloadBytes

@@ -47,6 +47,14 @@ func (a Access) ValidateAccess() error {
 // UsesTLS reports whether clients use HTTPS.
 func (a Access) UsesTLS() bool { return a.Transport == TransportTLS }
 
+// FormatURL returns the base URL of the public listener at the host:port address.
+func (a Access) FormatURL(address string) string {
+	if a.UsesTLS() {
+		return "https://" + address
+	}
+	return "http://" + address
+}
+
 // EntersAtServers reports whether joins start with an entry list.
 func (a Access) EntersAtServers() bool { return a.Entry == EntryServers }
 

@@ -1,14 +1,17 @@
 package peerraid
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/hlsplayer"
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -20,7 +23,9 @@ type Bitlark struct {
 	// Executable is the path of the bitlark binary.
 	Executable string
 
-	adminToken string
+	adminToken  string
+	entryList   *client.EntryList
+	viewerCount atomic.Int64
 }
 
 func formatStreamName(stream int) string { return fmt.Sprintf("stream-%d", stream) }
@@ -39,8 +44,11 @@ func (b *Bitlark) startStack(ctx context.Context, run *run) error {
 	startNode := func(host *realnet.Host, role, id string, flags ...string) error {
 		argv := []string{b.Executable, role, "--id=" + id, "--secret-file=" + secretPath}
 		if role != "metadata" {
-			argv = append(argv, "--listen="+host.FormatAddress(httpPort), "--public-url="+formatURL(host), "--region=region",
+			argv = append(argv, "--listen="+host.FormatAddress(httpPort), "--public-url="+run.formatHostURL(host), "--region=region",
 				"--peer-address="+host.FormatAddress(7070), "--etcd-endpoints="+etcdURL)
+			if run.UsesTLS() {
+				argv = append(argv, "--tls-cert-file="+run.certificatePath, "--tls-key-file="+run.keyPath)
+			}
 		}
 		if role != "directory" {
 			argv = append(argv, "--data-dir="+filepath.Join(run.directory, id))
@@ -60,13 +68,32 @@ func (b *Bitlark) startStack(ctx context.Context, run *run) error {
 			return err
 		}
 	}
-	return run.waitUntilHealthy(ctx)
+	if err := run.waitUntilHealthy(ctx, append([]*realnet.Host{run.front}, run.servers...)...); err != nil || !run.EntersAtServers() {
+		return err
+	}
+	return b.fetchEntryList(ctx, run)
+}
+
+// fetchEntryList waits for a list with every server. Viewers use it for the whole run, so it
+// knows nothing of the load.
+func (b *Bitlark) fetchEntryList(ctx context.Context, run *run) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	transport := realnet.NewTransport(run.front.Dial, run.identity)
+	defer transport.CloseIdleConnections()
+	for timing.SleepFor(ctx, startPollInterval) {
+		b.entryList, err = client.FetchEntryList(ctx, client.EntryListOptions{URLs: []string{run.formatHostURL(run.front)}, Transport: transport})
+		if err == nil && len(b.entryList.Servers) == len(run.servers) {
+			return nil
+		}
+	}
+	return fmt.Errorf("wait for an entry list of %d servers: %w", len(run.servers), cmp.Or(err, ctx.Err()))
 }
 
 func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error {
-	transport := realnet.NewTransport(run.front.Dial)
+	transport := realnet.NewTransport(run.front.Dial, run.identity)
 	defer transport.CloseIdleConnections()
-	urls := []string{formatURL(run.front)}
+	urls := []string{run.formatHostURL(run.front)}
 	admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: urls, Token: b.adminToken, Transport: transport})
 	if err != nil {
 		return err
@@ -90,9 +117,9 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 }
 
 func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
-	viewer, err := client.NewViewer(client.ViewerOptions{
-		DirectoryURLs: []string{formatURL(run.front)}, Stream: formatStreamName(stream), Transport: transport,
-	})
+	viewer, err := hlsplayer.NewViewer(client.ViewerOptions{
+		EntryList: b.entryList, DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport,
+	}, run.IsHLSViewer(int(b.viewerCount.Add(1))))
 	for err == nil {
 		var delivery client.Delivery
 		if delivery, err = viewer.ReceiveSegment(ctx); err == nil {

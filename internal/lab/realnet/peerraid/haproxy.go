@@ -3,6 +3,7 @@ package peerraid
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,7 +46,7 @@ http {
 
 const haproxyTemplate = `global
 	maxconn 4000
-	nbthread 2
+	nbthread 4
 	tune.bufsize 131072
 defaults
 	mode http
@@ -53,7 +54,7 @@ defaults
 	timeout client 30s
 	timeout server 30s
 listen live
-	bind :%d
+	bind :%s
 	monitor-uri /healthz
 	http-reuse always
 	balance uri depth 1
@@ -66,16 +67,23 @@ listen live
 //
 // The setup favors this stack. HAProxy relays every byte, but its link and the origin's are
 // unlimited. Viewers compute the newest number from the clock, as with a DASH segment template, so
-// a join is one connection and one request: 40 ms less than a redirect.
+// a join is one connection and one request.
 type HAProxy struct {
 	// BalanceFactor is hash-balance-factor, above 100.
 	BalanceFactor int
 	// CacheLock coalesces concurrent misses. nginx makes the waiting requests poll every 500 ms.
 	CacheLock bool
+	// MaxPollDelay puts viewers out of step: each asks for new segments a constant, random part of
+	// it after their completion. For stock players it is the segment duration.
+	MaxPollDelay time.Duration
 }
 
 func (h HAProxy) startStack(ctx context.Context, run *run) error {
-	haproxyConfig := fmt.Sprintf(haproxyTemplate, httpPort, h.BalanceFactor)
+	binding := strconv.Itoa(httpPort)
+	if run.UsesTLS() {
+		binding += " ssl crt " + run.certificatePath
+	}
+	haproxyConfig := fmt.Sprintf(haproxyTemplate, binding, h.BalanceFactor)
 	cacheLock := map[bool]string{true: "on", false: "off"}[h.CacheLock]
 	for index, host := range run.servers {
 		name := fmt.Sprintf("nginx-%d", index)
@@ -103,7 +111,7 @@ func (h HAProxy) startStack(ctx context.Context, run *run) error {
 	if err := startOrigin(ctx, run); err != nil {
 		return err
 	}
-	return run.waitUntilHealthy(ctx)
+	return run.waitUntilHealthy(ctx, run.front)
 }
 
 // startOrigin serves /{stream}/{index} until ctx ends.
@@ -132,10 +140,11 @@ func (HAProxy) publishStream(ctx context.Context, _ *run, _ int) error {
 	return ctx.Err()
 }
 
-func (HAProxy) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
+func (h HAProxy) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
 	newestIndex := int(time.Since(run.getSegmentTime(stream, 0)) / segmentDuration)
-	for index := newestIndex; timing.SleepFor(ctx, time.Until(run.getSegmentTime(stream, index))); index++ {
-		body, err := realnet.FetchBody(ctx, transport, fmt.Sprintf("%s/%d/%d", formatURL(run.front), stream, index))
+	pollDelay := rand.N(h.MaxPollDelay + 1)
+	for index := newestIndex; index == newestIndex || timing.SleepFor(ctx, time.Until(run.getSegmentTime(stream, index))+pollDelay); index++ {
+		body, err := realnet.FetchBody(ctx, transport, fmt.Sprintf("%s/%d/%d", run.formatHostURL(run.front), stream, index))
 		if err != nil {
 			return err
 		}

@@ -2,26 +2,41 @@ package peerraid
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	httpPort     = 80
-	startTimeout = 30 * time.Second
+	httpPort          = 80
+	startTimeout      = 30 * time.Second
+	startPollInterval = 50 * time.Millisecond
 )
 
-func formatURL(host *realnet.Host) string { return "http://" + host.FormatAddress(httpPort) }
+func (r *run) formatHostURL(host *realnet.Host) string {
+	return r.FormatURL(host.FormatAddress(httpPort))
+}
 
 func (r *run) writeFile(name, content string) (path string, err error) {
 	path = filepath.Join(r.directory, name)
 	return path, os.WriteFile(path, []byte(content), 0o600)
+}
+
+// createCertificate names the key's file so that HAProxy finds it beside the certificate.
+func (r *run) createCertificate() (err error) {
+	if r.identity, err = labtls.DeriveIdentity(rand.Text()); err != nil {
+		return err
+	}
+	r.certificatePath, r.keyPath = filepath.Join(r.directory, "public.pem"), filepath.Join(r.directory, "public.pem.key")
+	return credentials.WriteKeyPair(r.certificatePath, r.keyPath, &r.identity.Certificate)
 }
 
 func (r *run) startProcess(host *realnet.Host, name string, argv ...string) error {
@@ -32,19 +47,19 @@ func (r *run) startProcess(host *realnet.Host, name string, argv ...string) erro
 	return err
 }
 
-// waitUntilHealthy waits until the front host and all servers answer /healthz.
-func (r *run) waitUntilHealthy(ctx context.Context) error {
+// waitUntilHealthy waits until hosts answer /healthz.
+func (r *run) waitUntilHealthy(ctx context.Context, hosts ...*realnet.Host) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	transport := realnet.NewTransport(r.front.Dial)
+	transport := realnet.NewTransport(r.front.Dial, r.identity)
 	defer transport.CloseIdleConnections()
-	for _, host := range append([]*realnet.Host{r.front}, r.servers...) {
+	for _, host := range hosts {
 		for {
-			_, err := realnet.FetchBody(ctx, transport, formatURL(host)+"/healthz")
+			_, err := realnet.FetchBody(ctx, transport, r.formatHostURL(host)+"/healthz")
 			if err == nil {
 				break
 			}
-			if !timing.SleepFor(ctx, 50*time.Millisecond) {
+			if !timing.SleepFor(ctx, startPollInterval) {
 				return fmt.Errorf("wait for %s, with logs in %s: %w", host.IP, r.directory, err)
 			}
 		}

@@ -11,9 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -32,6 +34,9 @@ const (
 
 // Options describes the fleet and the raid.
 type Options struct {
+	// Access.Entry and Access.HLSShare apply to Bitlark only.
+	workload.Access `embed:""`
+
 	Servers           int           `help:"Servers, or nginx caches." default:"8"`
 	ServerMbps        int64         `help:"Payload rate of each server's link." default:"400"`
 	SegmentBytes      int           `help:"Size of a 2 s segment." default:"1500000"`
@@ -40,6 +45,7 @@ type Options struct {
 	RaidViewers       int           `help:"Viewers that join one more stream, which had none." default:"160"`
 	RaidDuration      time.Duration `help:"Period over which they arrive." default:"10s"`
 	CongestionControl string        `help:"Congestion control of all senders." default:"cubic"`
+	LossPercent       float64       `help:"Random loss of the packets to and from each viewer."`
 }
 
 func (o Options) validateOptions() error {
@@ -47,7 +53,10 @@ func (o Options) validateOptions() error {
 		o.Streams < 2 || o.Viewers < 0 || o.RaidViewers < 1 || o.RaidDuration <= 0 {
 		return fmt.Errorf("options are %+v, expected positive values, at least 2 servers and streams, and segments of 32 bytes to 16 MiB", o)
 	}
-	return nil
+	if !(o.LossPercent >= 0 && o.LossPercent < 100) {
+		return fmt.Errorf("loss-percent is %v, expected at least 0 and less than 100", o.LossPercent)
+	}
+	return o.ValidateAccess()
 }
 
 // Result is the measurement of one run.
@@ -55,7 +64,7 @@ type Result struct {
 	// RaidJoins is the time from each scheduled arrival to the last byte of the first segment.
 	RaidJoins report.Histogram
 	// Lags is the time from the end of a segment at the encoder to its last byte at a viewer, for
-	// deliveries after the first, from the start of the raid.
+	// segments that follow the arrival, from the start of the raid.
 	Lags      report.Histogram
 	Forwarder realnet.ForwarderStatistics
 }
@@ -78,6 +87,9 @@ type run struct {
 	front     *realnet.Host
 	servers   []*realnet.Host
 	processes []*subprocess.Process
+	// identity is nil for plain HTTP.
+	identity                 *labtls.Identity
+	certificatePath, keyPath string
 
 	startedAt time.Time
 	phases    []time.Duration // By stream. The last stream is the raid's.
@@ -95,6 +107,7 @@ func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, dir
 	network, err := realnet.NewNetwork(realnet.Options{
 		RoundTrip: linksim.ClientRoundTrip, ClientRateBps: linksim.ReferenceRateBps,
 		CongestionControl: options.CongestionControl, BurstPackets: realnet.MaxBurstPackets,
+		InitialWindow: options.InitialWindow, LossShare: options.LossPercent / 100,
 	})
 	if err != nil {
 		return nil, err
@@ -106,6 +119,11 @@ func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, dir
 		subprocess.StopProcesses(stopTimeout, r.processes...)
 		r.result.Forwarder = network.Close()
 	}()
+	if options.UsesTLS() {
+		if err := r.createCertificate(); err != nil {
+			return nil, err
+		}
+	}
 	if r.front, err = network.AddHost(0); err != nil {
 		return nil, err
 	}
@@ -160,7 +178,7 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 	if !timing.SleepFor(ctx, time.Until(arriveAt)) {
 		return ctx.Err()
 	}
-	transport := realnet.NewTransport(r.network.Clients.Dial)
+	transport := realnet.NewTransport(r.network.Clients.Dial, r.identity)
 	defer transport.CloseIdleConnections()
 	isRaid, lastIndex := stream == r.Streams, -1
 	err := stack.watchStream(ctx, r, stream, transport, func(body []byte) error {
@@ -173,8 +191,8 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		defer r.mu.Unlock()
 		if lastIndex < 0 && isRaid {
 			r.result.RaidJoins.RecordDuration(now.Sub(arriveAt), 1)
-		} else if lastIndex >= 0 && now.Sub(r.startedAt) > raidStart {
-			r.result.Lags.RecordDuration(now.Sub(r.getSegmentTime(stream, int(spec.Index))), 1)
+		} else if encodedAt := r.getSegmentTime(stream, int(spec.Index)); lastIndex >= 0 && encodedAt.After(arriveAt) && now.Sub(r.startedAt) > raidStart {
+			r.result.Lags.RecordDuration(now.Sub(encodedAt), 1)
 		}
 		lastIndex = int(spec.Index)
 		return nil

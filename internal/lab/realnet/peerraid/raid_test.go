@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/testcluster"
 )
 
@@ -17,14 +18,14 @@ func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 func TestEachStackServesEveryRaidViewer(t *testing.T) {
 	options := Options{
 		Servers: 2, ServerMbps: 100, SegmentBytes: 20_000, Streams: 2, Viewers: 4,
-		RaidViewers: 6, RaidDuration: time.Second, CongestionControl: "cubic",
+		RaidViewers: 6, RaidDuration: time.Second, CongestionControl: "cubic", Access: workload.NewDefaultAccess(),
 	}
 	for name, test := range map[string]struct {
 		stack    Stack
 		programs []string
 	}{
 		"bitlark": {&Bitlark{Executable: testcluster.GetBinaryPath("bitlark")}, []string{"tc"}},
-		"haproxy": {HAProxy{BalanceFactor: 110, CacheLock: true}, []string{"tc", "haproxy", "nginx"}},
+		"haproxy": {HAProxy{BalanceFactor: 110, CacheLock: true, MaxPollDelay: time.Second}, []string{"tc", "haproxy", "nginx"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/hlsplayer"
+	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/lab/workload"
@@ -28,8 +29,9 @@ const (
 )
 
 // Scenario is one server whose existing viewers all fetch each new segment at the same instant,
-// and reference clients that join it through a redirect.
+// and reference clients that join it.
 type Scenario struct {
+	Access        workload.Access
 	ServerRateBps int64
 	ViewerCount   int
 	// JoinCount joins start at evenly spaced phases of the segment duration.
@@ -54,7 +56,7 @@ type testbed struct {
 	listenDirectory, listenServer func(address string) (net.Listener, error)
 	directoryAddress              string
 	serverAddress                 string
-	dial                          realnet.DialFunc
+	dial                          labtls.DialFunc
 	segmentBytes                  int
 }
 
@@ -66,7 +68,9 @@ func MeasureEmulated(ctx context.Context, scenario Scenario) (Joins, error) {
 		{Kind: linksim.KindServer, RateBps: scenario.ServerRateBps},
 		{},
 	} {
-		emulator, err := linksim.New(linksim.Options{RoundTrips: [][]time.Duration{{workload.LocalRoundTrip}}, Self: self})
+		emulator, err := linksim.New(linksim.Options{
+			RoundTrips: [][]time.Duration{{workload.LocalRoundTrip}}, Self: self, InitialWindow: scenario.Access.InitialWindow,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +91,7 @@ func MeasureEmulated(ctx context.Context, scenario Scenario) (Joins, error) {
 func MeasureReal(ctx context.Context, scenario Scenario, congestionControl string) (joins Joins, statistics realnet.ForwarderStatistics, err error) {
 	network, err := realnet.NewNetwork(realnet.Options{
 		RoundTrip: linksim.ClientRoundTrip + workload.LocalRoundTrip, ClientRateBps: linksim.ReferenceRateBps, CongestionControl: congestionControl,
-		BurstPackets: scenario.BurstPackets,
+		BurstPackets: scenario.BurstPackets, InitialWindow: scenario.Access.InitialWindow,
 	})
 	if err != nil {
 		return nil, statistics, err
@@ -109,47 +113,30 @@ func MeasureReal(ctx context.Context, scenario Scenario, congestionControl strin
 	return joins, statistics, err
 }
 
-func startServer(listen func(string) (net.Listener, error), address string, handler http.Handler) (url string, stop func() error, err error) {
-	listener, err := listen(address)
-	if err != nil {
-		return "", nil, err
-	}
-	server := &http.Server{Handler: handler}
-	go func() { _ = server.Serve(listener) }() // A failure shows as a failed fetch.
-	return "http://" + listener.Addr().String(), server.Close, nil
-}
-
 func measureJoins(ctx context.Context, scenario Scenario, bed testbed) (Joins, error) {
 	if scenario.JoinCount < 1 || scenario.ViewerCount < 0 {
 		return nil, fmt.Errorf("JoinCount is %d and ViewerCount is %d, expected at least 1 and 0", scenario.JoinCount, scenario.ViewerCount)
 	}
 	body := linksim.GenerateBody(linksim.BodySpec{Bytes: bed.segmentBytes, FullBytes: fullSegmentBytes})
-	serverURL, stopServer, err := startServer(bed.listenServer, bed.serverAddress,
-		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-			_, _ = writer.Write(body)
-		}))
+	ctx, stopServers := context.WithCancel(ctx)
+	servers := &serverGroup{access: scenario.Access}
+	defer servers.goroutines.Wait()
+	defer stopServers()
+	serverURL, entryURL, err := servers.startServers(ctx, bed, body)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = stopServer() }()
-	directoryURL, stopDirectory, err := startServer(bed.listenDirectory, bed.directoryAddress,
-		http.RedirectHandler(serverURL, http.StatusTemporaryRedirect))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = stopDirectory() }()
 
 	// Four joins start in each segment duration, and the phases shift to cover it evenly.
 	const joinsPerSegment = 4
 	segmentCount := (scenario.JoinCount + joinsPerSegment - 1) / joinsPerSegment
 	group, ctx := errgroup.WithContext(ctx)
 	startedAt := time.Now()
-	fetchAt := func(transport http.RoundTripper, url string, offset time.Duration) (time.Duration, error) {
+	fetchAt := func(offset time.Duration, fetchSegment func() ([]byte, error)) (time.Duration, error) {
 		if !timing.SleepFor(ctx, offset-time.Since(startedAt)) {
 			return 0, ctx.Err()
 		}
-		actual, err := realnet.FetchBody(ctx, transport, url)
+		actual, err := fetchSegment()
 		duration := time.Since(startedAt) - offset
 		if err == nil && !slices.Equal(actual, body) {
 			err = errors.New("segment differs from the one that was sent")
@@ -158,10 +145,11 @@ func measureJoins(ctx context.Context, scenario Scenario, bed testbed) (Joins, e
 	}
 	for range scenario.ViewerCount {
 		group.Go(func() error {
-			transport := realnet.NewTransport(bed.dial)
+			transport := realnet.NewTransport(bed.dial, servers.identity)
 			defer transport.CloseIdleConnections()
+			fetchSegment := func() ([]byte, error) { return realnet.FetchBody(ctx, transport, serverURL) }
 			for index := range warmUpSegmentCount + segmentCount + 1 {
-				if _, err := fetchAt(transport, serverURL, time.Duration(index)*segmentDuration); err != nil {
+				if _, err := fetchAt(time.Duration(index)*segmentDuration, fetchSegment); err != nil {
 					return err
 				}
 			}
@@ -175,9 +163,16 @@ func measureJoins(ctx context.Context, scenario Scenario, bed testbed) (Joins, e
 			offset += warmUpSegmentCount * segmentDuration
 		}
 		group.Go(func() (err error) {
-			transport := realnet.NewTransport(bed.dial)
+			transport := realnet.NewTransport(bed.dial, servers.identity)
 			defer transport.CloseIdleConnections()
-			joins[index], err = fetchAt(transport, directoryURL, offset)
+			joins[index], err = fetchAt(offset, func() ([]byte, error) {
+				if !scenario.Access.IsHLSViewer(index) {
+					return realnet.FetchBody(ctx, transport, entryURL)
+				}
+				player := hlsplayer.NewPlayer(client.ViewerOptions{DirectoryURLs: []string{entryURL}, Stream: "show", Transport: transport})
+				delivery, err := player.ReceiveSegment(ctx)
+				return delivery.Body, err
+			})
 			return err
 		})
 	}

@@ -15,10 +15,13 @@ func TestBothTestbedsApplyDelayAndServerRate(t *testing.T) {
 	if _, err := exec.LookPath("tc"); err != nil || os.Geteuid() != 0 {
 		t.Skip("network namespaces need root and iproute2")
 	}
-	for _, serverRateBps := range []int64{1e9, 20e6} {
-		scenario := Scenario{ServerRateBps: serverRateBps, JoinCount: 1, BurstPackets: 1}
+	for serverRateBps, access := range map[int64]workload.Access{
+		1e9:  {Transport: workload.TransportTLS, Entry: workload.EntryDirectories, InitialWindow: 32, HLSShare: 1},
+		20e6: {Transport: workload.TransportPlain, Entry: workload.EntryDirectories, InitialWindow: 10},
+	} {
+		scenario := Scenario{Access: access, ServerRateBps: serverRateBps, JoinCount: 1, BurstPackets: 1}
 		roundTrip := linksim.ClientRoundTrip + workload.LocalRoundTrip
-		path := linksim.Path{RoundTrip: roundTrip, RateBps: min(serverRateBps, linksim.ReferenceRateBps)}
+		path := linksim.Path{RoundTrip: roundTrip, RateBps: min(serverRateBps, linksim.ReferenceRateBps), InitialWindow: access.InitialWindow, TLS: access.UsesTLS()}
 		minimum := time.Duration(0.9 * float64(linksim.ComputeJoinFloor(roundTrip, path, fullSegmentBytes)))
 
 		emulatedJoins, err := MeasureEmulated(t.Context(), scenario)

@@ -11,6 +11,7 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/hlsplayer"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
@@ -26,7 +27,7 @@ const silentConnectionTime = 30 * time.Second
 type viewerSession struct {
 	worker   *worker
 	schedule workload.Viewer
-	viewer   player
+	viewer   hlsplayer.Viewer
 	// transport records each exchange in the history.
 	transport http.RoundTripper
 	hasLeft   atomic.Bool
@@ -65,8 +66,15 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	defer record.Close()
 	session := &viewerSession{worker: w, schedule: schedule, transport: record.WrapTransport(connection), displacingEvent: workload.None}
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
+	options := client.ViewerOptions{
+		EntryList: w.entryLists[schedule.Region].drawList(), DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index),
+		Stream: stream.Name, Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
+	}
+	if options.EntryList == nil && w.plan.Access.EntersAtServers() && schedule.JoinAt >= 0 {
+		w.meter.recordMissingEntryList()
+	}
 	var err error
-	if session.viewer, err = session.newPlayer(); err != nil {
+	if session.viewer, err = hlsplayer.NewViewer(options, w.plan.Access.IsHLSViewer(schedule.Index)); err != nil {
 		w.meter.recordError("create viewer", err)
 		return
 	}
