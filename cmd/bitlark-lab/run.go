@@ -34,10 +34,11 @@ type runCommand struct {
 	WarmUp            time.Duration `help:"Time in which the background load starts. The default follows from its size."`
 	RandomFaults      time.Duration `placeholder:"INTERVAL" help:"Add seeded random faults, with this mean time from the end of one to the next."`
 
-	DataDir       string `type:"existingdir" placeholder:"DIR" help:"Where the run keeps its nodes' data until it ends. Default: the temporary directory."`
-	LogDir        string `type:"path" placeholder:"DIR" help:"Save the log of each process here."`
-	RecordHistory bool   `help:"Save every client exchange in the log directory, for the check command."`
-	Profile       bool   `help:"Save CPU and heap profiles of each process in the log directory."`
+	NodeExecutable string `type:"existingfile" placeholder:"FILE" help:"Run the nodes from this build of bitlark-lab, to put two versions under the same clients."`
+	DataDir        string `type:"existingdir" placeholder:"DIR" help:"Where the run keeps its nodes' data until it ends. Default: the temporary directory."`
+	LogDir         string `type:"path" placeholder:"DIR" help:"Save the log of each process here."`
+	RecordHistory  bool   `help:"Save every client exchange in the log directory, for the check command."`
+	Profile        bool   `help:"Save CPU and heap profiles of each process in the log directory."`
 
 	Hosts          []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
 	HostIndex      int      `group:"Several hosts" help:"Index of this host in --hosts."`
@@ -70,7 +71,7 @@ func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	}
 	options := runner.Options{
 		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,
-		RecordHistory: c.RecordHistory, Profile: c.Profile, Progress: os.Stderr,
+		NodeExecutable: c.NodeExecutable, RecordHistory: c.RecordHistory, Profile: c.Profile, Progress: os.Stderr,
 	}
 	if len(c.Hosts) > 0 {
 		spec.Hosts, spec.LoadStart, options.Secret = c.Hosts, time.Unix(c.StartAt, 0), os.Getenv("BITLARK_LAB_SECRET")

@@ -31,6 +31,8 @@ type Options struct {
 	HostIndex int
 	// Executable has the subcommands "node" and "worker".
 	Executable string
+	// NodeExecutable, if not empty, replaces Executable for the nodes.
+	NodeExecutable string
 	// Secret is the cluster secret and the admin token. All hosts must have the same.
 	Secret string
 	// DataDirectory is where the run creates, and finally removes, a directory of its own.

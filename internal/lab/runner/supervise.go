@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -47,11 +48,12 @@ func (h *host) addProcess(name string, role cluster.Role) *supervisedProcess {
 	}
 	// Many processes share the host's cores, and idle threads that spin would take them from busy ones.
 	command, environment := "node", []string{"GOMAXPROCS=" + strconv.Itoa(min(maxThreadCount, runtime.GOMAXPROCS(0)))}
+	executable := cmp.Or(h.options.NodeExecutable, h.options.Executable)
 	if role == result.RoleWorker {
-		command, environment = "worker", append(environment, "GOGC="+workerGCPercent)
+		executable, command, environment = h.options.Executable, "worker", append(environment, "GOGC="+workerGCPercent)
 	}
 	supervised.options = process.Options{
-		Executable: h.options.Executable, Arguments: []string{command}, Directory: filepath.Join(h.directory, name),
+		Executable: executable, Arguments: []string{command}, Directory: filepath.Join(h.directory, name),
 		Environment: environment, Output: supervised.series, Log: supervised.log,
 	}
 	h.processes = append(h.processes, supervised)
