@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
-func newInput(mode, workload, policy string, isScheduled bool, p99 float64) Input {
+func newInput(mode, workloadName, policy string, isScheduled bool, p99 float64) Input {
 	join := report.Percentiles{P50: 100, P99: report.Milliseconds(p99), Count: 1}
 	return Input{Report: &report.Report{
-		Workload: workload, Scale: 1, Valid: true, RaidJoin: join, Series: []report.Second{{RaidJoin: join}},
+		Workload: workloadName, Scale: 1, Valid: true, RaidJoin: join, Series: []report.Second{{RaidJoin: join}},
 		Run: report.Run{Mode: mode, Policy: policy, Scheduler: isScheduled},
 	}}
 }
@@ -30,6 +31,19 @@ func TestRatioUsesTheBestFairShareBaselineOfEachWorkload(t *testing.T) {
 		if !strings.Contains(compact, expected) {
 			t.Errorf("tables lack %q:\n%s", expected, text)
 		}
+	}
+}
+
+func TestRunsWithOtherClientsAreNotPooled(t *testing.T) {
+	var inputs []Input
+	for _, p99 := range []float64{100, 200, 300} {
+		inputs = append(inputs, newInput(report.ModeSim, "a", "bitlark", true, p99))
+		inputs[len(inputs)-1].Report.Access = workload.NewDefaultAccess()
+	}
+	inputs[1].Report.Entry, inputs[2].Report.HLSShare = workload.EntryDirectories, 1
+	native, hls, _ := strings.Cut(strings.Join(strings.Fields(FormatTables(inputs, true)), " "), "HLS share 1")
+	if !strings.Contains(native, "entry=servers | 100 |") || !strings.Contains(native, "entry=directories | 200 |") || !strings.Contains(hls, "| 300 |") {
+		t.Errorf("tables are %q and %q, expected a row for each entry and a table for each HLS share", native, hls)
 	}
 }
 

@@ -55,13 +55,26 @@ func ReadInputs(arguments []string) ([]Input, error) {
 type testBed struct {
 	mode  string
 	scale float64
+	// clients describes the settings that every policy shares, or is empty if all inputs have the same.
+	clients string
+}
+
+func newTestBed(run *report.Report, inputs []Input) testBed {
+	formatClients := func(run *report.Report) string {
+		return fmt.Sprintf(" (%s, initial window %d, HLS share %v)", run.Transport, run.InitialWindow, run.HLSShare)
+	}
+	bed := testBed{mode: run.Mode, scale: run.Scale}
+	if slices.ContainsFunc(inputs, func(other Input) bool { return formatClients(other.Report) != formatClients(run) }) {
+		bed.clients = formatClients(run)
+	}
+	return bed
 }
 
 func (b testBed) formatBed() string {
 	if b.mode == report.ModeSim {
-		return fmt.Sprintf("simulated at scale %v", b.scale)
+		return fmt.Sprintf("simulated at scale %v%s", b.scale, b.clients)
 	}
-	return fmt.Sprintf("measured at scale %v", b.scale)
+	return fmt.Sprintf("measured at scale %v%s", b.scale, b.clients)
 }
 
 // group is the runs of one configuration on one workload and test bed, ascending by seed.
@@ -76,8 +89,10 @@ func (g *group) formatTitle() string { return g.workload + ", " + g.formatBed() 
 
 func (g *group) isProduct() bool { return g.reports[0].Policy == baseline.ProductPolicy }
 
-// isBaseline is true for a baseline policy with ordinary fair-share sending.
-func (g *group) isBaseline() bool { return !g.isProduct() && !g.reports[0].Scheduler }
+// isBaseline is true for a redirecting baseline policy with ordinary fair-share sending.
+func (g *group) isBaseline() bool {
+	return !g.isProduct() && g.reports[0].Policy != "pull-through" && !g.reports[0].Scheduler
+}
 
 // computeRange returns the lowest, the median and the highest value of a figure. With an even
 // number of runs the median is the higher of the two middle values.
@@ -100,7 +115,7 @@ func buildGroups(inputs []Input) []*group {
 	var groups []*group
 	for _, input := range inputs {
 		run := input.Report
-		added := &group{testBed: testBed{run.Mode, run.Scale}, workload: run.Workload, configuration: formatConfiguration(input, inputs)}
+		added := &group{testBed: newTestBed(run, inputs), workload: run.Workload, configuration: formatConfiguration(input, inputs)}
 		index := slices.IndexFunc(groups, func(g *group) bool {
 			return g.formatTitle() == added.formatTitle() && g.configuration == added.configuration
 		})
@@ -119,7 +134,7 @@ func buildGroups(inputs []Input) []*group {
 		return 1
 	}
 	slices.SortFunc(groups, func(a, b *group) int {
-		return cmp.Or(cmp.Compare(b.mode, a.mode), cmp.Compare(b.scale, a.scale), cmp.Compare(a.workload, b.workload),
+		return cmp.Or(cmp.Compare(b.mode, a.mode), cmp.Compare(b.scale, a.scale), cmp.Compare(a.clients, b.clients), cmp.Compare(a.workload, b.workload),
 			getRank(a)-getRank(b), cmp.Compare(a.configuration, b.configuration))
 	})
 	return groups
@@ -129,12 +144,16 @@ func buildGroups(inputs []Input) []*group {
 func formatConfiguration(input Input, inputs []Input) string {
 	run := input.Report
 	words := []string{cmp.Or(input.Label, run.Policy)}
-	for _, name := range slices.Sorted(maps.Keys(run.PolicySettings)) {
+	addSetting := func(name string, getValue func(*report.Report) string) {
 		if slices.ContainsFunc(inputs, func(other Input) bool {
-			return other.Label == input.Label && other.Report.Policy == run.Policy && other.Report.PolicySettings[name] != run.PolicySettings[name]
+			return other.Label == input.Label && other.Report.Policy == run.Policy && getValue(other.Report) != getValue(run)
 		}) {
-			words = append(words, name+"="+run.PolicySettings[name])
+			words = append(words, name+"="+getValue(run))
 		}
+	}
+	addSetting("entry", func(r *report.Report) string { return r.Entry })
+	for _, name := range slices.Sorted(maps.Keys(run.PolicySettings)) {
+		addSetting(name, func(r *report.Report) string { return r.PolicySettings[name] })
 	}
 	if isProduct := run.Policy == baseline.ProductPolicy; isProduct && !run.Scheduler {
 		words = append(words, "without scheduler")

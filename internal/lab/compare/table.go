@@ -141,7 +141,7 @@ func buildRaidTable(groups []*group) table {
 			}
 		}
 	}
-	t := table{Title: "Raid join p99, " + groups[0].formatBed(), Rows: [][]string{append(header, "Against best baselines")}}
+	t := table{Title: "Raid join p99, " + groups[0].formatBed(), Rows: [][]string{append(header, "Against best redirecting baselines")}}
 	for _, configuration := range configurations {
 		row, ratio := []string{configuration}, 1.0
 		for index, part := range workloads {
@@ -167,7 +167,8 @@ func buildAgreementTable(groups []*group) table {
 	getReplicaCount := func(run *report.Report) float64 { return run.MeanReplicaCount }
 	for _, simulated := range groups {
 		index := slices.IndexFunc(groups, func(g *group) bool {
-			return g.testBed == testBed{report.ModeRun, simulated.scale} && g.workload == simulated.workload && g.configuration == simulated.configuration
+			return g.testBed == testBed{report.ModeRun, simulated.scale, simulated.clients} &&
+				g.workload == simulated.workload && g.configuration == simulated.configuration
 		})
 		if simulated.mode != report.ModeSim || index < 0 {
 			continue

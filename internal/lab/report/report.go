@@ -126,7 +126,8 @@ func ReadFile(path string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read report: %w", err)
 	}
-	var report Report
+	// Earlier versions had these settings only, and did not write them.
+	report := Report{Run: Run{Access: workload.Access{Transport: workload.TransportPlain, Entry: workload.EntryDirectories, InitialWindow: 10}}}
 	if err := json.Unmarshal(text, &report); err != nil {
 		return nil, fmt.Errorf("decode report %s: %w", path, err)
 	}

@@ -19,6 +19,8 @@ const (
 	requestTimeout = 2500 * time.Millisecond
 	// maxAdminAttempts is the number of directory nodes that one query tries.
 	maxAdminAttempts = 4
+	// maxIdleConnections spares a directory node a handshake for each of a snapshot's concurrent requests.
+	maxIdleConnections = 256
 )
 
 // controller sends the lab's own requests, which the link emulator neither delays nor cuts.
@@ -37,9 +39,10 @@ func newController(p *plan.Plan, options Options, identity *labtls.Identity) (*c
 		return emulator.DialAs(ctx, linksim.Endpoint{Kind: linksim.KindController}, address)
 	})}
 	c.transport.DialTLSContext, c.transport.TLSClientConfig = nil, identity.ClientConfig
+	c.transport.MaxIdleConnsPerHost = maxIdleConnections
 	directories := p.BuildDirectoryLists()
 	for attempt := range maxAdminAttempts {
-		urls := directories.GetURLs((options.HostIndex+attempt)%len(directories), attempt)
+		urls := directories.GetURLs((options.HostIndex+attempt)%len(directories), options.HostIndex/len(directories)+attempt)
 		admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: urls[:1], Token: options.Secret, Transport: c.transport})
 		if err != nil {
 			return nil, err

@@ -38,7 +38,8 @@ type Spec struct {
 	LoadHostCount int
 	// DirectoryHosts gives each directory node one of the last hosts, which runs nothing else. It
 	// keeps the packets of all joins from competing with other traffic. It is off because it takes
-	// up to 42 hosts. Turn it on above about 100 hosts. See journal/scale-runs.md.
+	// up to 42 hosts. Turn it on above about 100 hosts if joins enter at
+	// directory nodes. See journal/scale-runs.md.
 	DirectoryHosts bool
 	// LoadStart is when the workers begin, in whole seconds. All nodes are ready by then.
 	LoadStart time.Time
