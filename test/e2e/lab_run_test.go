@@ -107,7 +107,7 @@ func TestLabRunsEveryLoadEventOnTwoHosts(t *testing.T) {
 	listArguments := func(host string) []string {
 		return []string{
 			"run", "workload.yaml", "--data-dir", ".", "--log-dir", "logs", "--record-history", "--result", "result-" + host,
-			"--hosts", subnet + "1," + subnet + "2", "--host-index", host, "--start-at", startAt,
+			"--hosts", subnet + "1," + subnet + "2", "--host-index", host, "--start-at", startAt, "--hls-share", "0.1",
 		}
 	}
 	second, secondOutput := run.startCommand(listArguments("1")...)
@@ -129,6 +129,13 @@ func TestLabRunsEveryLoadEventOnTwoHosts(t *testing.T) {
 	}
 	if peak.ViewerCount < 80 || peak.ReplicaCount < 8 || peak.BusiestServerShare == 0 || figures.CopyBytesPerDeliveredByte == 0 {
 		t.Errorf("server telemetry is incomplete: %+v, copy ratio %v", peak.ClusterSample, figures.CopyBytesPerDeliveredByte)
+	}
+	if stages := outcome.Details.RaidJoins.MeanStages; figures.Transport != "tls" || stages["handshake"] < 10 || stages["playlist"] == 0 || stages["body"] < 60 {
+		t.Errorf("raid joins over %s have stages %v, expected TLS handshakes, playlists and full-size bodies", figures.Transport, stages)
+	}
+	checkAllServed(t, "lag from the encoder", figures.EncodedToDelivered)
+	for _, host := range outcome.Details.Hosts {
+		checkAllServed(t, "raid join of a host's viewers", host.RaidJoins.OfViewers)
 	}
 
 	replayed := run.runCommand(append([]string{"check", "--report", "report.json"}, run.listFiles("logs/*.history.jsonl")...)...)
