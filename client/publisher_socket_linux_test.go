@@ -14,12 +14,13 @@ import (
 )
 
 // TestLongSegmentCrossesAShapedUplinkOnce runs itself in a network namespace whose loopback carries
-// 8 Mbit/s and queues 1 s, so the socket holds seconds of the body after the last write.
+// 8 Mbit/s. The send buffer takes the whole body at once, and needs 8 s to drain.
 func TestLongSegmentCrossesAShapedUplinkOnce(t *testing.T) {
 	const namespaceVariable = "BITLARK_TEST_SHAPED_LINK"
 	if os.Getenv(namespaceVariable) == "" {
 		t.Parallel()
-		const shapeLink = "ip link set lo up mtu 1500 && tc qdisc add dev lo root tbf rate 8mbit burst 32k latency 1s"
+		const shapeLink = "ip link set lo up mtu 1500 && tc qdisc add dev lo root tbf rate 8mbit burst 32k latency 1s" +
+			" && echo 4096 8388608 16777216 >/proc/sys/net/ipv4/tcp_wmem"
 		if output, err := exec.Command("unshare", "-rn", "sh", "-c", shapeLink).CombinedOutput(); err != nil {
 			t.Skipf("cannot shape a network namespace: %v: %s", err, output)
 		}

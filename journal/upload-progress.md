@@ -21,7 +21,9 @@ still during the recovery from a loss.
 
 | Case | Before | After |
 |---|---|---|
-| 7.5 MB over `tbf` at 8 Mbit/s (measured) | 2 requests | 1 |
+| Seven segments of 10 s over `tbf` at 8 Mbit/s, with a send buffer of 8 MiB (measured, one run) | 0 saved | 7 |
+| The same with the kernel's default buffer | 7 saved | 7 |
+| Ten segments of 2 s at 4 Mbit/s (measured, one run) | 9 saved | 10 |
 | Every node answers after 8 s (virtual time) | Dropped after 9 requests | Saved, at most 3 |
 | Every node answers after 14 s (virtual time) | Dropped after 9 requests | Saved, at most 4 |
 | Every node answers 503 for 15 s (virtual time) | 27 requests | At most 14 |

@@ -5,6 +5,8 @@ const (
 	defaultFrameTicks = ClockRate / 25
 	// maxFrameTicks separates a long frame from a timestamp jump. ffmpeg uses the same threshold.
 	maxFrameTicks = 10 * ClockRate
+	// maxStillTicks replaces it for video that has no other track to tell a still picture from a jump.
+	maxStillTicks = 30 * ClockRate
 	// maxReorderTicks is how far timestamps may fall in a track that has no decode timestamps.
 	maxReorderTicks = ClockRate
 )

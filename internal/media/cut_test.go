@@ -150,6 +150,20 @@ func TestAudioIsCutAfterTheVideoEnds(t *testing.T) {
 	}
 }
 
+func TestStillPictureKeepsItsDuration(t *testing.T) {
+	for _, options := range []string{"-an", "-c:a aac"} {
+		var total time.Duration
+		for index, segment := range cutWithoutLoss(t, encodeMPEGTS(t, 33, strings.Fields("-vf select='lt(mod(t,15),3)' -fps_mode vfr "+options)...)) {
+			if total += segment.Duration; segment.Discontinuity {
+				t.Errorf("%s: segment %d has a discontinuity", options, index)
+			}
+		}
+		if (total - 33*time.Second).Abs() > 100*time.Millisecond {
+			t.Errorf("%s: durations add up to %v, expected 33s", options, total)
+		}
+	}
+}
+
 func TestFramesOutsideAGroupOfPicturesAreKept(t *testing.T) {
 	input := encodeMPEGTS(t, 8, "-g", "100")
 	fromSecondTwo := input[len(input)/packetSize/4*packetSize:]

@@ -150,8 +150,9 @@ func (c *cutter) addFrame(source *track, started frame) error {
 	} else if source.kind == kindVideo && started.isKeyframe {
 		context.reorderTicks = 0
 	}
+	context.maxGapTicks = c.computeMaxGap()
 	for _, other := range c.tracks {
-		context.coveredTicks, other.leadTicks = max(context.coveredTicks, other.leadTicks), 0
+		other.leadTicks = 0
 	}
 	decided, isDue := c.timeline.addFrame(started, context)
 	offset := source.unitOffset
@@ -173,6 +174,19 @@ func (c *cutter) addFrame(source *track, started frame) error {
 			maxKeyframeInterval, c.timeline.targetDuration))
 	}
 	return nil
+}
+
+// computeMaxGap returns the longest interval between two main frames, in ticks, that is no jump.
+// The time by which another track has advanced does not count.
+func (c *cutter) computeMaxGap() int64 {
+	isVideoAlone, leadTicks := c.main.kind == kindVideo, int64(0)
+	for _, other := range c.tracks {
+		isVideoAlone, leadTicks = isVideoAlone && (other == c.main || !other.clock.hasTimestamp), max(leadTicks, other.leadTicks)
+	}
+	if isVideoAlone {
+		return maxStillTicks
+	}
+	return leadTicks + maxFrameTicks
 }
 
 // closeSegment moves to c.closed the packets before offset, and those that continue their PES packets.

@@ -126,6 +126,7 @@ func TestMP4IsSplitAndMeasured(t *testing.T) {
 
 func FuzzMPEGTS(f *testing.F) {
 	f.Add([]byte{0x47})
+	f.Add(slices.Concat(generateStream(1).output[:40*packetSize], generateStream(2).output[:40*packetSize]))
 	_ = demo.GenerateSegments(func(segment media.Segment) error {
 		f.Add(slices.Concat(segment.Body[:4*188], segment.Body[len(segment.Body)-20*188:]))
 		return io.EOF

@@ -25,8 +25,8 @@ type timeline struct {
 
 // frameContext is what the other tracks and the tables say about a frame of the main track.
 type frameContext struct {
-	// coveredTicks is how far another track has advanced, without a jump, since the previous frame.
-	coveredTicks int64
+	// maxGapTicks is how far the frame may follow the previous one.
+	maxGapTicks int64
 	// reorderTicks is how far the frame may precede the previous one.
 	reorderTicks int64
 	// frameTicks is the estimated duration of the frame.
@@ -49,7 +49,7 @@ func (t *timeline) addFrame(next frame, context frameContext) (decided cut, isDu
 	elapsed := convertTicks(position-t.startPosition, ClockRate)
 	switch {
 	case !t.hasFrame:
-	case intervalTicks < -context.reorderTicks || intervalTicks > context.coveredTicks+maxFrameTicks:
+	case intervalTicks < -context.reorderTicks || intervalTicks > context.maxGapTicks:
 		decided, isDue = cut{duration: t.estimateDuration(), isDiscontinuity: true}, true
 	// The tolerance keeps a keyframe interval just below the target from doubling the duration.
 	case next.isKeyframe && (elapsed >= t.targetDuration*9/10 || context.hasNewTracks), elapsed >= maxKeyframeInterval:
