@@ -12,12 +12,23 @@ import (
 
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/initialwindow"
 	"bitlark.example/bitlark/internal/node"
 )
 
 func checkNodeFiles(settings config.Node, prefixesByRegion map[string][]string) error {
 	_, err := clientaddress.NewResolver(settings.TrustedProxies, prefixesByRegion)
 	return errors.Join(err, node.CheckCredentials(settings))
+}
+
+func checkServer(parsed *kong.Context, settings config.Server) error {
+	if err := printSettings(parsed, checkNodeFiles(settings.Node, nil)); err != nil {
+		return err
+	}
+	if err := initialwindow.CheckPackets(initialwindow.ReadPackets()); err != nil {
+		fmt.Println("# warning:", err)
+	}
+	return nil
 }
 
 func checkDirectory(parsed *kong.Context, settings config.Directory) error {

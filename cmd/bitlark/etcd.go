@@ -24,6 +24,7 @@ type EtcdCommand struct {
 	Members      MembersCommand      `cmd:"" help:"List the etcd members."`
 	AddMember    AddMemberCommand    `cmd:"" help:"Announce a new etcd member, and print its settings."`
 	RemoveMember RemoveMemberCommand `cmd:"" help:"Remove an etcd member."`
+	Compact      CompactCommand      `cmd:"" help:"Free the space of a full etcd, and let it accept writes again."`
 }
 
 // useEtcd calls use with a connection.
@@ -143,4 +144,12 @@ type RemoveMemberCommand struct {
 // Run removes the member from etcd's quorum.
 func (c *RemoveMemberCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 	return parent.useEtcd(func(etcd *metadata.Maintenance) error { return etcd.RemoveEtcdMember(ctx, c.Member) })
+}
+
+// CompactCommand reclaims etcd's space.
+type CompactCommand struct{}
+
+// Run blocks each member in turn while it rewrites its file.
+func (*CompactCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error { return etcd.ReclaimSpace(ctx) })
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/node"
 )
 
@@ -40,6 +41,7 @@ func main() {
 		kong.Name("bitlark"),
 		kong.Description("Bitlark is a live video delivery network."),
 		kong.DefaultEnvars("BITLARK"),
+		config.NewPathMapper(),
 		kong.ShortUsageOnError(),
 	)
 	ctx, stopInterrupts := signal.NotifyContext(context.Background(), os.Interrupt)

@@ -47,7 +47,7 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 		return err
 	}
 	if c.Process.Check {
-		return printSettings(parsed, checkNodeFiles(c.Settings.Node, nil))
+		return checkServer(parsed, c.Settings)
 	}
 	return runNode(ctx, node.RunServer, c.Settings, c.Process.newEnvironment(terminated))
 }
@@ -81,8 +81,7 @@ func (c *MetadataCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		return err
 	}
 	if c.Process.Check {
-		_, err := c.Settings.ReadSecrets()
-		return printSettings(parsed, err)
+		return printSettings(parsed, node.CheckCommonCredentials(c.Settings.Common))
 	}
 	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment(nil))
 }

@@ -4,7 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"bitlark.example/bitlark/client"
@@ -60,5 +64,27 @@ func printStatusTables(status client.ClusterStatus) error {
 	for _, stream := range status.TopStreams {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", stream.Stream, stream.ViewerCount, stream.ReplicaCount)
 	}
+	printWarnings(table, status)
 	return table.Flush()
+}
+
+// printWarnings prints each distinct warning once, with its nodes.
+func printWarnings(output io.Writer, status client.ClusterStatus) {
+	idsByWarning := make(map[string][]string)
+	addWarnings := func(id string, warnings []string) {
+		for _, warning := range warnings {
+			idsByWarning[warning] = append(idsByWarning[warning], id)
+		}
+	}
+	for _, region := range status.Regions {
+		for _, server := range region.Servers {
+			addWarnings(server.ID, server.Warnings)
+		}
+		for _, node := range region.Directories {
+			addWarnings(node.ID, node.Warnings)
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(idsByWarning)) {
+		fmt.Fprintf(output, "\nWarning for %s:\n  %s\n", strings.Join(idsByWarning[warning], ", "), warning)
+	}
 }

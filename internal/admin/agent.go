@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/initialwindow"
 )
 
 // Protocol is the peer protocol of the internal routes. They carry JSON over HTTP.
@@ -26,11 +27,17 @@ const (
 	pathDrain  = "/drain"
 )
 
+// Node is the condition of a server or a directory node.
+type Node interface {
+	GetState() api.NodeState
+	ListWarnings() []string
+}
+
 // Server is the part of a server that its internal routes expose.
 type Server interface {
+	Node
 	// StartDrain does not block, and may be called repeatedly.
 	StartDrain()
-	GetState() api.NodeState
 	CountReplicas() int
 }
 
@@ -38,6 +45,7 @@ type Server interface {
 func NewServerHandler(self cluster.Member, server Server, metrics prometheus.Gatherer) http.Handler {
 	getStatus := func(*http.Request) (api.ServerStatus, error) {
 		status := api.ServerStatus{ID: string(self.ID), State: server.GetState(), CapacityBps: self.CapacityBps, ReplicaCount: server.CountReplicas()}
+		status.Warnings = server.ListWarnings()
 		return status, readServerMetrics(metrics, &status)
 	}
 	mux := http.NewServeMux()
@@ -60,6 +68,11 @@ func readServerMetrics(metrics prometheus.Gatherer, status *api.ServerStatus) er
 		for _, series := range family.Metric {
 			gauge, counter := series.GetGauge().GetValue(), uint64(series.GetCounter().GetValue())
 			switch family.GetName() {
+			case "bitlark_node_initial_window_packets":
+				status.InitialWindow = int(gauge)
+				if err := initialwindow.CheckPackets(status.InitialWindow); err != nil {
+					status.Warnings = append(status.Warnings, err.Error())
+				}
 			case "bitlark_delivery_viewers":
 				status.ViewerCount = int(gauge)
 			case "bitlark_delivery_reserved_bps", "bitlark_delivery_copy_bps":

@@ -37,6 +37,7 @@ type Options struct {
 	Transport http.RoundTripper
 	Metadata  Metadata
 	Directory Directory
+	Node      Node
 }
 
 // Service serves the cluster routes of the admin API on a directory node.
@@ -67,7 +68,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 func (s *Service) NewInternalHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+pathNode, api.NewJSONHandler(func(*http.Request) (api.DirectoryStatus, error) {
-		return describeDirectory(s.options.Self, s.options.Directory.GetLookupCounts()), nil
+		return s.describeSelf(), nil
 	}))
 	mux.Handle("GET "+pathRegion, api.NewJSONHandler(func(request *http.Request) (regionReport, error) {
 		return s.regionReport.getValue(request.Context(), s.collectOwnRegion), nil

@@ -145,7 +145,7 @@ func (s *Service) pollServer(ctx context.Context, member cluster.Member) api.Ser
 
 func (s *Service) pollDirectory(ctx context.Context, member cluster.Member) api.DirectoryStatus {
 	if member.ID == s.options.Self.ID {
-		return describeDirectory(member, s.options.Directory.GetLookupCounts())
+		return s.describeSelf()
 	}
 	if member.Live {
 		if status, err := callNode[api.DirectoryStatus](ctx, s.options.Transport, http.MethodGet, member.ID, pathNode); err == nil {
@@ -163,9 +163,10 @@ func getSilentState(member cluster.Member) api.NodeState {
 	return api.NodeDown
 }
 
-func describeDirectory(self cluster.Member, lookupCounts map[string]uint64) api.DirectoryStatus {
+func (s *Service) describeSelf() api.DirectoryStatus {
+	lookupCounts := s.options.Directory.GetLookupCounts()
 	status := api.DirectoryStatus{
-		ID: string(self.ID), State: api.NodeServing,
+		ID: string(s.options.Self.ID), State: s.options.Node.GetState(), Warnings: s.options.Node.ListWarnings(),
 		SpillTotal: lookupCounts["spilled"], RefusalTotal: lookupCounts["refused"],
 	}
 	for _, count := range lookupCounts {

@@ -24,6 +24,8 @@ const (
 	NodeDraining NodeState = "draining"
 	// NodeDrained has handed over its viewers and its window, and can be stopped.
 	NodeDrained NodeState = "drained"
+	// NodeBadCertificate runs, but gets no viewers because clients reject its certificate.
+	NodeBadCertificate NodeState = "bad-certificate"
 	// NodeSilent holds its etcd lease but does not answer.
 	NodeSilent NodeState = "silent"
 	NodeDown   NodeState = "down"
@@ -66,6 +68,10 @@ type ServerStatus struct {
 	// live deliveries.
 	LagSecondsTotal float64 `json:"lag_seconds_total"`
 	DeliveryTotal   uint64  `json:"delivery_total"`
+	// InitialWindow is TCP's initial congestion window in packets, or 0 if it is unknown.
+	InitialWindow int `json:"initial_window"`
+	// Warnings name what an operator should correct.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // DirectoryStatus describes one directory node. Its totals count lookups since its start.
@@ -75,6 +81,7 @@ type DirectoryStatus struct {
 	LookupTotal  uint64    `json:"lookup_total"`
 	SpillTotal   uint64    `json:"spill_total"`
 	RefusalTotal uint64    `json:"refusal_total"`
+	Warnings     []string  `json:"warnings,omitempty"`
 }
 
 // StreamAudience is the size of one stream. ReplicaCount includes its owner and its backup.

@@ -17,24 +17,42 @@ const reloadInterval = 5 * time.Second
 type ReloadingCertificate struct {
 	certificatePath string
 	keyPath         string
-	current         atomic.Pointer[tls.Certificate]
+	host            string
+	current         atomic.Pointer[checkedCertificate]
+	reloadError     atomic.Pointer[error]
 }
 
-// LoadCertificate reads the PEM files at certificatePath and keyPath.
-func LoadCertificate(certificatePath, keyPath string) (*ReloadingCertificate, error) {
-	certificate := &ReloadingCertificate{certificatePath: certificatePath, keyPath: keyPath}
+// LoadCertificate reads the PEM files at certificatePath and keyPath. host is the name by which
+// clients verify the certificate, or "" if that is unknown.
+func LoadCertificate(certificatePath, keyPath, host string) (*ReloadingCertificate, error) {
+	certificate := &ReloadingCertificate{certificatePath: certificatePath, keyPath: keyPath, host: host}
+	certificate.reloadError.Store(new(error))
 	return certificate, certificate.readFiles()
 }
 
 // GetCertificate implements tls.Config.GetCertificate.
 func (c *ReloadingCertificate) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	return c.current.Load(), nil
+	return c.current.Load().Certificate, nil
 }
 
-// ReloadFiles rereads the files until ctx ends. Invalid files leave the previous certificate in use.
+// CheckUsability returns why clients reject the certificate in use, or nil. It cannot tell whether
+// they trust its authority.
+func (c *ReloadingCertificate) CheckUsability() error {
+	return c.current.Load().checkUsability(time.Now())
+}
+
+// GetExpiry returns when the certificate in use, or its issuer, expires.
+func (c *ReloadingCertificate) GetExpiry() time.Time { return c.current.Load().notAfter }
+
+// GetReloadError returns why the files are not in use, or nil.
+func (c *ReloadingCertificate) GetReloadError() error { return *c.reloadError.Load() }
+
+// ReloadFiles rereads the files until ctx ends. Invalid files leave the previous certificate in
+// use, and an unusable certificate never replaces a usable one.
 func (c *ReloadingCertificate) ReloadFiles(ctx context.Context, logger *slog.Logger) {
 	for timing.SleepFor(ctx, reloadInterval) {
-		if err := c.readFiles(); err != nil {
+		err := c.readFiles()
+		if c.reloadError.Store(&err); err != nil {
 			logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
 		}
 	}
@@ -45,6 +63,10 @@ func (c *ReloadingCertificate) readFiles() error {
 	if err != nil {
 		return fmt.Errorf("load certificate %q with key %q: %w", c.certificatePath, c.keyPath, err)
 	}
-	c.current.Store(&certificate)
+	loaded := newCheckedCertificate(&certificate, c.host)
+	if err := loaded.checkUsability(time.Now()); err != nil && c.current.Load() != nil && c.CheckUsability() == nil {
+		return fmt.Errorf("load certificate %q: %w", c.certificatePath, err)
+	}
+	c.current.Store(loaded)
 	return nil
 }

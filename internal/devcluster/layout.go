@@ -35,6 +35,8 @@ const (
 
 func (o Options) checkOptions() error {
 	switch {
+	case o.DataDir == "":
+		return errors.New("data-dir is empty, expected a directory")
 	case o.Port < 0 || o.Port > 65535:
 		return fmt.Errorf("port is %d, expected 0 to 65535", o.Port)
 	case o.Regions < 1 || o.Regions > maxRegionCount:

@@ -37,7 +37,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 		ResolveRegion: addresses.GetRegion,
 		AdminToken:    adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
-	mux := newMux(m.Metrics, func() error { return nil })
+	mux := newMux(m.Metrics, m.checkPublicCertificate)
 	service.RegisterRoutes(mux)
 	playback.RegisterSteering(mux, m.metadata, m.signer)
 	web.RegisterRoutes(mux, m.self, m.metadata)
@@ -45,7 +45,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 
 	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
 	defer adminTransport.CloseIdleConnections()
-	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service})
+	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run)

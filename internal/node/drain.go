@@ -37,7 +37,7 @@ func (s *server) StartDrain() { s.drain.markStarted() }
 // GetState implements admin.Server.
 func (s *server) GetState() api.NodeState {
 	if !notify.IsClosed(s.drain.started) {
-		return api.NodeServing
+		return s.keyring.GetState()
 	}
 	if s.drain.viewersMoved.Load() && s.drain.windowCopied.Load() {
 		return api.NodeDrained

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
-	"log/slog"
-	"sync"
+	"net/url"
+	"strings"
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
@@ -19,33 +19,44 @@ type keyring struct {
 	signer          *token.Signer
 	// publicTLS and peerTLS are nil for unencrypted connections.
 	publicTLS, peerTLS, etcdTLS *tls.Config
-	// certificates are the operator's, which the node must keep reloading.
-	certificates []*credentials.ReloadingCertificate
+	// certificates are the operator's, which the node must keep reloading, by the key of their setting.
+	certificates map[string]*credentials.ReloadingCertificate
 }
 
-// CheckCredentials reads the secret and certificate files of settings as a starting node does.
-func CheckCredentials(settings config.Node) error { return new(keyring).loadCredentials(settings) }
+// CheckCredentials reads the secret and certificate files of settings as a starting node does. It
+// also fails for an unusable certificate.
+func CheckCredentials(settings config.Node) error {
+	var keys keyring
+	return keys.addWarnings(keys.loadCredentials(settings))
+}
 
-// loadCommonCredentials reads the files that every role has.
-func (k *keyring) loadCommonCredentials(settings config.Common) (err error) {
-	if k.secrets, err = settings.ReadSecrets(); err == nil && settings.PublicTLS.CertFile != "" {
-		k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, "")
+// CheckCommonCredentials is CheckCredentials for a metadata node.
+func CheckCommonCredentials(settings config.Common) error {
+	var keys keyring
+	return keys.addWarnings(keys.loadCommonCredentials(settings, ""))
+}
+
+func (k *keyring) addWarnings(err error) error {
+	if warnings := k.ListWarnings(); len(warnings) > 0 {
+		return errors.Join(err, errors.New(strings.Join(warnings, "\n")))
 	}
 	return err
 }
 
-// reloadCertificates follows the files of the operator's certificates until ctx ends.
-func (k *keyring) reloadCertificates(ctx context.Context, logger *slog.Logger) error {
-	var group sync.WaitGroup
-	for _, certificate := range k.certificates {
-		group.Go(func() { certificate.ReloadFiles(ctx, logger) })
+// loadCommonCredentials reads the files that every role has.
+func (k *keyring) loadCommonCredentials(settings config.Common, publicHost string) (err error) {
+	if k.secrets, err = settings.ReadSecrets(); err == nil && settings.PublicTLS.CertFile != "" {
+		k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, "", publicHost)
 	}
-	group.Wait()
-	return nil
+	return err
 }
 
 func (k *keyring) loadCredentials(settings config.Node) (err error) {
-	if err = k.loadCommonCredentials(settings.Common); err != nil {
+	publicURL, err := url.Parse(settings.PublicURL)
+	if err != nil {
+		return fmt.Errorf("public-url: %w", err)
+	}
+	if err = k.loadCommonCredentials(settings.Common, publicURL.Hostname()); err != nil {
 		return err
 	}
 	if k.signer, err = token.NewClusterSigner(k.secrets); err != nil {
@@ -67,10 +78,10 @@ func (k *keyring) loadCredentials(settings config.Node) (err error) {
 
 // loadTLS returns a configuration that presents the certificate of files, and verifies the other
 // side against the authorities at authorityPath. keyPrefix names the settings in errors.
-func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath string) (*tls.Config, error) {
+func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath, host string) (*tls.Config, error) {
 	settings := &tls.Config{MinVersion: tls.VersionTLS12}
 	if files.CertFile != "" {
-		certificate, err := credentials.LoadCertificate(files.CertFile, files.KeyFile)
+		certificate, err := credentials.LoadCertificate(files.CertFile, files.KeyFile, host)
 		if err != nil {
 			return nil, fmt.Errorf("%scert-file: %w", keyPrefix, err)
 		}
@@ -78,7 +89,10 @@ func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath
 		settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return certificate.GetCertificate(nil)
 		}
-		k.certificates = append(k.certificates, certificate)
+		if k.certificates == nil {
+			k.certificates = make(map[string]*credentials.ReloadingCertificate)
+		}
+		k.certificates[keyPrefix+"cert-file"] = certificate
 	}
 	if authorityPath != "" {
 		pool, err := credentials.ReadAuthorities(authorityPath)
@@ -96,5 +110,5 @@ func (k *keyring) loadMutualTLS(keyPrefix string, files config.MutualTLSFiles) (
 	if files.CAFile == "" {
 		return k.secrets.NewClusterTLS()
 	}
-	return k.loadTLS(keyPrefix, files.TLSFiles, files.CAFile)
+	return k.loadTLS(keyPrefix, files.TLSFiles, files.CAFile, "")
 }

@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/privacy"
 )
 
 // member is what a server and a directory node have in common.
@@ -23,8 +25,8 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 
-	publicAddress  string
-	privateStreams []string
+	publicAddress string
+	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
 	// services run until the node stops; an error in one stops all.
@@ -33,8 +35,9 @@ type member struct {
 
 // identity is what distinguishes the members of the two roles.
 type identity struct {
-	role        cluster.Role
-	capacityBps int64
+	role          cluster.Role
+	capacityBps   int64
+	dataDirectory string
 	// position is metadata.Options.Position.
 	position metadata.Position
 }
@@ -42,9 +45,8 @@ type identity struct {
 // newMember opens the internal listener of a node. It stays open until runServices returns or ctx ends.
 func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
-		Environment:    environment.applyDefaults(settings.ID),
-		publicAddress:  settings.Listen,
-		privateStreams: settings.PrivateStreams,
+		Environment:   environment.applyDefaults(settings.ID),
+		publicAddress: settings.Listen,
 		self: cluster.Member{
 			ID:          cluster.NodeID(settings.ID),
 			Role:        own.role,
@@ -61,19 +63,20 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	if err != nil {
 		return nil, err
 	}
-	for _, certificate := range m.certificates {
-		m.addServices(func(ctx context.Context) error {
-			certificate.ReloadFiles(ctx, m.Logger)
-			return nil
-		})
-	}
+	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
+	m.addServices(m.publishCertificateState, func(ctx context.Context) error { return m.reloadCertificates(ctx, m.Logger) })
 	// An unusable address is reported at once, although servePublic opens it only after registration.
 	listener, err := openListener(ctx, m.Environment, "listen", m.publicAddress)
 	if err != nil {
 		return nil, err
 	}
 	listener.Close()
-	return m, m.connectCluster(ctx, settings, own.position)
+	if err := m.connectCluster(ctx, settings, own.position); err != nil {
+		return nil, err
+	}
+	m.privacy, err = privacy.NewPolicy(privacy.Options{Self: m.self, Roster: m.metadata, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger})
+	m.addServices(m.privacy.Run)
+	return m, err
 }
 
 func (m *member) connectCluster(ctx context.Context, settings config.Node, position metadata.Position) error {
@@ -92,6 +95,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, posit
 	peerOptions.Roster = m.metadata
 	m.network = peer.NewNetwork(peerOptions)
 	m.registerMetrics()
+	m.registerCertificateMetrics(m.Metrics)
 	return nil
 }
 

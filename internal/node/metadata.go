@@ -20,7 +20,7 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 	defer cancel()
 	environment = environment.applyDefaults(settings.ID)
 	var keys keyring
-	if err := keys.loadCommonCredentials(settings.Common); err != nil {
+	if err := keys.loadCommonCredentials(settings.Common, ""); err != nil {
 		return err
 	}
 	listener, err := openListener(ctx, environment, "listen", settings.Listen)
@@ -32,11 +32,18 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 		return err
 	}
 	defer etcd.Close()
-	mux := newMux(prometheus.DefaultGatherer, func() error { // etcd registers its metrics globally.
+	metrics := prometheus.NewRegistry()
+	keys.registerCertificateMetrics(metrics)
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bitlark_node_etcd_alarms", Help: "Alarms by which etcd refuses writes."},
+		func() float64 { return float64(len(etcd.Server.Alarms())) }))
+	mux := newMux(prometheus.Gatherers{metrics, prometheus.DefaultGatherer}, func() error { // etcd registers its metrics globally.
 		if etcd.Server.Leader() == 0 {
 			return errors.New("etcd has no leader")
 		}
-		return nil
+		if alarms := etcd.Server.Alarms(); len(alarms) > 0 {
+			return fmt.Errorf("etcd refuses writes because of the alarm %v", alarms[0].Alarm)
+		}
+		return keys.checkPublicCertificate()
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/httpserver"
-	"bitlark.example/bitlark/internal/signature"
 )
 
 // errStopped ends the services of a node that was asked to stop.
@@ -17,9 +16,7 @@ var errStopped = errors.New("node has stopped on request")
 // runServices registers the node in etcd, and then runs its services and serves handler. Once
 // StopRequested is closed it calls handOver, and lets running requests finish before it returns.
 func (m *member) runServices(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
-	if len(m.privateStreams) > 0 {
-		handler = signature.NewGuard(m.playbackSecrets, m.privateStreams, handler)
-	}
+	handler = m.privacy.NewGuard(handler)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.network.Run(groupContext) })
 	group.Go(func() error { return m.serveBootID(groupContext) })

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -18,6 +17,8 @@ import (
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
+	"bitlark.example/bitlark/internal/initialwindow"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
 	"bitlark.example/bitlark/internal/requestbody"
@@ -47,7 +48,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 	if err != nil {
 		return err
 	}
-	m, err := newMember(ctx, identity{cluster.RoleServer, int64(settings.CapacityMbps * bitsPerMegabit), position}, settings.Node, environment)
+	m, err := newMember(ctx, identity{cluster.RoleServer, int64(settings.CapacityMbps * bitsPerMegabit), settings.DataDir, position}, settings.Node, environment)
 	if err != nil {
 		return err
 	}
@@ -117,9 +118,11 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, cpuMonitor.Run,
 		func(ctx context.Context) error { return directoryAgent.Run(ctx, hub, s.delivery) },
 	)
-	s.addInternalRoutes(directory.HTTPProtocol, mux)
+	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(mux))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))
-	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return s.GetState() != api.NodeServing })
+	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
+	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil,
+		func() float64 { return float64(initialwindow.ReadPackets()) })
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
 	return mux, nil
 }

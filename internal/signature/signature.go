@@ -1,4 +1,4 @@
-// Package signature restricts the playback of private streams to signed URLs.
+// Package signature creates and verifies the signatures of playback URLs.
 package signature
 
 import (
@@ -6,14 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/http"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/credentials"
 )
 
@@ -42,42 +39,4 @@ func VerifySignature(secrets credentials.Secrets, stream, signature string, now 
 		return fmt.Errorf("the signature expired at %s", expiresAt.UTC().Format(time.RFC3339))
 	}
 	return nil
-}
-
-// NewGuard returns a handler that answers 403 to each playback request for a private stream that
-// lacks a valid signature, and passes all other requests to next. A stream is private if its name
-// matches one of patterns, which must be valid for path.Match.
-func NewGuard(secrets credentials.Secrets, patterns []string, next http.Handler) http.Handler {
-	checkRequest := func(writer http.ResponseWriter, request *http.Request) {
-		stream, err := api.GetStreamName(request)
-		isPrivate := slices.ContainsFunc(patterns, func(pattern string) bool {
-			isMatch, _ := path.Match(pattern, stream)
-			return isMatch
-		})
-		if err == nil && isPrivate {
-			if cause := VerifySignature(secrets, stream, getSignature(request), time.Now()); cause != nil {
-				err = api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "stream %s is private, and %v", stream, cause)
-			}
-		}
-		if err != nil {
-			api.SetPlaybackHeaders(writer.Header())
-			api.WriteError(writer, err)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	}
-	// A ServeMux of its own makes the guard parse paths exactly as the routes behind it do.
-	mux := http.NewServeMux()
-	mux.Handle("/", next)
-	for _, route := range []string{api.RouteLive, api.RouteSegment, api.RouteHLSEntry, api.RouteHLSRewind, api.RouteHLSSession} {
-		mux.HandleFunc(route, checkRequest)
-	}
-	return mux
-}
-
-func getSignature(request *http.Request) string {
-	if _, signature := api.SplitTokenAndSignature(request); signature != "" {
-		return signature
-	}
-	return request.URL.Query().Get(api.QuerySignature)
 }

@@ -83,7 +83,8 @@ func (c *Cluster) DefineNode(id, templateID string, flags ...string) {
 	c.t.Helper()
 	node := c.GetNode(templateID)
 	address, peerAddress := c.AllocateAddress(), c.AllocateAddress()
-	node.ID, node.URL, node.DataDir, node.PID = id, "http://"+address, filepath.Join(c.DataDirectory, id), 0
+	scheme, _, _ := strings.Cut(node.URL, "//")
+	node.ID, node.URL, node.DataDir, node.PID = id, scheme+"//"+address, filepath.Join(c.DataDirectory, id), 0
 	c.Nodes = append(c.Nodes, node)
 	c.SetFlags(id, "--id="+id, "--listen="+address)
 	if node.Role == cluster.RoleMetadata {

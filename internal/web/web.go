@@ -62,7 +62,7 @@ func listFallbackURLs(self cluster.Member, roster *cluster.Roster) []string {
 	var urls []string
 	for _, region := range append([]string{self.Region}, roster.ListNearestRegions(self.Region)...) {
 		for _, member := range roster.ListMembers(cluster.RoleDirectory, region) {
-			if member.Live && member.ID != self.ID && len(urls) < maxFallbackCount {
+			if member.Live && member.AcceptsClients() && member.ID != self.ID && len(urls) < maxFallbackCount {
 				urls = append(urls, member.PublicURL)
 			}
 		}

@@ -1,0 +1,66 @@
+package privacy
+
+import (
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/signature"
+)
+
+// NewGuard returns a handler that answers 403 to each playback request for a private stream that
+// lacks a valid signature, and passes all other requests to next.
+func (p *Policy) NewGuard(next http.Handler) http.Handler {
+	// A ServeMux of its own makes the guard parse paths exactly as the routes behind it do.
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	for _, route := range []string{api.RouteLive, api.RouteSegment, api.RouteHLSEntry, api.RouteHLSRewind, api.RouteHLSSession} {
+		mux.HandleFunc(route, func(writer http.ResponseWriter, request *http.Request) {
+			if err := p.checkRequest(request); err != nil {
+				api.SetPlaybackHeaders(writer.Header())
+				api.WriteError(writer, err)
+				return
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if current := p.getRules(); len(current.patterns) == 0 && len(current.undeclaredMembers) == 0 {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+func (p *Policy) checkRequest(request *http.Request) error {
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return err
+	}
+	current := p.getRules()
+	isPrivate := current.isPrivate(stream)
+	if len(current.patterns) == 0 && len(current.undeclaredMembers) > 0 {
+		if isPrivate, err = p.probe.isPrivate(stream, p.options.Self.Region, current.undeclaredMembers); err != nil {
+			return err
+		}
+	}
+	if !isPrivate {
+		return nil
+	}
+	signed := getSignature(request)
+	if signed != "" && len(current.secrets) == 0 {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "stream %s is private, and node %s has no playback secret", stream, p.options.Self.ID)
+	}
+	if cause := signature.VerifySignature(current.secrets, stream, signed, time.Now()); cause != nil {
+		return api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "stream %s is private, and %v", stream, cause)
+	}
+	return nil
+}
+
+func getSignature(request *http.Request) string {
+	if _, signed := api.SplitTokenAndSignature(request); signed != "" {
+		return signed
+	}
+	return request.URL.Query().Get(api.QuerySignature)
+}

@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// startPartlyPrivateCluster gives private-streams to directory-0-0 alone, and adds the nodes
+// added-server and added-directory of the work tree. It returns a query that signs paid-1.
+func startPartlyPrivateCluster(t *testing.T, binaryPath string) (c *testcluster.Cluster, signedQuery string) {
+	secretFlag := "--playback-secret-file=" + writeTestFile(t, filepath.Join(t.TempDir(), "secret"), "the-playback-secret")
+	c = testcluster.Start(t, testcluster.Options{Regions: 1, BinaryPath: binaryPath, DirectoryFlags: []string{"--private-streams=paid-*", secretFlag}})
+	c.DefineNode("added-server", "server-0-0")
+	c.DefineNode("added-directory", "directory-0-0", "--private-streams=", "--playback-secret-file=")
+	for _, id := range []string{"added-server", "added-directory"} {
+		c.SetBinaryPath(id, testcluster.GetBinaryPath("bitlark"))
+	}
+	startBroadcast(t, c, "paid-1", broadcastOptions{})
+	return c, "?signature=" + c.RunCommand("sign", "paid-1", "--format=signature", secretFlag)
+}
+
+func checkUnsignedRequestsFail(t *testing.T, c *testcluster.Cluster, id string) {
+	t.Helper()
+	for _, path := range []string{"/v1/streams/paid-1/live", "/v1/streams/PAID-1/segments/1", "/hls/paid-1/index.m3u8", "/hls/paid-1/rewind.m3u8"} {
+		if response, _ := fetchURL(t, c.GetNode(id).URL+path); response.StatusCode != http.StatusForbidden {
+			t.Fatalf("unsigned %s at %s = %d, expected 403", path, id, response.StatusCode)
+		}
+	}
+}
+
+func waitForSuccess(t *testing.T, url string) (response *http.Response) {
+	t.Helper()
+	testwait.WaitUntil(t, progressTimeout, func() (err error) {
+		if response, _, err = sendRequest(t.Context(), http.MethodGet, url, "", nil); err == nil && response.StatusCode != http.StatusOK {
+			return fmt.Errorf("GET %s = %d, expected 200", url, response.StatusCode)
+		}
+		return err
+	})
+	return response
+}
+
+func TestNodesWithoutTheSettingKeepStreamsPrivate(t *testing.T) {
+	t.Parallel()
+	c, signedQuery := startPartlyPrivateCluster(t, "")
+	for _, id := range []string{"added-server", "added-directory"} {
+		c.RestartNodes(id)
+		checkUnsignedRequestsFail(t, c, id)
+		for _, path := range []string{"/v1/streams/paid-1/live", "/v1/streams/paid-1/segments/1", "/hls/paid-1/index.m3u8"} {
+			caching := waitForSuccess(t, c.GetNode(id).URL+path+signedQuery).Header.Get("Cache-Control")
+			if !strings.Contains(caching, "private") && caching != "no-store" {
+				t.Errorf("Cache-Control of %s at %s = %q, expected private or no-store", path, id, caching)
+			}
+		}
+	}
+	c.KillNode("metadata-0")
+	checkUnsignedRequestsFail(t, c, "added-server")
+	checkUnsignedRequestsFail(t, c, "added-directory")
+
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
+		c.KillNode(id)
+	}
+	c.WipeDisk("metadata-0")
+	c.RestartNodes("metadata-0", "server-0-0")
+	checkUnsignedRequestsFail(t, c, "server-0-0")
+}
+
+func TestUpgradedNodesKeepThePrivateStreamsOfReleasedNodes(t *testing.T) {
+	t.Parallel()
+	c, _ := startPartlyPrivateCluster(t, testcluster.BuildReleasedCommand(t, "cmd/bitlark"))
+	startBroadcast(t, c, "free", broadcastOptions{})
+	for _, id := range []string{"added-server", "added-directory"} {
+		c.RestartNodes(id)
+		checkUnsignedRequestsFail(t, c, id)
+		waitForSuccess(t, c.GetNode(id).URL+"/v1/streams/free/live")
+	}
+}
