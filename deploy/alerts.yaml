@@ -26,6 +26,28 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} segments on {{ $labels.instance }} have only one copy."}
+      - alert: BitlarkEtcdNearlyFull
+        expr: etcd_mvcc_db_total_size_in_bytes{job="bitlark"} / etcd_server_quota_backend_bytes > 0.8
+        labels: {severity: warning}
+        annotations: {summary: "The etcd member {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."}
+      - alert: BitlarkEtcdRefusesWrites
+        expr: bitlark_node_etcd_alarms > 0
+        labels: {severity: critical}
+        annotations: {summary: "etcd is full or corrupt, so new broadcasts and takeovers fail."}
+      - alert: BitlarkCertificateUnusable
+        expr: bitlark_node_certificate_problems > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has an unusable certificate, in use or in its files."}
+      - alert: BitlarkCertificateExpiring
+        expr: bitlark_node_certificate_remaining_seconds < 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.setting }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
+      - alert: BitlarkInitialWindowSmall
+        expr: 0 < bitlark_node_initial_window_packets < 32
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} starts connections with {{ $value }} packets, which slows joins."}
       - alert: BitlarkDiskFailing
         expr: increase(bitlark_segmentlog_failed_commits_total[5m]) > 0
         labels: {severity: critical}

@@ -26,4 +26,6 @@ if ! "$run_directory/blackbox" local --binary "$run_directory/bitlark" --output-
   echo "the history and the logs are in $run_directory/run" >&2
   exit 1
 fi
+
+test/deployment/run.sh "$run_directory/bitlark"
 rm -r "$run_directory"

@@ -29,10 +29,19 @@ func (m *Maintenance) ListEtcdMembers(ctx context.Context) ([]EtcdMember, error)
 	return convertEtcdMembers(response.Members), nil
 }
 
-// AddEtcdMember announces a member at peerURL, and returns all members.
+// AddEtcdMember announces a member at peerURL, and returns all members. It may be repeated. It
+// admits one member at a time, because each counts against the quorum until it has started.
 func (m *Maintenance) AddEtcdMember(ctx context.Context, peerURL string) ([]EtcdMember, error) {
-	if _, err := m.ListEtcdMembers(ctx); err != nil { // It also finds a member that answers.
+	members, err := m.ListEtcdMembers(ctx) // It also finds a member that answers.
+	if err != nil {
 		return nil, err
+	}
+	for _, member := range members {
+		if member.Name == "" && member.PeerURL == peerURL {
+			return members, nil
+		} else if member.Name == "" {
+			return nil, fmt.Errorf("the etcd member at %s has not started; start or remove it before adding another", member.PeerURL)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -121,8 +121,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(mux))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
-	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil,
-		func() float64 { return float64(initialwindow.ReadPackets()) })
+	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, initialwindow.NewCachedReader())
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
 	return mux, nil
 }

@@ -50,3 +50,23 @@ func TestStalledUploadsAreBoundedAndBlockNoRetry(t *testing.T) {
 		}
 	}
 }
+
+func TestOneAddressCannotFillTheCluster(t *testing.T) {
+	t.Parallel()
+	const slotCount = 3 * 17 // 88% of 20 Mbit/s on each server.
+	flags := []string{"--trusted-proxies=127.0.0.1"}
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3, ServerCapacityMbps: 20, ServerFlags: flags, DirectoryFlags: flags})
+	startBroadcast(t, c, "chess", broadcastOptions{})
+	admittedCount := 0
+	for admittedCount < slotCount && joinThroughProxy(t, c.DirectoryURLs[0], "203.0.113.1").StatusCode == http.StatusOK {
+		admittedCount++
+	}
+	if admittedCount < slotCount/3 || admittedCount > slotCount*2/3 {
+		t.Errorf("one address has %d of %d slots, expected about half", admittedCount, slotCount)
+	}
+	for index := range slotCount / 4 {
+		if actual := joinThroughProxy(t, c.GetNode(fmt.Sprint("server-0-", index%3)).URL, fmt.Sprint("198.51.100.", index)).StatusCode; actual != http.StatusOK {
+			t.Fatalf("join %d from another address = %d, expected 200", index, actual)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestServerWithAnExpiredCertificateGetsNoJoins(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	path := filepath.Join(t.TempDir(), "public")
+	writeCertificate := func(lifetime time.Duration) {
+		issued, err := credentials.IssueCertificate(&x509.Certificate{NotAfter: time.Now().Add(lifetime), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}, nil)
+		requireNoError(t, err)
+		requireNoError(t, credentials.WriteKeyPair(path+".crt", path+".key", issued))
+	}
+	writeCertificate(3 * time.Second)
+	address := c.AllocateAddress()
+	c.DefineNode("remote-directory", "directory-0-0", "--region=remote")
+	c.DefineNode("remote-server", "server-0-0", "--region=remote", "--listen="+address, "--public-url=https://"+address,
+		"--tls-cert-file="+path+".crt", "--tls-key-file="+path+".key")
+	arguments := c.GetNode("remote-server").Argv[1:]
+	startExternalProgram(t, testcluster.GetBinaryPath("bitlark"), arguments...)
+	c.RestartNodes("remote-directory")
+	startBroadcast(t, c, "chess", broadcastOptions{})
+	waitForRouting := func(expected bool) {
+		t.Helper()
+		directoryURL := c.GetNode("remote-directory").URL
+		testwait.WaitUntil(t, progressTimeout, func() error {
+			_, entryList := fetchURL(t, directoryURL+"/v1/entry")
+			// This client trusts no self-signed certificate, so a redirect to the server fails.
+			status, _, err := requestStatus(t.Context(), http.MethodGet, directoryURL+"/v1/streams/chess/live", "", nil)
+			_, isRedirected := errors.AsType[*tls.CertificateVerificationError](err)
+			if strings.Contains(entryList, address) != expected || isRedirected != expected || (!expected && status != http.StatusOK) {
+				return fmt.Errorf("entry list = %s and join = %d %v, expected the use of %s to be %t", entryList, status, fmt.Sprint(err), address, expected)
+			}
+			return nil
+		})
+	}
+
+	waitForServerState(t, c, "remote-server", api.NodeBadCertificate)
+	waitForRouting(false)
+	if output := c.RunCommand("status"); !strings.Contains(output, "tls-cert-file: the certificate or its issuer expired") {
+		t.Errorf("status has no warning:\n%s", output)
+	}
+	c.CheckCommandFails("expired", append(arguments, "--check")...)
+
+	writeCertificate(time.Hour)
+	waitForServerState(t, c, "remote-server", api.NodeServing)
+	waitForRouting(true)
+}
+
+func TestFullEtcdIsReportedAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	secrets, err := config.ReadSecretFile("secret-file", c.GetFlag("metadata-0", "secret-file"))
+	requireNoError(t, err)
+	clusterTLS, err := secrets.NewClusterTLS()
+	requireNoError(t, err)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.GetFlag("metadata-0", "client-url")}, TLS: clusterTLS})
+	requireNoError(t, err)
+	defer etcd.Close()
+	// etcd raises this alarm when a write would exceed its quota.
+	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(t.Context(),
+		&etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: etcdserverpb.AlarmType_NOSPACE})
+	requireNoError(t, err)
+	checkAlarmCount := func(expected float64) {
+		t.Helper()
+		if actual := readNodeMetric(t, c.GetNode("metadata-0"), "bitlark_node_etcd_alarms"); actual != expected {
+			t.Errorf("bitlark_node_etcd_alarms = %v, expected %v", actual, expected)
+		}
+	}
+	checkAlarmCount(1)
+	c.RunCommand("etcd", "compact")
+	checkAlarmCount(0)
+	startBroadcast(t, c, "chess", broadcastOptions{})
+}
+
+func TestEmptyPathIsNotTheWorkingDirectory(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"server", "metadata"} {
+		for _, value := range []string{"", `""`, `" "`, "~"} {
+			path := writeTestFile(t, filepath.Join(t.TempDir(), "node.yaml"), "data-dir: "+value)
+			output, _ := exec.Command(testcluster.GetBinaryPath("bitlark"), role, "--check", "--config", path).CombinedOutput()
+			if !strings.Contains(string(output), "data-dir is required") {
+				t.Errorf("%s with data-dir: %s = %s, expected an error for data-dir", role, value, output)
+			}
+		}
+	}
+}
