@@ -41,7 +41,7 @@ func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, 
 	return selected
 }
 
-func isAvailable(member cluster.Member) bool { return member.Live && !member.Draining }
+func isAvailable(member cluster.Member) bool { return member.Live && member.AcceptsClients() }
 
 // setStandbyHeader names the viewer's standby servers, unless it has been sent some that are still available.
 func (p *poll) setStandbyHeader(header http.Header) {

@@ -9,8 +9,7 @@ import (
 	"log/slog"
 	"os"
 
-	"go.etcd.io/etcd/pkg/v3/ioutil"
-
+	"bitlark.example/bitlark/internal/jsonfile"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -40,7 +39,7 @@ func savePositions(ctx context.Context, path string, getPosition func() metadata
 	var saved metadata.Position
 	saveChange := func() {
 		if current := getPosition(); current != saved {
-			if err := writePosition(path, current); err != nil {
+			if err := jsonfile.WriteValue(path, current); err != nil {
 				logger.Warn("etcd position not saved", "error", err)
 				return
 			}
@@ -51,15 +50,4 @@ func savePositions(ctx context.Context, path string, getPosition func() metadata
 	for ok := true; ok; ok = timing.SleepFor(ctx, positionSaveInterval) {
 		saveChange()
 	}
-}
-
-func writePosition(path string, position metadata.Position) error {
-	content, err := json.Marshal(position)
-	if err != nil {
-		return err
-	}
-	if err := ioutil.WriteAndSyncFile(path+".tmp", content, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
 }

@@ -133,7 +133,7 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 // every setting.
 func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true})
 	secretPath := c.GetFlag("server-0-0", "secret-file")
 	configuration := readRepositoryFile(t, "docs/configuration.md")
 	for _, role := range []string{"server", "directory", "metadata"} {

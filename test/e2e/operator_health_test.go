@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -14,9 +15,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	grpccredentials "google.golang.org/grpc/credentials"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/testcluster"
@@ -82,11 +85,11 @@ func TestFullEtcdIsReportedAndRecovers(t *testing.T) {
 	requireNoError(t, err)
 	clusterTLS, err := secrets.NewClusterTLS()
 	requireNoError(t, err)
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.GetFlag("metadata-0", "client-url")}, TLS: clusterTLS})
+	etcd, err := grpc.NewClient(strings.TrimPrefix(c.GetFlag("metadata-0", "client-url"), "https://"), grpc.WithTransportCredentials(grpccredentials.NewTLS(clusterTLS)))
 	requireNoError(t, err)
 	defer etcd.Close()
 	// etcd raises this alarm when a write would exceed its quota.
-	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(t.Context(),
+	_, err = etcdserverpb.NewMaintenanceClient(etcd).Alarm(t.Context(),
 		&etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: etcdserverpb.AlarmType_NOSPACE})
 	requireNoError(t, err)
 	checkAlarmCount := func(expected float64) {
@@ -110,6 +113,29 @@ func TestEmptyPathIsNotTheWorkingDirectory(t *testing.T) {
 			if !strings.Contains(string(output), "data-dir is required") {
 				t.Errorf("%s with data-dir: %s = %s, expected an error for data-dir", role, value, output)
 			}
+		}
+	}
+}
+
+// BitlarkDeliveryLagging reads this histogram.
+func TestHLSJoinCountsAsNoLag(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	broadcast := startBroadcast(t, c, "chess", broadcastOptions{Interval: 2 * time.Second})
+	broadcast.waitForCount(t, 4)
+	playlistURL, err := url.Parse(openHLSSession(t, c.GetNode("server-0-0").URL+"/hls/chess/index.m3u8").playlistURL)
+	requireNoError(t, err)
+	_, playlist := fetchURL(t, playlistURL.String())
+	uris := listPlaylistURIs(playlist)
+	for _, uri := range uris[len(uris)-4:] {
+		segmentURL, err := playlistURL.Parse(uri)
+		requireNoError(t, err)
+		waitForSuccess(t, segmentURL.String())
+	}
+	for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
+		const name = "bitlark_delivery_segment_age_seconds"
+		if lateCount := readNodeMetric(t, server, name+"_count") - readNodeMetric(t, server, name+`_bucket{le="4"}`); lateCount > 0 {
+			t.Errorf("%s counts %v deliveries above 4 s, expected none", server.ID, lateCount)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 type transition struct {
 	startedAt  time.Time
 	candidates []*candidate
+	// yieldsUntil is zero until isYieldingToOwner first holds.
+	yieldsUntil time.Time
 	// backupRankings caches rankBackups by owner, for roster.
 	roster         *cluster.Roster
 	backupRankings map[cluster.NodeID][]cluster.NodeID
@@ -92,11 +94,12 @@ func (s *stream) advanceTransition() {
 		return
 	}
 	if s.sealReason == reasonNone {
-		if owner, _ := s.selectHolders(nil); owner == nil {
+		owner, backup := s.selectHolders(nil)
+		if owner == nil {
 			s.scheduleRead(recordRecheckDelay)
 			return
 		}
-		if !s.ensureRecentRecord() {
+		if !s.ensureRecentRecord() || s.isYieldingToOwner(reason, backup) {
 			return
 		}
 		s.sealEpoch(reason)
