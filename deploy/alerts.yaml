@@ -76,6 +76,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Deliveries of {{ $labels.instance }} start {{ $value | humanizeDuration }} after the save."}
+      - alert: BitlarkUploadsLost
+        expr: increase(bitlark_hls_ingest_lost_files_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Files that ffmpeg has listed never reached {{ $labels.instance }}."}
       - alert: BitlarkDirectoryHearsNoServer
         expr: bitlark_directory_reporting_servers == 0
         for: 1m

@@ -24,6 +24,6 @@ and public clusters pay nothing.
 
 - The secret is not the cluster secret. A web application signs URLs, and must not be able to join the cluster.
 - Privacy is a setting and not a flag in etcd, so it holds while etcd is down and servers need no
-  watch. The price: a node that lacks the setting serves the stream.
+  watch. The price: a node that lacks the setting serves the stream. [Cluster privacy](cluster-privacy.md) later removed that price.
 - Playback stops at the expiry. Letting admitted viewers stay would make session URLs permanent again.
 - It is off by default, because a public stream's URL is then just its name.

@@ -98,6 +98,7 @@ run_on_hosts "a b c d e f" "$(read_block deployment 'A region' 5)"
 run_on_hosts "a b c" "$restart_block"
 run_on_hosts "d e f" "$(read_block deployment 'A region' 6)"
 wait_for_nodes https 12
+run_on_hosts d 'until curl -fs $BITLARK_URL/healthz; do sleep 0.5; done'
 
 echo "Cut the link between the regions"
 start_broadcast() { run_on_hosts "a d" "BITLARK_STREAM_KEY=\$(bitlark key $1) bitlark publish $1 --demo 2>$1.log &"; }

@@ -79,10 +79,11 @@ func TestRegionMapProxiesAndLimits(t *testing.T) {
 		}
 	}
 	for address, expected := range map[string]int{"203.0.113.9": http.StatusServiceUnavailable, "127.0.0.1": http.StatusOK} {
-		joinThroughProxy(t, server.URL, address)
-		joinThroughProxy(t, server.URL, address)
+		for range 4 { // The address gets two slots on each server.
+			joinThroughProxy(t, server.URL, address)
+		}
 		if actual := joinThroughProxy(t, server.URL, address).StatusCode; actual != expected {
-			t.Errorf("third join from %s = %d, expected %d", address, actual, expected)
+			t.Errorf("fifth join from %s = %d, expected %d", address, actual, expected)
 		}
 	}
 	if actual := joinThroughProxy(t, server.URL, strings.Repeat("a", 32<<10)).StatusCode; actual != http.StatusRequestHeaderFieldsTooLarge {

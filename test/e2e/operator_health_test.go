@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -121,16 +120,12 @@ func TestEmptyPathIsNotTheWorkingDirectory(t *testing.T) {
 func TestHLSJoinCountsAsNoLag(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
-	broadcast := startBroadcast(t, c, "chess", broadcastOptions{Interval: 2 * time.Second})
-	broadcast.waitForCount(t, 4)
-	playlistURL, err := url.Parse(openHLSSession(t, c.GetNode("server-0-0").URL+"/hls/chess/index.m3u8").playlistURL)
-	requireNoError(t, err)
-	_, playlist := fetchURL(t, playlistURL.String())
-	uris := listPlaylistURIs(playlist)
-	for _, uri := range uris[len(uris)-4:] {
-		segmentURL, err := playlistURL.Parse(uri)
-		requireNoError(t, err)
-		waitForSuccess(t, segmentURL.String())
+	broadcast := startBroadcast(t, c, "chess", broadcastOptions{Interval: 2500 * time.Millisecond})
+	broadcast.waitForCount(t, 3)
+	session := openHLSSession(t, c.GetNode("server-0-0").URL+"/hls/chess/index.m3u8")
+	_, playlist := fetchURL(t, session.playlistURL)
+	for _, uri := range listPlaylistURIs(playlist) {
+		waitForSuccess(t, session.prefix+uri)
 	}
 	for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
 		const name = "bitlark_delivery_segment_age_seconds"
