@@ -39,6 +39,8 @@ type fileCache struct {
 	fileBytes int
 }
 
+func newFileCache() *fileCache { return &fileCache{entries: make(map[fileKey]*cachedFile)} }
+
 // acquireFile counts one send of body. It returns a file with the same bytes, or nil. The caller
 // calls release after the send.
 func (c *fileCache) acquireFile(body []byte) (file *os.File, release func()) {

@@ -11,24 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// plainListener accepts connections that send popular bodies with sendfile, from memory files.
-type plainListener struct {
-	net.Listener
-	files *fileCache
-}
-
-func newPlainListener(listener net.Listener) net.Listener {
-	return plainListener{listener, &fileCache{entries: make(map[fileKey]*cachedFile)}}
-}
-
-func (l plainListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+func newPlainConn(socket net.Conn, files *fileCache) net.Conn {
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
-		return plainConn{tcpSocket, l.files}, nil
+		return plainConn{tcpSocket, files}
 	}
-	return socket, err
+	return socket
 }
 
+// plainConn sends popular bodies with sendfile, from memory files.
 type plainConn struct {
 	*net.TCPConn
 	files *fileCache
@@ -47,7 +37,7 @@ func (c plainConn) setCork(isCorked bool) {
 	}
 }
 
-// ReadFrom is called by net/http once it has sent the headers and the first bytes of source.
+// ReadFrom is called after the headers. net/http has then also sent the first bytes of source.
 func (c plainConn) ReadFrom(source io.Reader) (int64, error) {
 	shared, isShared := source.(*sharedReader)
 	if !isShared {

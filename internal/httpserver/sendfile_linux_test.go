@@ -23,17 +23,17 @@ func skipWithoutMemoryFiles(t *testing.T) {
 
 func TestConcurrentResponsesShareOneFile(t *testing.T) {
 	skipWithoutMemoryFiles(t)
-	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener := newPlainListener(socketListener).(plainListener)
+	files := newFileCache()
 	defer listener.Close()
 	// The body exceeds the socket buffers, so each send blocks and continues at its own offset.
 	body := make([]byte, 8<<20)
 	rand.Read(body)
 	for range minSendCount {
-		_, release := listener.files.acquireFile(body)
+		_, release := files.acquireFile(body)
 		defer release()
 	}
 	var transfers sync.WaitGroup
@@ -49,7 +49,7 @@ func TestConcurrentResponsesShareOneFile(t *testing.T) {
 			// The reader's own bytes differ, so only the file can supply the expected ones.
 			reader := &sharedReader{Reader: *bytes.NewReader(make([]byte, len(body))), body: body}
 			_, _ = reader.Seek(offset, io.SeekStart)
-			if size, err := accepted.(io.ReaderFrom).ReadFrom(reader); err != nil || size != int64(len(body))-offset {
+			if size, err := newPlainConn(accepted, files).(io.ReaderFrom).ReadFrom(reader); err != nil || size != int64(len(body))-offset {
 				t.Errorf("ReadFrom at offset %d = %d, %v", offset, size, err)
 			}
 		})
@@ -65,7 +65,7 @@ func TestConcurrentResponsesShareOneFile(t *testing.T) {
 func TestFileIsClosedAfterExpiryAndLastSend(t *testing.T) {
 	skipWithoutMemoryFiles(t)
 	synctest.Test(t, func(t *testing.T) {
-		cache, body := newPlainListener(nil).(plainListener).files, make([]byte, minSharedSize)
+		cache, body := newFileCache(), make([]byte, minSharedSize)
 		for range minSendCount - 1 {
 			file, release := cache.acquireFile(body)
 			if release(); file != nil {

@@ -4,4 +4,8 @@ package httpserver
 
 import "net"
 
-func newPlainListener(listener net.Listener) net.Listener { return listener }
+type fileCache struct{}
+
+func newFileCache() *fileCache { return nil }
+
+func newPlainConn(socket net.Conn, _ *fileCache) net.Conn { return socket }

@@ -1,4 +1,5 @@
-// Package httpserver runs the public HTTP server of a node.
+// Package httpserver runs the HTTP/1.1 servers of a node. It admits TLS handshakes, answers simple
+// requests on the connection's own goroutine, and passes any other connection to net/http.
 package httpserver
 
 import (
@@ -9,78 +10,124 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	maxHeaderBytes = 16 << 10
-	// readHeaderTimeout also covers the TLS handshake.
+	// readHeaderTimeout also covers the TLS handshake, with its wait for admission.
 	readHeaderTimeout = 10 * time.Second
 	// readTimeout and writeTimeout bound one request. A handler may set its own deadlines.
 	readTimeout  = 60 * time.Second
 	writeTimeout = 90 * time.Second
 	idleTimeout  = 30 * time.Second
 	// shutdownTimeout exceeds the hold time of a long poll.
-	shutdownTimeout = 3 * time.Second
+	shutdownTimeout  = 3 * time.Second
+	acceptRetryDelay = 20 * time.Millisecond
+	warningInterval  = 10 * time.Second
 )
 
 // Options configures Serve.
 type Options struct {
 	// TLSConfig is nil for plain HTTP.
 	TLSConfig *tls.Config
-	Logger    *slog.Logger
+	// Connections must be unused. If it is nil, any idle connection may be replaced at the limit.
+	Connections *ConnectionTable
+	Logger      *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// server is the state of one call of Serve.
+type server struct {
+	Options
+	handler     http.Handler
+	stopping    <-chan struct{}
+	handshakes  *handshakeQueue
+	disconnects *disconnectWatcher
+	standard    *standardServer
+	files       *fileCache
+	open        sync.WaitGroup // Counts the connections.
+	warningLog  rate.Sometimes
 }
 
 // Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
 // running requests shutdownTimeout to finish, closes their connections and returns nil.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
-	limiter, err := newConnectionLimiter(options.Logger)
-	if err != nil {
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) (err error) {
+	s := &server{
+		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.Metrics),
+		files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
+	}
+	if s.Connections == nil {
+		if s.Connections, err = NewConnectionTable(0); err != nil {
+			return err
+		}
+	}
+	if s.TLSConfig != nil {
+		s.TLSConfig = s.completeTLSConfig()
+	}
+	if s.disconnects, err = newDisconnectWatcher(); err != nil {
 		return err
 	}
-	server := &http.Server{
-		ConnState: limiter.trackState,
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			ctx = attachCorkable(ctx, connection)
-			if encrypted, isTLS := connection.(*tlsConn); isTLS {
-				connection = encrypted.transport.Conn
+	s.standard = newStandardServer(s, listener.Addr())
+
+	// These loops outlast ctx, for the connections that are still finishing.
+	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
+	loops, loopContext := errgroup.WithContext(loopContext)
+	loops.Go(func() error { return s.handshakes.admitHandshakes(loopContext) })
+	loops.Go(func() error { s.disconnects.reportDisconnects(loopContext); return nil })
+	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	context.AfterFunc(loopContext, func() { listener.Close() })
+
+	if err = s.acceptConnections(ctx, listener); ctx.Err() != nil {
+		err = nil
+	}
+	s.closeConnections()
+	stopLoops()
+	return errors.Join(loops.Wait(), err)
+}
+
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !timing.SleepFor(ctx, acceptRetryDelay) {
+				return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 			}
-			return context.WithValue(ctx, bodyWatchKey{}, newBodyWatch(connection))
-		},
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			request.Context().Value(bodyWatchKey{}).(*bodyWatch).finishBody()
-			handler.ServeHTTP(writer, request)
-		}),
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       readTimeout,
-		WriteTimeout:      writeTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
-	}
-	if options.TLSConfig != nil {
-		listener = newTLSListener(listener, options.TLSConfig)
-	} else {
-		listener = newPlainListener(listener)
-	}
-	serveResult := make(chan error, 1)
-	go func() { serveResult <- server.Serve(listener) }()
-	select {
-	case err := <-serveResult:
-		_ = server.Close() // The listener has already failed with err.
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // The owner of listener has closed it because ctx ended.
+			s.warningLog.Do(func() { s.Logger.Warn("cannot accept a connection", "error", err) })
+			continue
 		}
-		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
-	case <-ctx.Done():
+		accepted := s.newConnection(socket)
+		if evicted := s.Connections.addConnection(accepted); evicted != nil {
+			evicted.abortConnection()
+			s.warningLog.Do(func() {
+				s.Logger.Warn("closing unused connections; raise the limit of open files", "max_connections", s.Connections.maxCount)
+			})
+		}
+		if s.TLSConfig != nil {
+			s.handshakes.addConnection(accepted)
+		} else {
+			go accepted.startConnection()
+		}
 	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if server.Shutdown(shutdownCtx) != nil {
-		_ = server.Close() // Shutdown has already closed the listener.
-	}
-	if err := <-serveResult; !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
-		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
-	}
-	return nil
+}
+
+func (s *server) closeConnections() {
+	s.standard.SetKeepAlivesEnabled(false)
+	s.Connections.drainConnections(stateIdle)
+	closed := make(chan struct{})
+	go func() {
+		s.open.Wait()
+		close(closed)
+	}()
+	_ = timing.WaitForChange(context.Background(), closed, shutdownTimeout) // The context never ends.
+	s.Connections.drainConnections(stateNew, stateActive)
 }

@@ -23,20 +23,21 @@ type countingListener struct {
 }
 
 type countingConn struct {
-	net.Conn
+	*net.TCPConn
 	writeCount *atomic.Int64
 }
 
 func (l *countingListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
-	return countingConn{socket, &l.writeCount}, err
+	if err != nil {
+		return nil, err
+	}
+	return countingConn{socket.(*net.TCPConn), &l.writeCount}, nil
 }
-
-func (c countingConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
 func (c countingConn) Write(data []byte) (int, error) {
 	c.writeCount.Add(1)
-	return c.Conn.Write(data)
+	return c.TCPConn.Write(data)
 }
 
 type testServer struct {
@@ -48,10 +49,15 @@ type testServer struct {
 
 func startServer(t *testing.T, scheme string, handler http.HandlerFunc) *testServer {
 	t.Helper()
+	return startLimitedServer(t, scheme, nil, handler)
+}
+
+func startLimitedServer(t *testing.T, scheme string, connections *ConnectionTable, handler http.HandlerFunc) *testServer {
+	t.Helper()
 	// The httptest server only supplies a certificate and a client that trusts it.
 	certified := httptest.NewTLSServer(nil)
 	t.Cleanup(certified.Close)
-	options := Options{Logger: slog.New(slog.DiscardHandler)}
+	options := Options{Connections: connections, Logger: slog.New(slog.DiscardHandler)}
 	if scheme == "https" {
 		options.TLSConfig = &tls.Config{Certificates: certified.TLS.Certificates}
 	}

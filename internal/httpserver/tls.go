@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
 )
 
 const (
@@ -17,39 +16,31 @@ const (
 	batchCapacity = batchSize + batchSize/64
 )
 
-// tlsListener accepts TLS connections that send many records with one system call. crypto/tls
-// alone makes one call for each record.
-type tlsListener struct {
-	net.Listener
-	config  *tls.Config
-	buffers sync.Pool // Of *[]byte. A connection holds one only during a large write.
-}
+// batchBuffers has *[]byte. A connection holds one only during a large write.
+var batchBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, batchCapacity)) }}
 
-func newTLSListener(listener net.Listener, config *tls.Config) *tlsListener {
-	config = config.Clone()
+func (s *server) completeTLSConfig() *tls.Config {
+	config := s.TLSConfig.Clone()
 	// HTTP/2 would split a segment into frames that are written one by one.
 	config.NextProtos = []string{"http/1.1"}
 	// A player needs the whole segment, so small first records gain nothing.
 	config.DynamicRecordSizingDisabled = true
-	return &tlsListener{Listener: listener, config: config, buffers: sync.Pool{New: func() any {
-		return new(make([]byte, 0, batchCapacity))
-	}}}
+	// crypto/tls calls this once it has read the ClientHello, before any cryptography.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		c := hello.Conn.(*batchingConn).owner
+		return nil, s.handshakes.waitForAdmission(c.ctx, c.acceptedAt.Add(readHeaderTimeout))
+	}
+	return config
 }
 
-func (l *tlsListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+func newTLSConn(owner *connection) *tlsConn {
+	transport := &batchingConn{Conn: owner.socket, owner: owner}
+	encrypted := &tlsConn{Conn: tls.Server(transport, owner.server.TLSConfig), transport: transport}
+	encrypted.writer = writerFunc(encrypted.writeBatches)
+	if wrapper, isWrapper := owner.socket.(plaintextWrapper); isWrapper {
+		encrypted.writer = wrapper.WrapPlaintext(encrypted.writer)
 	}
-	// The handshake runs in the first Read, for which net/http sets only a read deadline.
-	_ = socket.SetWriteDeadline(time.Now().Add(readHeaderTimeout)) // A closed socket fails that Read.
-	transport := &batchingConn{Conn: socket}
-	connection := &tlsConn{Conn: tls.Server(transport, l.config), transport: transport, buffers: &l.buffers}
-	connection.writer = writerFunc(connection.writeBatches)
-	if wrapper, isWrapper := socket.(plaintextWrapper); isWrapper {
-		connection.writer = wrapper.WrapPlaintext(connection.writer)
-	}
-	return connection, nil
+	return encrypted
 }
 
 // plaintextWrapper is a socket that must see what is sent before encryption, as an emulated link does.
@@ -61,11 +52,11 @@ type writerFunc func(data []byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
-// tlsConn is the plaintext side of a connection. Its Write is not safe for concurrent use.
+// tlsConn sends many records with one system call, where crypto/tls makes one for each. Its Write
+// needs a completed handshake, and is not safe for concurrent use.
 type tlsConn struct {
 	*tls.Conn
 	transport *batchingConn
-	buffers   *sync.Pool
 	writer    io.Writer
 }
 
@@ -75,12 +66,8 @@ func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
 	if len(plaintext) <= maxRecordSize {
 		return c.Conn.Write(plaintext)
 	}
-	// A batch would hold back the handshake's own messages.
-	if err := c.Handshake(); err != nil {
-		return 0, err
-	}
-	buffer := c.buffers.Get().(*[]byte)
-	defer c.buffers.Put(buffer)
+	buffer := batchBuffers.Get().(*[]byte)
+	defer batchBuffers.Put(buffer)
 	for offset := 0; offset < len(plaintext); offset += batchSize {
 		c.transport.beginBatch((*buffer)[:0])
 		_, encryptErr := c.Conn.Write(plaintext[offset:min(offset+batchSize, len(plaintext))])
@@ -99,6 +86,7 @@ func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
 // batchingConn is the ciphertext side of a connection.
 type batchingConn struct {
 	net.Conn
+	owner *connection
 
 	// mu is held during writes: it orders a batch with the alerts and key updates that
 	// crypto/tls sends from a concurrent Read.

@@ -112,7 +112,7 @@ func publishStream(ctx context.Context, admin *client.Admin, options client.Publ
 // startEdgeRegion adds one directory node and one server. The scenario decides which is measured.
 func (t *trial) startEdgeRegion(ctx context.Context, manifest devcluster.Manifest) error {
 	capacityMbps := unlimitedCapacityMbps
-	if t.Interval > 0 && t.Protocol != load.ProtocolLookup {
+	if t.Interval > 0 && t.Protocol != load.ProtocolLookup && t.BurstFactor == 0 {
 		capacityMbps = float64(int64(t.ConnectionCount)*t.computeBitrateBps()) / 1e6 / cadenceLoad
 	}
 	server := buildEdgeCommand(manifest, cluster.RoleServer, "127.0.0.2:7001", "--max-slots-per-address=0",

@@ -45,6 +45,16 @@ func writeReport(output io.Writer, path string, rows []*row) error {
 			r.formatFigure("%.0f", func(run load.Result) float64 { return float64(run.GapCount) }),
 		)
 	}
+	for _, r := range rows {
+		if r.Runs[0].Burst.CapacityPerSecond > 0 {
+			fmt.Fprintf(output, "\n%s, %s: joins/s: capacity %s, offered %s, completed %s; recovery %s s\n", r.Scenario, r.Server,
+				r.formatFigure("%.0f", func(run load.Result) float64 { return run.Burst.CapacityPerSecond }),
+				r.formatFigure("%.0f", func(run load.Result) float64 { return run.Burst.OfferedPerSecond }),
+				r.formatFigure("%.0f", func(run load.Result) float64 { return run.Burst.CompletedPerSecond }),
+				r.formatFigure("%.1f", func(run load.Result) float64 { return run.Burst.RecoverySeconds }),
+			)
+		}
+	}
 	if path == "" {
 		return nil
 	}

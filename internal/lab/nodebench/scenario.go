@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	fullSegmentBytes = 1_500_000
-	segmentDuration  = 2 * time.Second
+	fullSegmentBytes  = 1_500_000
+	smallSegmentBytes = 1000
+	segmentDuration   = 2 * time.Second
 )
 
 // scenario is one load. A server without a live endpoint gets load.ProtocolFetch for load.ProtocolLive.
@@ -51,11 +52,17 @@ func listScenarios() []scenario {
 	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
 	addScenario("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
 	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
-		addScenario(fmt.Sprintf("small-%d-%d", size.viewerCount, size.streamCount), 1, load.Spec{
-			Protocol: load.ProtocolLive, ConnectionCount: size.viewerCount, StreamCount: size.streamCount,
-			SegmentBytes: 1000, Interval: segmentDuration,
-		})
+		for _, prefix := range []string{"small", "tls-small"} {
+			addScenario(fmt.Sprintf("%s-%d-%d", prefix, size.viewerCount, size.streamCount), 1, load.Spec{
+				TLS: prefix != "small", Protocol: load.ProtocolLive, ConnectionCount: size.viewerCount, StreamCount: size.streamCount,
+				SegmentBytes: smallSegmentBytes, Interval: segmentDuration,
+			})
+		}
 	}
+	addScenario("handshake-burst", 1, load.Spec{
+		TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 1000, StreamCount: 20, SegmentBytes: smallSegmentBytes, Interval: segmentDuration,
+		BurstFactor: 5,
+	})
 	for _, coreCount := range []int{1, 2, 4, 8} {
 		addScenario(fmt.Sprintf("lookup-%d", coreCount), coreCount, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 200 * coreCount})
 	}

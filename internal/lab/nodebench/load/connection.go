@@ -36,7 +36,7 @@ func newBufferPool() *sync.Pool {
 }
 
 // dialServer returns a connection that closes when ctx ends.
-func dialServer(ctx context.Context, spec *Spec, buffers *sync.Pool) (*connection, error) {
+func dialServer(ctx context.Context, spec *Spec, buffers *sync.Pool, keyExchanges []tls.CurveID) (*connection, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", spec.Address)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func dialServer(ctx context.Context, spec *Spec, buffers *sync.Pool) (*connectio
 	context.AfterFunc(ctx, func() { tcpSocket.Close() })
 	if spec.TLS {
 		// The server is the benchmark's own, in a private network namespace.
-		secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
+		secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, CurvePreferences: keyExchanges})
 		if err := secured.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/url"
 	"sync"
@@ -21,6 +22,7 @@ const maxConcurrentDials = 64
 // run is the state that the clients of one measurement share.
 type run struct {
 	spec           *Spec
+	buffers        *sync.Pool
 	checksums      []uint32      // By stream index.
 	firstChecksums sync.Map      // By path, if the server makes the segments.
 	signer         *token.Signer // nil without Spec.SecretFile.
@@ -33,7 +35,7 @@ type run struct {
 // MeasureServer connects every client, applies the load and returns the figures of the period
 // after the warm-up. Any failed request or wrong body is an error.
 func MeasureServer(ctx context.Context, spec Spec) (Result, error) {
-	r := &run{spec: &spec, latencies: hdrhistogram.New(1, time.Minute.Microseconds(), 3)}
+	r := &run{spec: &spec, buffers: newBufferPool(), latencies: hdrhistogram.New(1, time.Minute.Microseconds(), 3)}
 	for index := range spec.StreamCount {
 		r.checksums = append(r.checksums, updateChecksum(0, NewBody(index, max(spec.SegmentBytes, stampSize))[stampSize:]))
 	}
@@ -71,12 +73,12 @@ func MeasureServer(ctx context.Context, spec Spec) (Result, error) {
 }
 
 func (r *run) connectClients(ctx context.Context) ([]*client, error) {
-	clients, buffers := make([]*client, r.spec.ConnectionCount+r.spec.WindowConnectionCount), newBufferPool()
+	clients := make([]*client, r.spec.ConnectionCount+r.spec.WindowConnectionCount)
 	var dials errgroup.Group
 	dials.SetLimit(maxConcurrentDials)
 	for index := range clients {
 		dials.Go(func() error {
-			connected, err := dialServer(ctx, r.spec, buffers)
+			connected, err := dialServer(ctx, r.spec, r.buffers, []tls.CurveID{tls.X25519})
 			streamIndex := index % r.spec.StreamCount
 			target := &url.URL{Host: r.spec.Address, Path: fmt.Sprintf(r.spec.PathFormat, FormatStreamName(streamIndex))}
 			clients[index] = &client{connection: connected, run: r, streamIndex: streamIndex, target: target}
@@ -149,10 +151,17 @@ func (r *run) measurePeriod(ctx context.Context) (Result, error) {
 	}
 	startedAt := time.Now()
 	r.takeTotals()
-	if err := sleepUntil(ctx, startedAt.Add(r.spec.Duration)); err != nil {
+	var burst BurstResult
+	if r.spec.BurstFactor > 0 {
+		err = r.measureBurst(ctx, &burst)
+	} else {
+		err = sleepUntil(ctx, startedAt.Add(r.spec.Duration))
+	}
+	if err != nil {
 		return Result{}, err
 	}
 	result := r.takeTotals()
+	result.Burst = burst
 	result.Seconds = time.Since(startedAt).Seconds()
 	idleAfter, err := readIdleSeconds(r.spec.ServerCores)
 	if err != nil {

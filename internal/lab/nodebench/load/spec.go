@@ -42,8 +42,10 @@ type Spec struct {
 	SegmentBytes int
 	// Interval is the time between the cycles of one client, or 0 for a closed loop.
 	Interval time.Duration
-	Warmup   time.Duration
-	Duration time.Duration
+	// BurstFactor, unless 0, adds joins at this multiple of the capacity. They replace Duration.
+	BurstFactor float64
+	Warmup      time.Duration
+	Duration    time.Duration
 	// SecretFile, unless empty, has the cluster's secret. Each join at ServerID then has the token of
 	// a different displaced viewer, because a saturated server admits no new ones.
 	SecretFile string
@@ -67,7 +69,8 @@ type Result struct {
 	// BusyCores is the non-idle time of the server's cores, interrupts included, over Seconds.
 	BusyCores float64 `json:"busy_cores"`
 	// ResidentBytes is the peak resident set of the server's processes, without the page cache.
-	ResidentBytes int64 `json:"resident_bytes"`
+	ResidentBytes int64        `json:"resident_bytes"`
+	Burst         BurstResult `json:"burst,omitzero"`
 }
 
 // stampSize is the prefix of a body that holds its upload time and is not checksummed.

@@ -1,0 +1,43 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newHandshakeQueue(nil)
+		departing, disconnect := context.WithCancel(t.Context())
+		results := make([]error, 3)
+		for index, ctx := range []context.Context{t.Context(), t.Context(), departing} {
+			go func() { results[index] = queue.waitForAdmission(ctx, time.Now().Add(readHeaderTimeout)) }()
+			synctest.Wait()
+		}
+		disconnect()
+		synctest.Wait()
+		queue.admitNewest()
+		time.Sleep(readHeaderTimeout)
+		synctest.Wait()
+		for index, expected := range []error{context.DeadlineExceeded, nil, context.Canceled} {
+			if !errors.Is(results[index], expected) {
+				t.Errorf("handshake %d = %v, expected %v", index, results[index], expected)
+			}
+		}
+		if actual := queue.countWaiters(); actual != 0 {
+			t.Errorf("%d waiters remain", actual)
+		}
+	})
+}
+
+func TestPlainRequestToTLSPortGetsTheCause(t *testing.T) {
+	server := startServer(t, "https", func(http.ResponseWriter, *http.Request) { t.Error("the handler was called") })
+	if actual := describeResponses(t, server.listener.Addr().String(), simpleRequest); !strings.Contains(actual, "expects HTTPS") {
+		t.Errorf("response = %s", actual)
+	}
+}

@@ -1,0 +1,200 @@
+package httpserver
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/notify"
+)
+
+const (
+	// maxBufferedBodyBytes is the largest body that leaves in one write with its headers.
+	maxBufferedBodyBytes = 12 << 10
+	unknownLength        = -1
+)
+
+// responseBuffers holds the bytes that a response has not sent yet.
+type responseBuffers struct{ output, body bytes.Buffer }
+
+var responseBufferPool = sync.Pool{New: func() any { return new(responseBuffers) }}
+
+// response is the http.ResponseWriter of a simple request. It sends no 1xx responses and no trailers.
+type response struct {
+	connection *connection
+	header     http.Header
+	buffers    *responseBuffers // Held from WriteHeader to finishResponse.
+
+	status         int
+	declaredLength int64
+	writtenLength  int64
+	hasContentType bool
+	hasDeadline    bool
+	isHeaderEnded  bool
+	isChunked      bool
+	isLast         bool
+	err            error // The first write error.
+}
+
+func (r *response) startResponse(isLast bool) {
+	clear(r.header)
+	*r = response{connection: r.connection, header: r.header, isLast: isLast, declaredLength: unknownLength}
+}
+
+func (r *response) Header() http.Header { return r.header }
+
+func (r *response) allowsBody() bool {
+	return r.status != http.StatusNoContent && r.status != http.StatusNotModified
+}
+
+func (r *response) WriteHeader(status int) {
+	if r.status != 0 || status < http.StatusOK {
+		return
+	}
+	r.status, r.buffers = status, responseBufferPool.Get().(*responseBuffers)
+	if !r.allowsBody() {
+		r.declaredLength = 0
+	} else if values := r.header["Content-Length"]; len(values) > 0 {
+		if length, err := strconv.ParseUint(values[0], 10, 63); err == nil {
+			r.declaredLength = int64(length)
+		}
+	}
+	_, r.hasContentType = r.header["Content-Type"]
+	r.isLast = r.isLast || r.header.Get("Connection") == "close" || notify.IsClosed(r.connection.server.stopping)
+	for _, name := range [...]string{"Connection", "Content-Length", "Date", "Transfer-Encoding"} {
+		delete(r.header, name) // endHeader writes these.
+	}
+	output := &r.buffers.output
+	line := strconv.AppendInt(append(output.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
+	output.Write(append(append(append(line, ' '), http.StatusText(status)...), "\r\n"...))
+	_ = r.header.Write(output) // A bytes.Buffer never fails.
+}
+
+// endHeader writes the fields that depend on the start of the body.
+func (r *response) endHeader(bodyStart []byte) {
+	r.isHeaderEnded, r.isChunked = true, r.declaredLength == unknownLength
+	fields := time.Now().UTC().AppendFormat(append(r.buffers.output.AvailableBuffer(), "Date: "...), http.TimeFormat)
+	if r.isChunked {
+		fields = append(fields, "\r\nTransfer-Encoding: chunked"...)
+	} else if r.allowsBody() {
+		fields = strconv.AppendInt(append(fields, "\r\nContent-Length: "...), r.declaredLength, 10)
+	}
+	if !r.hasContentType && len(bodyStart) > 0 {
+		fields = append(append(fields, "\r\nContent-Type: "...), http.DetectContentType(bodyStart)...)
+	}
+	if r.isLast {
+		fields = append(fields, "\r\nConnection: close"...)
+	}
+	r.buffers.output.Write(append(fields, "\r\n\r\n"...))
+}
+
+// reserveLength accounts for size more bytes of the body.
+func (r *response) reserveLength(size int) error {
+	r.WriteHeader(http.StatusOK)
+	switch {
+	case size > 0 && !r.allowsBody():
+		return http.ErrBodyNotAllowed
+	case r.declaredLength != unknownLength && r.writtenLength+int64(size) > r.declaredLength:
+		return http.ErrContentLength
+	}
+	r.writtenLength += int64(size)
+	return r.err
+}
+
+func (r *response) Write(data []byte) (int, error) {
+	if err := r.reserveLength(len(data)); err != nil {
+		return 0, err
+	}
+	if r.buffers.body.Len()+len(data) <= maxBufferedBodyBytes {
+		return r.buffers.body.Write(data)
+	}
+	if err := r.flushBuffers(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// ReadFrom passes the body of WriteShared to the connection.
+func (r *response) ReadFrom(source io.Reader) (size int64, err error) {
+	r.WriteHeader(http.StatusOK)
+	shared, isShared := source.(*sharedReader)
+	if !isShared || r.declaredLength == unknownLength {
+		return io.Copy(struct{ io.Writer }{r}, source)
+	}
+	if err := r.reserveLength(shared.Len()); err != nil {
+		return 0, err
+	}
+	if r.flushBuffers(nil) == nil {
+		size, r.err = r.connection.ReadFrom(shared)
+	}
+	return size, r.err
+}
+
+// flushBuffers sends the buffered bytes, and then unbuffered as a further part of the body.
+func (r *response) flushBuffers(unbuffered []byte) error {
+	output, body := &r.buffers.output, r.buffers.body.Bytes()
+	if !r.isHeaderEnded && len(body) > 0 {
+		r.endHeader(body)
+	} else if !r.isHeaderEnded {
+		r.endHeader(unbuffered)
+	}
+	isChunk := r.isChunked && len(body)+len(unbuffered) > 0
+	if isChunk {
+		fmt.Fprintf(output, "%x\r\n", len(body)+len(unbuffered))
+	}
+	output.Write(body)
+	r.buffers.body.Reset()
+	if len(unbuffered) > 0 {
+		r.sendBytes(output.Next(output.Len()))
+		r.sendBytes(unbuffered)
+	}
+	if isChunk {
+		output.WriteString("\r\n")
+	}
+	r.sendBytes(output.Bytes())
+	output.Reset()
+	return r.err
+}
+
+func (r *response) sendBytes(data []byte) {
+	if r.err != nil || len(data) == 0 {
+		return
+	}
+	if !r.hasDeadline {
+		_ = r.SetWriteDeadline(time.Now().Add(writeTimeout)) // A closed socket fails the write.
+	}
+	_, r.err = r.connection.Write(data)
+}
+
+// finishResponse reports whether the response was complete and the connection may stay open.
+func (r *response) finishResponse() bool {
+	r.WriteHeader(http.StatusOK)
+	if !r.isHeaderEnded && r.declaredLength == unknownLength {
+		r.declaredLength = r.writtenLength
+	}
+	if r.flushBuffers(nil) == nil && r.isChunked {
+		r.sendBytes([]byte("0\r\n\r\n"))
+	}
+	responseBufferPool.Put(r.buffers)
+	r.buffers = nil
+	return r.err == nil && !r.isLast && (r.isChunked || r.writtenLength == r.declaredLength)
+}
+
+// The methods below are those of http.ResponseController.
+
+func (r *response) FlushError() error {
+	r.WriteHeader(http.StatusOK)
+	return r.flushBuffers(nil)
+}
+
+func (r *response) SetWriteDeadline(deadline time.Time) error {
+	r.hasDeadline = true
+	return r.connection.SetWriteDeadline(deadline)
+}
+
+// SetReadDeadline has nothing to limit, because the request has no body.
+func (r *response) SetReadDeadline(time.Time) error { return nil }

@@ -1,0 +1,53 @@
+// Package idle lets low-priority work wait until the process has nothing else to run. Go's
+// scheduler has no priorities, but it polls the network only when a processor has no runnable
+// goroutine, and otherwise every 10 ms.
+package idle
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+)
+
+// Waiter is used by one goroutine at a time.
+type Waiter struct {
+	reader, writer *os.File
+	rawReader      syscall.RawConn
+}
+
+// NewWaiter returns a Waiter that the caller must close.
+func NewWaiter() (*Waiter, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("open a pipe: %w", err)
+	}
+	rawReader, _ := reader.SyscallConn() // It fails only for a nil file.
+	return &Waiter{reader, writer, rawReader}, nil
+}
+
+// WaitForProcessor returns after the scheduler's next poll of the network.
+func (w *Waiter) WaitForProcessor() error {
+	var signal [1]byte
+	var writeErr error
+	isSignaled := false
+	// The pipe becomes readable only after the poller has been armed, so the goroutine always parks.
+	err := w.rawReader.Read(func(descriptor uintptr) (isDone bool) {
+		if isSignaled {
+			size, _ := syscall.Read(int(descriptor), signal[:])
+			return size > 0
+		}
+		_, writeErr = w.writer.Write(signal[:])
+		isSignaled = true
+		return writeErr != nil
+	})
+	if err != nil {
+		return err
+	}
+	return writeErr
+}
+
+// Close ends a running WaitForProcessor with an error.
+func (w *Waiter) Close() {
+	w.reader.Close()
+	w.writer.Close()
+}
