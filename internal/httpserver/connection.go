@@ -21,6 +21,7 @@ type connection struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	unwatch   func()
+	bodyWatch *bodyWatch
 	tlsState  *tls.ConnectionState
 	unread    []byte // Bytes that were read before net/http adopted the connection.
 	entry     tableEntry
@@ -28,7 +29,7 @@ type connection struct {
 }
 
 func (s *server) newConnection(socket net.Conn) *connection {
-	c := &connection{server: s, socket: socket, acceptedAt: time.Now()}
+	c := &connection{server: s, socket: socket, acceptedAt: time.Now(), bodyWatch: newBodyWatch(socket)}
 	if s.TLSConfig != nil {
 		c.Conn = newTLSConn(c)
 	} else {
@@ -36,7 +37,7 @@ func (s *server) newConnection(socket net.Conn) *connection {
 	}
 	// httputil.ReverseProxy aborts a broken response only if the context names a server.
 	ctx := context.WithValue(context.Background(), http.ServerContextKey, &s.standard.Server)
-	c.ctx, c.cancel = context.WithCancel(attachProgressWatch(attachCorkable(ctx, c.Conn), socket))
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(attachCorkable(ctx, c.Conn), bodyWatchKey{}, c.bodyWatch))
 	s.open.Add(1)
 	return c
 }
@@ -59,6 +60,12 @@ func (c *connection) startConnection() {
 	}
 	c.tlsState = new(encrypted.ConnectionState())
 	go c.serveRequests() // The handshake has grown this goroutine's stack.
+}
+
+func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) {
+	c.bodyWatch.finishBody()
+	request.TLS = c.tlsState
+	c.server.handler.ServeHTTP(writer, request)
 }
 
 // abortConnection never blocks. The goroutine that serves c then calls Close.

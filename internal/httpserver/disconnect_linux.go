@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"bitlark.example/bitlark/internal/notify"
 )
 
 // disconnectWatcher detects that a peer has closed its connection, without a read and without a
@@ -18,6 +20,7 @@ import (
 type disconnectWatcher struct {
 	epoll    *os.File
 	rawEpoll syscall.RawConn
+	used     chan struct{} // Signaled by each watched socket.
 
 	mu      sync.Mutex // Guards the fields below.
 	cancels map[int32]context.CancelFunc
@@ -32,7 +35,7 @@ func newDisconnectWatcher() (*disconnectWatcher, error) {
 	_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
 	epoll := os.NewFile(uintptr(descriptor), "disconnects")
 	rawEpoll, _ := epoll.SyscallConn() // It fails only for a nil file.
-	return &disconnectWatcher{epoll: epoll, rawEpoll: rawEpoll, cancels: make(map[int32]context.CancelFunc)}, nil
+	return &disconnectWatcher{epoll: epoll, rawEpoll: rawEpoll, used: make(chan struct{}, 1), cancels: make(map[int32]context.CancelFunc)}, nil
 }
 
 // watchSocket calls cancel when the peer of socket disconnects. The caller calls unwatch when it
@@ -58,6 +61,7 @@ func (w *disconnectWatcher) watchSocket(socket net.Conn, cancel context.CancelFu
 		w.takeCancel(id)
 		return nil, err
 	}
+	notify.SendSignal(w.used)
 	return func() { w.takeCancel(id) }, nil
 }
 
@@ -72,6 +76,10 @@ func (w *disconnectWatcher) takeCancel(id int32) context.CancelFunc {
 // reportDisconnects runs until ctx ends, and then releases the watcher.
 func (w *disconnectWatcher) reportDisconnects(ctx context.Context) {
 	context.AfterFunc(ctx, func() { w.epoll.Close() })
+	select {
+	case <-ctx.Done():
+	case <-w.used: // Until then the goroutine does not wait for I/O, which would stop virtual time.
+	}
 	events := make([]unix.EpollEvent, 256)
 	// Read fails only once the file is closed.
 	_ = w.rawEpoll.Read(func(epoll uintptr) (isDone bool) {

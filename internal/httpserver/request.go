@@ -67,7 +67,7 @@ func (c *connection) serveRequests() {
 			c.unread = buffer[:size]
 			break
 		}
-		request.RemoteAddr, request.TLS = remoteAddress, c.tlsState
+		request.RemoteAddr = remoteAddress
 		if !c.serveRequest(writer, request) || !c.server.Connections.setState(c, stateIdle) {
 			c.Close()
 			return
@@ -87,6 +87,6 @@ func (c *connection) serveRequest(writer *response, request *http.Request) (isRe
 		}
 	}()
 	writer.startResponse(request.Close)
-	c.server.handler.ServeHTTP(writer, request.WithContext(ctx))
+	c.callHandler(writer, request.WithContext(ctx))
 	return writer.finishResponse()
 }

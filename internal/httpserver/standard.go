@@ -24,8 +24,7 @@ type connectionKey struct{}
 func newStandardServer(s *server, address net.Addr) *standardServer {
 	return &standardServer{listener: handoffListener{address, make(chan *connection), make(chan struct{})}, Server: http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			request.TLS = request.Context().Value(connectionKey{}).(*connection).tlsState
-			s.handler.ServeHTTP(writer, request)
+			request.Context().Value(connectionKey{}).(*connection).callHandler(writer, request)
 		}),
 		// An upload stays readable after its sender has closed the connection.
 		ConnContext: func(_ context.Context, accepted net.Conn) context.Context {

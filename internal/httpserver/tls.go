@@ -28,6 +28,9 @@ func (s *server) completeTLSConfig() *tls.Config {
 	// crypto/tls calls this once it has read the ClientHello, before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c := hello.Conn.(*batchingConn).owner
+		if isDisconnected(c.socket) {
+			return nil, net.ErrClosed
+		}
 		return nil, s.handshakes.waitForAdmission(c.ctx, c.acceptedAt.Add(readHeaderTimeout))
 	}
 	return config

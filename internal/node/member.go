@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/privacy"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // member is what a server and a directory node have in common.
@@ -25,6 +26,7 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 
+	connections   *httpserver.ConnectionTable
 	publicAddress string
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
@@ -65,6 +67,13 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	}
 	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
 	m.addServices(m.publishCertificateState, func(ctx context.Context) error { return m.reloadCertificates(ctx, m.Logger) })
+	var minIdleTime time.Duration
+	if own.role == cluster.RoleServer {
+		minIdleTime = timeouts.SlotLease // Until then the connection may be an admitted viewer's.
+	}
+	if m.connections, err = httpserver.NewConnectionTable(minIdleTime); err != nil {
+		return nil, err
+	}
 	// An unusable address is reported at once, although servePublic opens it only after registration.
 	listener, err := openListener(ctx, m.Environment, "listen", m.publicAddress)
 	if err != nil {

@@ -49,7 +49,9 @@ func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver
 	m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return httpserver.Serve(groupContext, listener, handler, httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
+		return httpserver.Serve(groupContext, listener, handler, httpserver.Options{
+			TLSConfig: m.publicTLS, Connections: m.connections, Logger: m.Logger, Metrics: m.Metrics,
+		})
 	})
 	group.Go(func() error {
 		select {

@@ -77,7 +77,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	scheduler := egress.New(egress.Options{CapacityBps: s.self.CapacityBps, FairShare: s.FairShare, MaxRandomDelay: s.MaxRandomDelay, Metrics: s.Metrics})
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
-		AcceptsConnections: func() bool { return !s.isCertificateUnusable() },
+		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,

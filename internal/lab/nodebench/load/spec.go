@@ -69,7 +69,7 @@ type Result struct {
 	// BusyCores is the non-idle time of the server's cores, interrupts included, over Seconds.
 	BusyCores float64 `json:"busy_cores"`
 	// ResidentBytes is the peak resident set of the server's processes, without the page cache.
-	ResidentBytes int64        `json:"resident_bytes"`
+	ResidentBytes int64       `json:"resident_bytes"`
 	Burst         BurstResult `json:"burst,omitzero"`
 }
 
