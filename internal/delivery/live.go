@@ -23,10 +23,12 @@ type poll struct {
 	after uint64
 	// progress is a copy of the slot's.
 	progress viewerProgress
-	// isSelfMeasuring is true if the client sends api.HeaderTransfer.
-	isSelfMeasuring bool
-	hasLostBody     bool
-	hasFetched      bool
+	// joinKey identifies a plain client that has no token, or is 0.
+	joinKey uint64
+	// hasReport is true if the client has sent a measurement.
+	hasReport   bool
+	hasLostBody bool
+	hasFetched  bool
 }
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
@@ -57,18 +59,18 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	if p.isSwitch() {
 		query.after = 0 // The number belongs to the previous stream.
 	}
+	reportValue := request.Header.Get(api.HeaderTransfer)
+	if p.after = query.after; reportValue == "" && p.request.Token == "" {
+		p.joinKey = computeJoinKey(s.options.GetClientAddress(request), query.Stream)
+	}
+	if err := p.checkReset(); err != nil {
+		return err
+	}
 	if err := p.openSlot(request); err != nil {
 		return err
 	}
 	defer p.Close()
-	report := request.Header.Get(api.HeaderTransfer)
-	p.after, p.isSelfMeasuring = query.after, report != ""
-	if !p.hasSlot && !p.isSelfMeasuring {
-		if err := p.checkReset(); err != nil {
-			return err
-		}
-	}
-	p.loadProgress(api.ParseTransferReport(report))
+	p.loadProgress(api.ParseTransferReport(reportValue))
 	body, err := p.waitForNext(request.Context())
 	if err != nil {
 		return err
@@ -131,11 +133,8 @@ func (p *poll) startDeadline(ctx context.Context, header http.Header, body plann
 	now, size := time.Now(), len(body.segment.Body)
 	header[api.HeaderBodyTimeout] = []string{strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)}
 	var observer httpserver.BodyObserver
-	if !p.isSelfMeasuring {
-		measured := &bodyObserver{service: p.service, slot: p.slot, size: size}
-		if observer = measured; p.request.Token == "" {
-			measured.joinKey = computeJoinKey(p.address, p.request.Stream)
-		}
+	if !p.hasReport {
+		observer = &bodyObserver{service: p.service, slot: p.slot, size: size, joinKey: p.joinKey}
 	}
 	httpserver.WatchBody(ctx, size, deadline, observer)
 	if !body.isFirst {

@@ -46,8 +46,7 @@ func (h slotMessageHandler) HandleMessage(from cluster.NodeID, header, _ []byte)
 			}
 		})
 	case *deliverypb.SlotMessage_BodyReset:
-		service.recordReset(message.ViewerId)
-		service.recordReset(kind.BodyReset.JoinKey)
+		service.recordReset(message.ViewerId, kind.BodyReset.JoinKey)
 	case *deliverypb.SlotMessage_Relocated:
 		if server := cluster.NodeID(kind.Relocated.Server); server != service.options.Self.ID {
 			service.relocateViewer(message.ViewerId, server)

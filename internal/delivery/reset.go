@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -25,10 +26,10 @@ func computeJoinKey(address netip.Addr, stream string) uint64 {
 	return xxh3.Hash(append(address.AsSlice(), stream...))
 }
 
-// announceReset makes the region's servers refuse the viewer's next request. A plain client takes a
-// reset for the failure of its server, so it would go from server to server and never learn the cause.
+// announceReset makes the region's servers refuse the viewer's next request. A client may take a
+// reset for the failure of its server, and would then go from server to server and never learn the cause.
 func (s *Service) announceReset(viewerID, joinKey uint64) {
-	s.recordReset(joinKey)
+	s.recordReset(viewerID, joinKey)
 	if !s.resetNotices.Allow() {
 		return
 	}
@@ -40,21 +41,17 @@ func (s *Service) announceReset(viewerID, joinKey uint64) {
 	}
 }
 
-// recordReset remembers key, which is a viewer ID or a join key, for as long as a resume takes.
-func (s *Service) recordReset(key uint64) {
-	if key != 0 {
+// recordReset remembers a reset for as long as a resume takes.
+func (s *Service) recordReset(viewerID, joinKey uint64) {
+	for _, key := range []uint64{viewerID, cmp.Or(joinKey, viewerID)} {
 		s.resetViewers.Store(key, nil)
 		time.AfterFunc(timeouts.HeaderDeadline, func() { s.resetViewers.Delete(key) })
 	}
 }
 
-// checkReset returns one refusal for each reset that was announced for a viewer without a slot here.
+// checkReset returns one refusal for each reset that was announced.
 func (p *poll) checkReset() error {
-	key := p.viewer.claims.ViewerID
-	if p.request.Token == "" {
-		key = computeJoinKey(p.viewer.address, p.request.Stream)
-	}
-	if _, wasReset := p.service.resetViewers.LoadAndDelete(key); wasReset {
+	if _, wasReset := p.service.resetViewers.LoadAndDelete(cmp.Or(p.joinKey, p.viewer.claims.ViewerID)); wasReset {
 		return p.service.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link", p.request.Stream)
 	}
 	return nil

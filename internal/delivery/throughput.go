@@ -13,11 +13,12 @@ import (
 // the result to the poll and to the claims of its next token.
 func (p *poll) loadProgress(report api.TransferReport) {
 	claims, isSaturated := &p.viewer.claims, p.service.options.IsSaturated()
+	p.hasReport = report.Size > 0
 	p.progress = p.slot.updateProgress(func(progress *viewerProgress) {
 		switch {
 		case isSaturated: // The time of a body now measures this server.
 			progress.estimate = selection.Estimate{}
-		case report.Size > 0:
+		case p.hasReport:
 			progress.estimate = selection.Estimate(report)
 		case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused:
 			progress.estimate = selection.Estimate{Time: claims.TransferTime, Size: claims.TransferBytes}
@@ -48,7 +49,6 @@ type bodyObserver struct {
 	service *Service
 	slot    *slot
 	size    int
-	// joinKey identifies a viewer that had no token before this body, or is 0.
 	joinKey uint64
 }
 
