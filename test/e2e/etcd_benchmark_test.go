@@ -1,0 +1,246 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/requestbody"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+const fleetTimeout = 2 * time.Minute
+
+// embeddedFleet runs the etcd clients and ingest services of many nodes in this process, against one
+// etcd member in another. Their disks and their connections to each other are in memory.
+type embeddedFleet struct {
+	*testcluster.Cluster
+	b        *testing.B
+	etcd     *metadatatest.Etcd
+	services sync.WaitGroup
+}
+
+func startEmbeddedFleet(b *testing.B) *embeddedFleet {
+	c := testcluster.Start(b, testcluster.Options{Regions: 1})
+	c.StopNodes(c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)...)
+	secrets, err := config.ReadSecretFile("secret-file", c.GetFlag(etcdID, "secret-file"))
+	f := &embeddedFleet{Cluster: c, b: b, etcd: &metadatatest.Etcd{Secrets: secrets, Endpoints: []string{c.GetFlag(etcdID, "client-url")}}}
+	f.checkError(err)
+	b.Cleanup(f.services.Wait)
+	return f
+}
+
+func (f *embeddedFleet) checkError(err error) {
+	f.b.Helper()
+	if err != nil {
+		f.b.Fatal(err)
+	}
+}
+
+func (f *embeddedFleet) startService(ctx context.Context, run func(context.Context) error) {
+	f.services.Go(func() {
+		if err := run(ctx); err != nil {
+			f.b.Error(err)
+		}
+	})
+}
+
+func listEmbeddedMembers(role cluster.Role, region string, count int) (members []cluster.Member) {
+	for index := range count {
+		id := fmt.Sprintf("%s-%s-%d", role, region, index)
+		members = append(members, cluster.Member{
+			ID: cluster.NodeID(id), Role: role, Region: region, BootID: cluster.BootID(cluster.ComputeRendezvousScore("boot", cluster.NodeID(id))),
+			PeerAddress: id, PublicURL: "https://" + id + ".example.com", CapacityBps: 25e9,
+		})
+	}
+	return members
+}
+
+func (f *embeddedFleet) startClient(ctx context.Context, self cluster.Member) *metadata.Client {
+	client, err := metadata.NewClient(f.etcd.NewOptions(f.b, self))
+	f.checkError(err)
+	f.startService(ctx, client.Run)
+	return client
+}
+
+func (f *embeddedFleet) waitForRosters(clients []*metadata.Client, members []cluster.Member) {
+	for _, client := range clients {
+		testwait.WaitUntil(f.b, fleetTimeout, func() error {
+			for _, expected := range members {
+				if member, _ := client.GetRoster().GetMember(expected.ID); !member.Live {
+					return fmt.Errorf("a roster lacks %s", expected.ID)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// measureEtcd reports the duration of run, and etcd's work in that time.
+func (f *embeddedFleet) measureEtcd(run func()) {
+	readCounters := func() map[string]float64 {
+		node := f.GetNode(etcdID)
+		return map[string]float64{
+			"etcd-cpu-s":     readNodeMetric(f.b, node, "process_cpu_seconds_total"),
+			"key-reads":      readNodeMetric(f.b, node, "etcd_mvcc_range_total"),
+			"log-entries":    readNodeMetric(f.b, node, "etcd_server_proposals_committed_total"),
+			"sent-messages":  readNodeMetric(f.b, node, "grpc_server_msg_sent_total"),
+			"sent-megabytes": readNodeMetric(f.b, node, "etcd_network_client_grpc_sent_bytes_total") / 1e6,
+		}
+	}
+	before, startedAt := readCounters(), time.Now()
+	run()
+	f.b.ReportMetric(time.Since(startedAt).Seconds(), "s")
+	for unit, value := range readCounters() {
+		f.b.ReportMetric(value-before[unit], unit)
+	}
+	f.b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkFleetStart starts all nodes within 5 s, and ends once each has the whole roster. Run it with -benchtime 1x.
+func BenchmarkFleetStart(b *testing.B) {
+	for _, nodeCount := range []int{300, 600, 1200} {
+		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
+			f, members := startEmbeddedFleet(b), listEmbeddedMembers(cluster.RoleServer, "fleet", nodeCount)
+			f.measureEtcd(func() {
+				clients, startedAt := make([]*metadata.Client, nodeCount), time.Now()
+				for index, member := range members {
+					time.Sleep(time.Until(startedAt.Add(5 * time.Second * time.Duration(index) / time.Duration(nodeCount))))
+					clients[index] = f.startClient(b.Context(), member)
+				}
+				f.waitForRosters(clients, members)
+			})
+		})
+	}
+}
+
+// emptyDelivery is the delivery path of a server without viewers.
+type emptyDelivery struct{}
+
+func (emptyDelivery) PublishSegment(cluster.StreamLocation, *segment.Segment) {}
+func (emptyDelivery) PublishProof(cluster.StreamLocation, segment.Proof)      {}
+func (emptyDelivery) WithdrawOrigin(string)                                   {}
+func (emptyDelivery) IsIsolated() bool                                        { return false }
+
+func (emptyDelivery) LocateStream(context.Context, string) (cluster.StreamLocation, []cluster.NodeID, error) {
+	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+}
+
+func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, client *metadata.Client, fabric *peertest.Fabric) *ingest.Service {
+	const maxSegmentBytes = 1 << 20
+	log, err := segmentlog.Open("log", segmentlog.Options{FS: memfs.New()})
+	f.checkError(err)
+	options, metrics := fabric.NewOptions(self.ID), prometheus.NewRegistry()
+	network := peer.NewNetwork(options)
+	service, err := ingest.New(ingest.Options{
+		Self: self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
+		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
+		MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: options.Logger, Metrics: metrics,
+	})
+	f.checkError(err)
+	f.startService(ctx, network.Run)
+	f.startService(ctx, func(ctx context.Context) error {
+		defer log.Close()
+		return service.Run(ctx)
+	})
+	return service
+}
+
+// takeoverObserver is the watch of a directory node. It closes done once the expected number of
+// streams have a later epoch than their first.
+type takeoverObserver struct {
+	moved         map[string]bool
+	expectedCount int
+	done          chan struct{}
+}
+
+func (o *takeoverObserver) RemoveStream(string) {}
+
+func (o *takeoverObserver) SetStream(record metadata.StreamRecord) {
+	if record.Epoch > 1 && !o.moved[record.Stream] {
+		if o.moved[record.Stream] = true; len(o.moved) == o.expectedCount {
+			close(o.done)
+		}
+	}
+}
+
+// BenchmarkRegionLoss stops 156 servers with 15,600 holder roles, and ends once 42 directory nodes know of
+// all takeovers. The pause of etcd stands for an election. Run it with -benchtime 1x.
+func BenchmarkRegionLoss(b *testing.B) {
+	for _, pause := range []time.Duration{0, 1500 * time.Millisecond} {
+		b.Run(fmt.Sprint("etcd-pause=", pause), func(b *testing.B) { measureRegionLoss(startEmbeddedFleet(b), pause) })
+	}
+}
+
+func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
+	const streamCount, lostCount, survivorCount, directoryCount = 15_600, 156, 312, 42
+	ctx := f.b.Context()
+	lostContext, loseRegion := context.WithCancel(ctx)
+	defer loseRegion()
+	contexts := map[string]context.Context{"lost": lostContext, "surviving": ctx}
+	members := append(listEmbeddedMembers(cluster.RoleServer, "lost", lostCount), listEmbeddedMembers(cluster.RoleServer, "surviving", survivorCount)...)
+	fabric := peertest.NewFabric(members...)
+	var clients []*metadata.Client
+	var services []*ingest.Service
+	for _, member := range members {
+		client := f.startClient(contexts[member.Region], member)
+		clients, services = append(clients, client), append(services, f.startIngest(contexts[member.Region], member, client, fabric))
+	}
+	f.waitForRosters(clients, members)
+
+	var uploads errgroup.Group
+	uploads.SetLimit(16)
+	for index := range streamCount { // With two regions, each stream has one holder in each.
+		uploads.Go(func() error {
+			stream, server := fmt.Sprint("stream-", index), index*len(members)/streamCount
+			key, err := clients[server].RotateKey(ctx, stream)
+			if err == nil {
+				_, err = services[server].UploadSegment(ctx, ingest.Upload{Stream: stream, Key: key, BroadcastID: "a", Body: []byte(stream)})
+			}
+			return err
+		})
+	}
+	f.checkError(uploads.Wait())
+	var observers []*takeoverObserver
+	for _, member := range listEmbeddedMembers(cluster.RoleDirectory, "surviving", directoryCount) {
+		client, observer := f.startClient(ctx, member), &takeoverObserver{make(map[string]bool), streamCount, make(chan struct{})}
+		f.startService(ctx, func(ctx context.Context) error { return client.WatchStreams(ctx, observer) })
+		f.checkError(client.WaitForRegistration(ctx))
+		observers, clients = append(observers, observer), append(clients, client)
+	}
+	for _, client := range clients[len(members):] {
+		f.checkError(client.WaitForStreamWatch(ctx))
+	}
+
+	f.measureEtcd(func() {
+		f.SignalNode(etcdID, syscall.SIGSTOP)
+		loseRegion()
+		time.Sleep(pause)
+		f.SignalNode(etcdID, syscall.SIGCONT)
+		for _, observer := range observers {
+			select {
+			case <-observer.done:
+			case <-time.After(fleetTimeout):
+				f.b.Fatalf("the takeovers have not ended within %v", fleetTimeout)
+			}
+		}
+	})
+}
