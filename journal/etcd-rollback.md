@@ -22,7 +22,7 @@ These were compared by reasoning; only the last was built.
 A shared key names the last writer, so every node gets the newest checkpoint from any read. The cost is one small read for each node every 2 s, and one empty
 key for each process start. Those keys are never deleted, because a stopped server's disk may name any of them.
 
-The position file lags by up to 2 s. Syncing it before a swap returns would make a handover from a failed disk wait for that disk. Instead, each segment's log
+The position file lags by up to 0.5 s. Syncing it before a swap returns would make a handover from a failed disk wait for that disk. Instead, each segment's log
 entry carries its record's checkpoint: both holders have the evidence before the acknowledgement, with no further sync.
 
 ## What stops
@@ -44,7 +44,14 @@ Membership keeps working in a fenced etcd. Watches continue at the fence and do 
 Asking all servers for a segment would cost 1,200 calls for each unauthenticated fetch. Servers publish which windows they store instead, and owners write their
 running records back, so a restarted directory node routes viewers and uploads again.
 
-The same hints keep the window across a restore, which used to discard it. An entry that is marked as saved on disk needs no record to tell it from an orphan.
+## The restore
+
+My first restore (commit 47eed7a) deleted all records and kept only the window, by those hints. The black-box check was clean until the restore. After it, each
+run had 57 to 138 false `stream-offline` answers, so every viewer exited, 48 to 140 retries with a second number, and an ended broadcast that played again.
+
+Holders now also keep their records in a file, at most 0.5 s old, and write them back into the fenced etcd. The restore keeps each stream's highest epoch, which
+makes it an ordinary restart of the cluster. Such a record may still be outdated, so three rules hold regardless: its next epoch starts above the number floor, it
+proves no absence below the floor for one window, and its tail must be an entry that is known to be saved, because a lost epoch may have reused an orphan's number.
 
 ## Limits
 

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,17 +14,25 @@ import (
 
 const hintInterval = 500 * time.Millisecond
 
+// ListHeldStreams returns what the server should keep on disk for Options.HeldStreams. It also works
+// after Run has stopped.
+func (s *Service) ListHeldStreams() []ownership.HeldStream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.node.ListHeldStreams()
+}
+
 // publishHints tells other nodes what this server holds while the metadata store has no record of
-// it: detachedStreams after a restore, and everything after each loss.
-func (s *Service) publishHints(ctx context.Context, detachedStreams []string) {
-	store, fenceID, pendingWindows := s.options.Metadata, "", detachedStreams
-	republished := make(map[string]bool)
+// it: retainedStreams after a restore, and everything after each loss.
+func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {
+	store, fenceID, pendingWindows := s.options.Metadata, "", retainedStreams
+	republished := make(map[string]uint64) // Epochs by stream.
 	for ok := true; ok; ok = timing.SleepFor(ctx, hintInterval) {
 		if current := store.GetFenceID(); current != fenceID {
 			fenceID = current
 			clear(republished)
 			s.useNode(func(node *ownership.Node, _ time.Time) {
-				pendingWindows = append(node.ListStreams(), detachedStreams...)
+				pendingWindows = append(node.ListStreams(), retainedStreams...)
 			})
 			pendingWindows = slices.Compact(slices.Sorted(slices.Values(pendingWindows)))
 		}
@@ -36,36 +43,39 @@ func (s *Service) publishHints(ctx context.Context, detachedStreams []string) {
 			continue
 		}
 		var records []metadata.StreamRecord
-		s.useNode(func(node *ownership.Node, now time.Time) { records = node.ListCurrentRecords(now) })
-		records = slices.DeleteFunc(records, func(record metadata.StreamRecord) bool { return republished[record.Stream] })
+		for _, held := range s.ListHeldStreams() {
+			if held.Record.Epoch > republished[held.Record.Stream] {
+				records = append(records, held.Record)
+			}
+		}
 		if store.RepublishRecords(ctx, records) == nil {
 			for _, record := range records {
-				republished[record.Stream] = true
+				republished[record.Stream] = record.Epoch
 			}
 		}
 	}
 }
 
-// mayBeDetached reports whether number is from before a restore and may still be in the window.
+// mayBeRetained reports whether number is from before a restore and may still be in the window.
 // Every server starts after the restore.
-func (s *Service) mayBeDetached(number uint64) bool {
+func (s *Service) mayBeRetained(number uint64) bool {
 	return number > 0 && number <= s.options.Metadata.GetPosition().Generation.NumberFloor && time.Since(s.startedAt) <= ownership.Retention
 }
 
 // readByHints asks all servers that have published a window of the stream, and returns the first
-// response that has the segment.
-func (s *Service) readByHints(ctx context.Context, request *ingestpb.ReadRequest) (*ingestpb.ReadResponse, error) {
+// response that has the segment, or nil.
+func (s *Service) readByHints(ctx context.Context, request *ingestpb.ReadRequest) *ingestpb.ReadResponse {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := s.recordLookups.Acquire(ctx, 1); err != nil {
-		return nil, err
+	if s.recordLookups.Acquire(ctx, 1) != nil {
+		return nil
 	}
 	servers, err := s.options.Metadata.ListWindowServers(ctx, request.Stream)
 	s.recordLookups.Release(1)
 	if err != nil {
-		return nil, err
+		return nil
 	}
 	responses := make(chan *ingestpb.ReadResponse, len(servers))
 	for _, id := range servers {
@@ -76,8 +86,8 @@ func (s *Service) readByHints(ctx context.Context, request *ingestpb.ReadRequest
 	}
 	for range servers {
 		if response := <-responses; response.GetStatus() == ingestpb.ReadStatus_READ_STATUS_STORED {
-			return response, nil
+			return response
 		}
 	}
-	return nil, fmt.Errorf("etcd has lost the record of segment %d of stream %q, and none of %d servers has sent it", request.Number, request.Stream, len(servers))
+	return nil
 }

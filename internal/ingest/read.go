@@ -50,13 +50,6 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 	defer cancel()
 
 	answers, startedAt := make(chan readAnswer), time.Now()
-	if s.mayBeDetached(request.Number) {
-		response, err := s.readByHints(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return decodeStored(response, startedAt), nil
-	}
 	inFlight, asked := make(map[string]bool), make(map[string]bool)
 	aboveTailEpochs := make(map[string]uint64)
 	route, round := s.findRoute(ctx, request.Stream), 0
@@ -96,7 +89,8 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 		}
 		switch response := answer.response; response.GetStatus() {
 		case ingestpb.ReadStatus_READ_STATUS_STORED:
-			return decodeStored(response, answer.askedAt), nil
+			savedAt := answer.askedAt.Add(-time.Duration(response.AgeNanos))
+			return &segment.Segment{Info: ingestpb.DecodeSegment(response.Segment).Info, SavedAt: savedAt, Body: response.Body}, nil
 		case ingestpb.ReadStatus_READ_STATUS_EXPIRED:
 			return nil, segment.ErrExpired
 		case ingestpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
@@ -110,11 +104,6 @@ func (s *Service) readSegment(ctx context.Context, request *ingestpb.ReadRequest
 	}
 }
 
-func decodeStored(response *ingestpb.ReadResponse, askedAt time.Time) *segment.Segment {
-	savedAt := askedAt.Add(-time.Duration(response.AgeNanos))
-	return &segment.Segment{Info: ingestpb.DecodeSegment(response.Segment).Info, SavedAt: savedAt, Body: response.Body}
-}
-
 func (s *Service) isInOwnRegion(id string) bool {
 	member, found := s.options.Metadata.GetRoster().GetMember(cluster.NodeID(id))
 	return found && member.Region == s.options.Self.Region
@@ -122,16 +111,20 @@ func (s *Service) isInOwnRegion(id string) bool {
 
 func (s *Service) askForSegment(ctx context.Context, server string, request *ingestpb.ReadRequest, isRetry bool) readAnswer {
 	answer := readAnswer{server: server, askedAt: time.Now()}
+	mayBeRetained := s.mayBeRetained(request.Number) // No record or holder can then prove its absence.
 	if server != "" {
 		answer.response, _ = callHolder(ctx, s.holders, server, holder.ReadSegment, request) // An error means no answer.
+		if mayBeRetained && answer.response.GetSegment() == nil {
+			answer.response = &ingestpb.ReadResponse{Route: answer.response.GetRoute()}
+		}
 		return answer
 	}
 	if isRetry && !timing.SleepFor(ctx, readRetryDelay) {
 		return answer
 	}
 	record, err := s.lookUpRecord(ctx, request.Stream)
-	if errors.Is(err, metadata.ErrHistoryLost) {
-		if answer.response, err = s.readByHints(ctx, request); err == nil {
+	if mayBeRetained || errors.Is(err, metadata.ErrHistoryLost) {
+		if answer.response = s.readByHints(ctx, request); answer.response != nil {
 			return answer
 		}
 	}
@@ -139,7 +132,9 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *ing
 		s.locateRoute(ctx, request.Stream)
 		return answer
 	}
-	answer.classification = ownership.ClassifyNumber(record, request.Number)
+	if !mayBeRetained {
+		answer.classification = ownership.ClassifyNumber(record, request.Number)
+	}
 	if answer.classification == nil && isRetry {
 		s.inspectStream(request.Stream)
 	}

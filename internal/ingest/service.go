@@ -59,13 +59,15 @@ type Egress interface {
 
 // Options configures a Service. All fields are required.
 type Options struct {
-	Self            cluster.Member
-	Network         *peer.Network
-	Metadata        Metadata
-	Log             *segmentlog.Log
-	Origin          ownership.Origin
-	Egress          Egress
-	Locator         Locator
+	Self     cluster.Member
+	Network  *peer.Network
+	Metadata Metadata
+	Log      *segmentlog.Log
+	Origin   ownership.Origin
+	Egress   Egress
+	Locator  Locator
+	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
+	HeldStreams     []ownership.HeldStream
 	MaxSegmentBytes int
 	UploadBudget    *requestbody.Budget
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
@@ -113,11 +115,12 @@ func New(options Options) (*Service, error) {
 		recordLookups: semaphore.NewWeighted(maxRecordLookups),
 	}
 	node, err := ownership.NewNode(time.Now(), ownership.Options{
-		Self:       metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},
-		Membership: options.Metadata,
-		Effects:    effects{options.Origin, s},
-		Random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Entries:    options.Log.ListEntries(),
+		Self:        metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},
+		Membership:  options.Metadata,
+		Effects:     effects{options.Origin, s},
+		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Entries:     options.Log.ListEntries(),
+		HeldStreams: options.HeldStreams,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore the window: %w", err)
@@ -136,13 +139,13 @@ func New(options Options) (*Service, error) {
 
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	var detachedStreams []string
+	var retainedStreams []string
 	s.useNode(func(node *ownership.Node, _ time.Time) {
-		detachedStreams = node.DetachEntries(s.options.Metadata.GetPosition().Generation.NumberFloor)
+		retainedStreams = node.EnterGeneration(s.options.Metadata.GetPosition().Generation.NumberFloor)
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		s.publishHints(ctx, detachedStreams)
+		s.publishHints(ctx, retainedStreams)
 		return nil
 	})
 	for _, messenger := range []*peer.Messenger{s.control, s.saves, s.repairs} {

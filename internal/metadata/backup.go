@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,13 +13,9 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
-const (
-	// restoreBatchSize is below etcd's default limit of 128 operations in a transaction.
-	restoreBatchSize = 64
-	// restoringGenerationValue has no valid format, so no node starts during a restore or after
-	// one that was interrupted.
-	restoringGenerationValue = `"a restore is running or was interrupted"`
-)
+// restoringGenerationValue has no valid format, so no node starts during a restore or after one that
+// was interrupted.
+const restoringGenerationValue = `"a restore is running or was interrupted"`
 
 // Backup holds the contents of etcd that cannot be recomputed. It has no stream records: they are
 // out of date one segment later, and a restore replaces them with a number floor.
@@ -75,9 +69,9 @@ func (b Backup) checkContents(now time.Time) error {
 	return nil
 }
 
-// RestoreBackup starts a new generation. It deletes all stream records and members, and adds the
-// keys of backup for the streams that have none. Unless etcd is fenced, it refuses while a node
-// holds its lease.
+// RestoreBackup starts a new generation. It replaces all stream records with the republished ones, and
+// adds the keys of backup for the streams that have none. Unless etcd is fenced, it refuses while a node
+// holds its lease, and deletes all members.
 //
 // The number floor is now in microseconds, and no stream uses a million numbers a second. So the
 // floor is above every earlier number without knowledge of any: also for streams that backup
@@ -87,46 +81,50 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return Generation{}, err
 	}
 	generation := Generation{ID: rand.Text(), NumberFloor: uint64(now.UnixMicro())}
-	if err := m.clearRecords(ctx, generation); err != nil {
+	current, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
+	if err != nil {
 		return Generation{}, err
 	}
-	for streams := range slices.Chunk(slices.Sorted(maps.Keys(backup.KeyDigests)), restoreBatchSize) {
-		var writes []clientv3.Op
-		for _, stream := range streams {
-			key := digestPrefix + stream
-			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, encodeValue(backup.KeyDigests[stream]))))
-		}
-		if _, err := m.client.endpoints.commitOperations(ctx, writes...); err != nil {
-			return Generation{}, fmt.Errorf("write stream keys; repeat the restore: %w", err)
+	// A generation that cannot be decoded is what an interrupted restore leaves.
+	previous, err := decodeRead[fence](current.Responses[0])
+	isFenced := err != nil || previous.Loss != ""
+	if previous.NumberFloor >= generation.NumberFloor {
+		return Generation{}, fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
+	}
+	var writes []clientv3.Op
+	if isFenced {
+		if writes, err = m.listRestoredRecords(ctx); err != nil {
+			return Generation{}, err
 		}
 	}
-	if _, err := m.client.endpoints.commitOperations(ctx, clientv3.OpPut(generationKey, encodeValue(generation))); err != nil {
-		return Generation{}, fmt.Errorf("write generation; repeat the restore: %w", err)
+	if err := m.clearRecords(ctx, isFenced); err != nil {
+		return Generation{}, err
+	}
+	for stream, digest := range backup.KeyDigests {
+		writes = append(writes, newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest))))
+	}
+	writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
+		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpPut(generationKey, encodeValue(generation)),
+	}, nil))
+	if err := m.client.endpoints.commitInBatches(ctx, writes); err != nil {
+		return Generation{}, fmt.Errorf("write stream records, keys and generation; repeat the restore: %w", err)
 	}
 	return generation, nil
 }
 
-func (m *Maintenance) clearRecords(ctx context.Context, next Generation) error {
-	current, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
-	if err != nil {
-		return err
-	}
-	// A generation that cannot be decoded is what an interrupted restore leaves.
-	previous, err := decodeRead[fence](current.Responses[0])
+func (m *Maintenance) clearRecords(ctx context.Context, isFenced bool) error {
 	var conditions []clientv3.Cmp
-	if err == nil && previous.Loss == "" {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix())
+	writes := []clientv3.Op{
+		clientv3.OpPut(generationKey, restoringGenerationValue),
+		clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
+		clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),
 	}
-	if previous.NumberFloor >= next.NumberFloor {
-		return fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
+	if !isFenced {
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix())
+		writes = append(writes, clientv3.OpDelete(memberPrefix, clientv3.WithPrefix()))
 	}
 	response, err := callEtcd(ctx, m.client.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		return client.Txn(ctx).If(conditions...).Then(
-			clientv3.OpPut(generationKey, restoringGenerationValue),
-			clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
-			clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),
-			clientv3.OpDelete(memberPrefix, clientv3.WithPrefix()),
-		).Else(clientv3.OpGet(leasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))).Commit()
+		return client.Txn(ctx).If(conditions...).Then(writes...).Else(clientv3.OpGet(leasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))).Commit()
 	})
 	if err != nil {
 		return fmt.Errorf("delete stream records: %w", err)

@@ -19,18 +19,19 @@ import (
 
 // Key layout. Each value is a versioned JSON envelope; see encodeValue.
 const (
-	keyRoot       = "/bitlark/"
-	nodePrefix    = keyRoot + "nodes/"
-	memberPrefix  = nodePrefix + "member/" // Kept until the node is removed.
-	leasePrefix   = nodePrefix + "lease/"  // Bound to the node's lease.
-	activePrefix  = keyRoot + "streams/"   // Live and in-window streams.
-	retiredPrefix = keyRoot + "retired/"
-	digestPrefix  = keyRoot + "keys/"
-	revocationKey = keyRoot + "revocation" // Names the stream whose key was last replaced.
-	generationKey = keyRoot + "generation"
-	writerPrefix  = keyRoot + "writers/" // Empty values; see Writer.
-	lastWriterKey = keyRoot + "last-writer"
-	windowPrefix  = keyRoot + "windows/" // Empty values; see PublishWindows.
+	keyRoot           = "/bitlark/"
+	nodePrefix        = keyRoot + "nodes/"
+	memberPrefix      = nodePrefix + "member/" // Kept until the node is removed.
+	leasePrefix       = nodePrefix + "lease/"  // Bound to the node's lease.
+	activePrefix      = keyRoot + "streams/"   // Live and in-window streams.
+	retiredPrefix     = keyRoot + "retired/"
+	digestPrefix      = keyRoot + "keys/"
+	revocationKey     = keyRoot + "revocation" // Names the stream whose key was last replaced.
+	generationKey     = keyRoot + "generation"
+	writerPrefix      = keyRoot + "writers/" // Empty values; see Writer.
+	lastWriterKey     = keyRoot + "last-writer"
+	windowPrefix      = keyRoot + "windows/" // Empty values; see PublishWindows.
+	republishedPrefix = keyRoot + "republished/"
 )
 
 const retryDelay = 250 * time.Millisecond

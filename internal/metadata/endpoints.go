@@ -154,6 +154,16 @@ func (s *endpointSet) commitOperations(ctx context.Context, operations ...client
 	})
 }
 
+// commitInBatches applies writes in transactions of up to maxBatchSize.
+func (s *endpointSet) commitInBatches(ctx context.Context, writes []clientv3.Op) error {
+	for batch := range slices.Chunk(writes, maxBatchSize) {
+		if _, err := s.commitOperations(ctx, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // readKey performs a linearizable range read.
 func (s *endpointSet) readKey(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {

@@ -10,7 +10,7 @@ type StreamRecord struct {
 	Stream string `json:"stream"`
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
-	// Writer has made the last change. It is zero if an earlier release has.
+	// Writer has made the last change. It is zero after a restore or an earlier release.
 	Writer Writer `json:"writer,omitzero"`
 	// Retired is true once the stream is neither live nor in the window. Directory nodes do not
 	// watch retired records.
@@ -88,7 +88,7 @@ func (r StreamRecord) GetLocation() cluster.StreamLocation {
 
 // GetCheckpoint returns the transaction that has stored r, or the zero Checkpoint.
 func (r StreamRecord) GetCheckpoint() Checkpoint {
-	if r.Writer == (Writer{}) {
+	if r.Writer.ID == 0 {
 		return Checkpoint{}
 	}
 	return Checkpoint{Writer: r.Writer, Revision: r.Revision}

@@ -16,7 +16,9 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/initialwindow"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement/directory"
@@ -44,7 +46,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	positionPath := filepath.Join(settings.DataDir, positionFileName)
-	position, err := readPosition(positionPath)
+	position, err := readState[metadata.Position](positionPath)
 	if err != nil {
 		return err
 	}
@@ -62,10 +64,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 	if err != nil {
 		return err
 	}
-	s.addServices(func(ctx context.Context) error {
-		savePositions(ctx, positionPath, s.metadata.GetPosition, s.Logger)
-		return nil
-	})
+	s.addServices(newStateSaver(positionPath, s.metadata.GetPosition, s.Logger))
 	return s.runServices(ctx, mux, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
 }
 
@@ -84,15 +83,21 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		ChargeEgress: scheduler.ChargeBytes, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
+	heldStreamsPath := filepath.Join(settings.DataDir, heldStreamsFileName)
+	heldStreams, err := readState[[]ownership.HeldStream](heldStreamsPath)
+	if err != nil {
+		return nil, err
+	}
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		UploadBudget: uploadBudget, Logger: s.Logger, Metrics: s.Metrics,
+		HeldStreams: heldStreams, UploadBudget: uploadBudget, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.addServices(newStateSaver(heldStreamsPath, s.ingest.ListHeldStreams, s.Logger))
 	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,

@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
@@ -24,6 +27,7 @@ type etcdLoss struct {
 	t *testing.T
 	// snapshot is the data with which etcd returns.
 	snapshot       string
+	backupPath     string
 	ended, running *testBroadcast
 }
 
@@ -42,6 +46,9 @@ func runEtcdLosses(t *testing.T, test func(*etcdLoss)) {
 				t.Fatal(err)
 			}
 			c.running = startBroadcast(t, c.Cluster, "running", broadcastOptions{})
+			c.running.waitForMore(t, 2) // The holders have written their records to disk by then.
+			c.backupPath = filepath.Join(t.TempDir(), "backup.json")
+			c.RunCommand("etcd", "backup", c.backupPath)
 			test(c)
 		})
 	}
@@ -95,10 +102,35 @@ func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
 		}
 	}
 	waitForGauge(1)
-	c.RunCommand("etcd", "restore", "--without-backup")
+	c.RunCommand("etcd", "restore", c.backupPath)
 	waitForGauge(0)
 	saved := broadcast.listEvents()
-	if number, last := publishTexts(t, c.Cluster, broadcast.Stream, c.CreateKey(broadcast.Stream), "a"), saved[len(saved)-1].Number; number <= last {
+	uploadIndex := func(index int, body []byte, expectedStatus int) (result api.UploadResult) {
+		url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s/segments/%d", c.DirectoryURLs[0], broadcast.Stream, broadcast.Publisher.GetBroadcastID(), index)
+		testwait.WaitUntil(t, progressTimeout, func() error {
+			status, reply, err := requestStatus(t.Context(), http.MethodPut, url, broadcast.Key, body)
+			if err != nil || status == http.StatusServiceUnavailable {
+				return fmt.Errorf("PUT %s = %d %s: %w", url, status, reply, err)
+			}
+			if status != expectedStatus || json.Unmarshal(reply, &result) != nil {
+				t.Fatalf("PUT %s = %d %s, expected %d", url, status, reply, expectedStatus)
+			}
+			return nil
+		})
+		return result
+	}
+	checkWindow(t, c.DirectoryURLs[0], broadcast.Stream, saved)
+	_, firstBody := fetchURL(t, fmt.Sprintf("%s/v1/streams/%s/segments/1", c.DirectoryURLs[0], broadcast.Stream))
+	if number := uploadIndex(0, []byte(firstBody), http.StatusOK).Number; number != 1 {
+		t.Errorf("the retry of number 1 has number %d", number)
+	}
+	const laterIndex = 1000
+	if broadcast == c.ended {
+		uploadIndex(laterIndex, []byte("x"), http.StatusConflict)
+	} else if result := uploadIndex(laterIndex, []byte("x"), http.StatusCreated); len(result.UploadURLs) == 0 {
+		t.Errorf("acknowledgement = %+v, expected upload URLs", result)
+	}
+	if number, last := publishTexts(t, c.Cluster, broadcast.Stream, broadcast.Key, "a"), saved[len(saved)-1].Number; number <= last {
 		t.Errorf("number %d follows number %d", number, last)
 	}
 	for _, id := range ids {

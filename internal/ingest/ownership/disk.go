@@ -84,6 +84,7 @@ func (n *Node) HandleDamage(now time.Time, key segmentlog.Key) {
 
 // loseEntry forgets an entry that is not readable.
 func (s *stream) loseEntry(lost *entry) {
+	delete(s.node.retainedEntries, streamNumber{s.name, lost.Number})
 	s.deleteEntry(lost)
 	s.repair.outdated = true
 	// The entry may reappear after a restart, so this epoch must not assign its number again.
@@ -94,7 +95,9 @@ func (s *stream) loseEntry(lost *entry) {
 
 func (s *stream) deleteEntry(deleted *entry) {
 	s.window.removeEntry(deleted)
-	s.node.effects.DeleteEntry(s.getLogKey(deleted.getKey()))
+	if s.node.retainedEntries[streamNumber{s.name, deleted.Number}] != deleted {
+		s.node.effects.DeleteEntry(s.getLogKey(deleted.getKey()))
+	}
 }
 
 func (s *stream) getLogKey(key entryKey) segmentlog.Key {

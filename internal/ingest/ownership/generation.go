@@ -1,55 +1,77 @@
 package ownership
 
 import (
-	"time"
-
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 )
+
+// HeldStream is what a server keeps on disk about a stream, in case the metadata store loses it.
+type HeldStream struct {
+	Record metadata.StreamRecord `json:"record"`
+	// SavedNumber is the owner's tail while its backup has failed, and otherwise 0. Only the
+	// backup's log shows that the tail is saved.
+	SavedNumber uint64 `json:"saved_number,omitempty"`
+}
 
 type streamNumber struct {
 	stream string
 	number uint64
 }
 
-// DetachEntries separates the saved segments of earlier generations, whose numbers are at most
-// numberFloor, from their streams. A restore has deleted their records, so a new record would expire
-// them. They are served for one retention, without repair. The call must precede all other events.
-func (n *Node) DetachEntries(numberFloor uint64) (streams []string) {
+// ListHeldStreams returns the streams whose newest known record names this server.
+func (n *Node) ListHeldStreams() []HeldStream {
+	var held []HeldStream
 	for _, s := range n.streams {
-		previousCount := len(n.detachedEntries)
+		switch {
+		case !s.access.known && s.heldBeforeStart != nil:
+			held = append(held, *s.heldBeforeStart)
+		case s.role == roleOwner && s.hasPartnerFailed():
+			held = append(held, HeldStream{s.record, s.tail.Number})
+		case !s.record.Retired && (s.record.Owner.ID == n.self.ID || s.record.Backup.ID == n.self.ID):
+			held = append(held, HeldStream{Record: s.record})
+		}
+	}
+	return held
+}
+
+// restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.
+func (s *stream) restoreHeldStream(held HeldStream) {
+	s.heldBeforeStart = &held
+	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
+	for key := range s.window.entries {
+		if closed, found := held.Record.FindRange(key.number); found && !closed.Unresolved && closed.Epoch == key.epoch {
+			s.window.markSaved(s.node.now, key)
+		}
+	}
+}
+
+// EnterGeneration must precede all other events. It returns the streams with saved segments of earlier
+// generations. A restored record may be outdated or absent, so those are served for one Retention
+// whatever the record says.
+func (n *Node) EnterGeneration(numberFloor uint64) (streams []string) {
+	n.numberFloor = numberFloor
+	for _, s := range n.streams {
+		previousCount := len(n.retainedEntries)
 		for number, e := range s.window.byNumber {
 			if number <= numberFloor {
-				s.window.removeEntry(e)
-				n.detachedEntries[streamNumber{s.name, number}] = e
+				n.retainedEntries[streamNumber{s.name, number}] = e
 			}
 		}
-		if len(n.detachedEntries) > previousCount {
+		if len(n.retainedEntries) > previousCount {
 			streams = append(streams, s.name)
 		}
 	}
 	return streams
 }
 
-func (n *Node) expireDetachedEntries() {
+func (n *Node) expireRetainedEntries() {
 	if n.now.Sub(n.startedAt) <= Retention {
 		return
 	}
-	for key, e := range n.detachedEntries {
-		n.effects.DeleteEntry(segmentlog.Key{Stream: key.stream, Epoch: e.Epoch, Number: e.Number})
-	}
-	n.detachedEntries = nil
-}
-
-// ListCurrentRecords returns the records of the streams that this server owns and whose backup has
-// recently confirmed the epoch.
-func (n *Node) ListCurrentRecords(now time.Time) []metadata.StreamRecord {
-	n.beginEvent(now)
-	var records []metadata.StreamRecord
-	for _, s := range n.streams {
-		if s.role == roleOwner && s.isCurrent() {
-			records = append(records, s.record)
+	for key, e := range n.retainedEntries {
+		if s := n.streamsByName[key.stream]; s == nil || s.window.entries[e.getKey()] == nil {
+			n.effects.DeleteEntry(segmentlog.Key{Stream: key.stream, Epoch: e.Epoch, Number: e.Number})
 		}
 	}
-	return records
+	n.retainedEntries = nil
 }

@@ -48,6 +48,8 @@ func listMutations() []mutation {
 		{"no 409 for an assigned upload", "unresolved.go", "s.queryObservers(r)", "", "false rejection"},
 		{"store the record's checkpoint with each segment", "disk.go", ", Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint())", "", anySafetyViolation},
 		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
+		{"continue a restored record above the floor", "transition.go", "max(next.FirstNumber, floor+1)", "next.FirstNumber", "two contents"},
+		{"restore only a saved tail of an earlier generation", "window.go", " && (e.saved || e.Number > s.node.numberFloor)", "", "two contents"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }

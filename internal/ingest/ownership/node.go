@@ -30,6 +30,8 @@ type Options struct {
 	Random     *rand.Rand
 	// Entries are the contents of the segment log at process start, ascending by key.
 	Entries []segmentlog.Entry
+	// HeldStreams is a result of ListHeldStreams in the previous process.
+	HeldStreams []HeldStream
 }
 
 // Node is the ingest state of one server process. It is not safe for concurrent use. The now
@@ -55,8 +57,9 @@ type Node struct {
 	assignments   map[assignmentKey]assignment
 	loopback      []envelope // Messages to this server, handled at the end of each event.
 	fetchCount    int        // Repair fetches in flight.
-	// detachedEntries are from earlier generations.
-	detachedEntries map[streamNumber]*entry
+	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
+	numberFloor     uint64
+	retainedEntries map[streamNumber]*entry
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 
@@ -82,7 +85,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		streamsByName:   make(map[string]*stream),
 		peers:           make(map[cluster.NodeID]*peer),
 		assignments:     make(map[assignmentKey]assignment),
-		detachedEntries: make(map[streamNumber]*entry),
+		retainedEntries: make(map[streamNumber]*entry),
 		disk:            diskHealth{writes: make(map[segmentlog.Key]time.Time)},
 		isolation:       isolation{contactAt: now},
 	}
@@ -93,6 +96,11 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		}
 		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved)
 		n.effects.RequireCheckpoint(ingestpb.DecodeCheckpoint(header.Checkpoint))
+	}
+	for _, held := range options.HeldStreams {
+		if s := n.streamsByName[held.Record.Stream]; s != nil {
+			s.restoreHeldStream(held)
+		}
 	}
 	return n, nil
 }
@@ -113,7 +121,7 @@ func (n *Node) HandleTick(now time.Time) {
 	})
 	n.updateRepairRates()
 	n.expireAssignments()
-	n.expireDetachedEntries()
+	n.expireRetainedEntries()
 	n.sendPings()
 	n.endEvent(nil)
 }

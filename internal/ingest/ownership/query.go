@@ -29,8 +29,8 @@ func ClassifyNumber(record metadata.StreamRecord, number uint64) error {
 // LookUpSegment returns what this server knows about a number. The response has no body.
 func (n *Node) LookUpSegment(now time.Time, name string, number uint64) *ingestpb.ReadResponse {
 	n.beginEvent(now)
-	if detached := n.detachedEntries[streamNumber{name, number}]; detached != nil {
-		return newStoredResponse(now, detached)
+	if retained := n.retainedEntries[streamNumber{name, number}]; retained != nil {
+		return newStoredResponse(now, retained)
 	}
 	s, response := n.streamsByName[name], &ingestpb.ReadResponse{}
 	if s == nil {
@@ -119,7 +119,7 @@ type Summary struct {
 
 // GetSummary returns the current counts.
 func (n *Node) GetSummary() Summary {
-	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.detachedEntries), AssignmentCount: len(n.assignments)}
+	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.retainedEntries), AssignmentCount: len(n.assignments)}
 	for _, s := range n.streams {
 		summary.EntryCount += len(s.window.entries)
 		summary.UnrepairedCount += s.repair.countMissing()

@@ -78,7 +78,7 @@ func (s *stream) advanceRecovery() {
 		}
 		// Holders usually have the same tail. Its body would wait for slow start on a new connection.
 		var storedNumber uint64
-		if newest := s.window.findNewestEntry(s.record.Epoch); newest != nil && isRestartedHolder && holder.ID != self {
+		if newest := s.findNewestEntry(s.record.Epoch); newest != nil && isRestartedHolder && holder.ID != self {
 			storedNumber = newest.Number
 		}
 		s.sendTailQuery(holder, s.record.Epoch, storedNumber)
@@ -94,7 +94,7 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	}
 	var newest *entry
 	if answer.Final {
-		answer.HasEntries, answer.StateId, newest = !isRestarted, s.stateID, s.window.findNewestEntry(tailQuery.Epoch)
+		answer.HasEntries, answer.StateId, newest = !isRestarted, s.stateID, s.findNewestEntry(tailQuery.Epoch)
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
 		}

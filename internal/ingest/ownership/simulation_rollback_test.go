@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 )
@@ -31,7 +32,8 @@ type store struct {
 
 // evidence is what one server knows about the metadata store.
 type evidence struct {
-	checkpoint metadata.Checkpoint // Lost in a restart.
+	checkpoint  metadata.Checkpoint // Lost in a restart.
+	heldStreams []ownership.HeldStream
 	// entryRevisions has the revision of the server's record at each write. Only the test reads it.
 	entryRevisions map[segmentlog.Key]int64
 }
@@ -102,8 +104,22 @@ func (sim *simulation) rollBackStore(restartsServers bool) {
 func (sim *simulation) restoreStore() {
 	const floor = restoredNumberFloor
 	sim.logEvent("restore of the metadata store")
+	earlierStates := sim.earlierStates
 	sim.store = store{numberFloor: floor}
 	sim.record = metadata.StreamRecord{Epoch: floor, Ceiling: floor, ExpiredThrough: floor, FirstNumber: floor + 1}
+	var republished metadata.StreamRecord
+	for _, s := range sim.servers { // Some are away.
+		if s.heldStreams = s.node.ListHeldStreams(); len(s.heldStreams) > 0 && s.heldStreams[0].Record.Epoch > republished.Epoch && sim.drawChance(0.5) {
+			republished = s.heldStreams[0].Record
+		}
+	}
+	if outdated := earlierStates[sim.random.IntN(len(earlierStates))].record; sim.drawChance(0.5) {
+		republished = outdated
+	}
+	if republished.Epoch > 0 {
+		sim.record = republished
+		sim.record.Revision, sim.record.Writer = 1, metadata.Writer{}
+	}
 	for _, b := range sim.broadcasters {
 		b.startNewBroadcast()
 	}

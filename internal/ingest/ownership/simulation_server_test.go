@@ -80,12 +80,12 @@ func (s *server) startProcess() {
 	s.draining, s.pausedUntil, s.lastContact, s.roster = false, time.Time{}, time.Time{}, cluster.NewRoster(nil)
 	node, err := ownership.NewNode(sim.now, ownership.Options{
 		Self: metadata.Holder{ID: s.member.ID, BootID: s.member.BootID}, Membership: s, Effects: s,
-		Random: rand.New(rand.NewPCG(sim.random.Uint64(), 0)), Entries: entries,
+		Random: rand.New(rand.NewPCG(sim.random.Uint64(), 0)), Entries: entries, HeldStreams: s.heldStreams,
 	})
 	if err != nil {
 		panic(err)
 	}
-	node.DetachEntries(sim.numberFloor)
+	node.EnterGeneration(sim.numberFloor)
 	s.node, s.member.Live = node, false
 	s.runTick(node)
 }

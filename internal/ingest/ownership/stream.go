@@ -30,6 +30,8 @@ type stream struct {
 
 	record metadata.StreamRecord // The newest known.
 	access recordAccess
+	// heldBeforeStart is from the previous process, or nil.
+	heldBeforeStart *HeldStream
 	epochState
 
 	window window

@@ -225,6 +225,8 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 		}
 		next.FirstNumber = previous.Ceiling + 1
 	}
+	floor := s.node.numberFloor // A restored record may be older than the lost ones.
+	next.Epoch, next.FirstNumber = max(next.Epoch, floor+1), max(next.FirstNumber, floor+1)
 
 	duration := next.Tail.Duration
 	if change := s.findBroadcastChange(); reason == ReasonBroadcast && change != nil {

@@ -78,10 +78,11 @@ func (w *window) isDurable(key entryKey) bool {
 	return w.entries[key] != nil && w.entries[key].durable
 }
 
-// findNewestEntry returns nil if the window has no entry of epoch.
-func (w *window) findNewestEntry(epoch uint64) (newest *entry) {
-	for _, e := range w.entries {
-		if e.Epoch == epoch && (newest == nil || e.Number > newest.Number) {
+// findNewestEntry returns nil if the window has no entry of epoch. An entry of an earlier generation must be
+// known to be saved, because a lost epoch may have assigned its number again.
+func (s *stream) findNewestEntry(epoch uint64) (newest *entry) {
+	for _, e := range s.window.entries {
+		if e.Epoch == epoch && (e.saved || e.Number > s.node.numberFloor) && (newest == nil || e.Number > newest.Number) {
 			newest = e
 		}
 	}

@@ -12,25 +12,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// After a loss or a restore, no record tells where a stream is. Its servers then publish hints,
-// which lead requests to them and never prove that something is absent.
-
-// RepublishRecords writes the records of running epochs to a fenced etcd, for the directory nodes.
-func (c *Client) RepublishRecords(ctx context.Context, records []StreamRecord) error {
-	isFenced := []clientv3.Cmp{clientv3.Compare(clientv3.Value(generationKey), "=", encodeValue(c.history.getHistory().fence))}
-	for chunk := range slices.Chunk(records, maxBatchSize) {
-		var writes []clientv3.Op
-		for _, record := range chunk {
-			writes = append(writes, clientv3.OpPut(activePrefix+record.Stream, encodeValue(record)))
-		}
-		if _, err := c.endpoints.commitOperations(ctx, clientv3.OpTxn(isFenced, writes, nil)); err != nil {
-			return fmt.Errorf("republish %d stream records: %w", len(records), err)
-		}
-	}
-	return nil
-}
-
-// PublishWindows states for lifetime that this server stores segments of streams.
+// PublishWindows states for lifetime that this server stores segments of streams. After a loss or
+// a restore this leads fetches to the server. It never proves that a segment is absent.
 func (c *Client) PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error {
 	for chunk := range slices.Chunk(streams, maxBatchSize) {
 		_, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {

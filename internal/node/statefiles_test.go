@@ -9,21 +9,22 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer/peertest"
 )
 
 func TestFailedWriteOfPositionIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "missing", positionFileName)
 		expected := metadata.Position{Revision: 7}
-		go savePositions(t.Context(), path, func() metadata.Position { return expected }, slog.New(slog.DiscardHandler))
+		peertest.StartService(t, newStateSaver(path, func() metadata.Position { return expected }, slog.New(slog.DiscardHandler)))
 		synctest.Wait()
 		if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(positionSaveInterval)
+		time.Sleep(stateSaveInterval)
 		synctest.Wait()
-		if actual, err := readPosition(path); err != nil || actual != expected {
-			t.Errorf("readPosition = %+v, %v, expected %+v", actual, err, expected)
+		if actual, err := readState[metadata.Position](path); err != nil || actual != expected {
+			t.Errorf("readState = %+v, %v, expected %+v", actual, err, expected)
 		}
 	})
 }
