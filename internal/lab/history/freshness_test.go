@@ -33,6 +33,8 @@ func TestOnlyRealOutcomesSatisfyFreshness(t *testing.T) {
 		{"redirect to the same server", newSlowWatchScript(11, first, newResponse(9, 307), newSkip(11, 2, 5)), late},
 		{"redirect back through a directory", newSlowWatchScript(11, first, newResponse(9, 307),
 			setHost(testDirectory, newResponse(9.5, 307)), newSkip(11, 2, 5)), late},
+		{"redirect to a silent server and back", newSlowWatchScript(13, first, newResponse(9, 307),
+			setHost(otherServer, newResponse(12, 0)), newSkip(12.5, 2, 6)), nil},
 		{"first body open within its successor's deadline", newSlowWatchScript(9.9, truncateBody(2.2, newDelivery(9.9, 1))), nil},
 		{"first body open beyond it", newSlowWatchScript(10.1, truncateBody(2.2, newDelivery(10.1, 1))), late},
 		{"first body replaced by another", newSlowWatchScript(12, truncateBody(2.2, newDelivery(9, 1)), setHeadersTime(9.1, newDelivery(12, 4))), late},
@@ -65,6 +67,8 @@ func TestFailureOfTheViewersServer(t *testing.T) {
 		{"old segment and headers within 4 s", newScript(newWatchScript, 7, 10.9), nil},
 		{"old segment and headers after 4 s", newScript(newWatchScript, 7, 11.1), expectOne(ClauseResumeLate)},
 		{"slow link and headers after 4 s", newScript(newSlowWatchScript, 5, 9.1), expectOne(ClauseResumeLate)},
+		{"refusal while the body is still open", withFault(7, 20, false, newWatchScript(12, first, setHost(otherServer, newResponse(10, 503)),
+			modifyExchange(truncateBody(4, newDelivery(7, 2)), func(e *Exchange) { e.FinishedAt = getTime(11.5) }), newResume(11.5))), nil},
 		{"server that is only cut off", addFault(7, 20, Fault{Kind: FaultNetwork, Hosts: []string{testServer}},
 			newWatchScript(10.9, first, truncateBody(4, newDelivery(7, 2)), newResume(10.9))), expectOne(ClauseLate)},
 	})

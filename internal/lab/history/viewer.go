@@ -74,6 +74,8 @@ type interruption struct {
 	// failedAt is the end of the last exchange if that one failed. The failure counts as a drop
 	// only if the viewer retries, because a viewer that leaves cancels its own request.
 	failedAt time.Time
+	// concurrentRefusal is another node's refusal while the request to the server was open.
+	concurrentRefusal *Exchange
 	// resetAt is the end of an incomplete body, until the next outcome.
 	resetAt time.Time
 	// markerFailedAt is the end of an incomplete body that had a gap marker.
@@ -103,6 +105,7 @@ func (v *Viewer) closeAt(at time.Time) {
 		v.applyExchange(incomplete)
 	}
 	v.recorder.log.writeEntry(logEntry{Viewer: &v.info, ClosedAt: at})
+	v.applyConcurrentRefusal()
 	v.session.measureSilence(at)
 	v.observeWaiting(at)
 	v.isClosed, v.session = true, session{}
@@ -170,17 +173,21 @@ func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 	isOwnServer := exchange.Host == session.server
 	hasOutcome := exchange.Status != http.StatusTemporaryRedirect && !exchange.HeadersAt.IsZero()
 	switch {
-	case isOwnServer && session.isRedirected: // A redirect that leads back counts for nothing.
+	case isOwnServer && session.isRedirected && session.peer == "": // Redirects that only lead back count for nothing.
 		session.releasedAt, session.isRedirected = time.Time{}, false
 	case isOwnServer && session.isAdmitted && !session.hasAsked:
 		session.idleTime = exchange.SentAt.Sub(session.deliveredAt)
 	case !isOwnServer && session.isServed && !session.hasLeftServer && !exchange.SentAt.Before(v.answeredAt):
 		// The request to the server is still open.
-		if !hasOutcome {
+		if exchange.Status == http.StatusServiceUnavailable && session.concurrentRefusal == nil {
+			session.concurrentRefusal = new(*exchange)
+		}
+		if !hasOutcome || exchange.Status == http.StatusServiceUnavailable {
 			return
 		}
 		session.hasLeftServer, session.hasFailed = true, true
 		v.reportDrop(&Exchange{Timing: Timing{FinishedAt: exchange.SentAt}})
+		v.applyConcurrentRefusal()
 	}
 	session.hasAsked = true
 	if hasOutcome || isOwnServer {
@@ -197,7 +204,7 @@ func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 		if isOwnServer && session.isServed {
 			v.observeWaiting(exchange.FinishedAt)
 			session.releasedAt, session.lastByteAt = exchange.FinishedAt, exchange.FinishedAt
-			session.hasLeftServer, session.isRedirected = true, true
+			session.hasLeftServer, session.isRedirected, session.peer = true, true, ""
 		}
 	case http.StatusServiceUnavailable:
 		if v.info.SlowLink && exchange.HasRetryHint {
@@ -211,9 +218,20 @@ func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 		v.recordEnd(exchange)
 	case 0:
 		v.recordFailure(exchange)
+		v.applyConcurrentRefusal()
 	default:
 		session.hasLeftServer, session.peer = true, exchange.Host
 		v.reportDrop(exchange)
+	}
+}
+
+// applyConcurrentRefusal is called once the request to the server can no longer succeed. Only then is
+// the time of that server's last byte known.
+func (v *Viewer) applyConcurrentRefusal() {
+	if refusal := v.session.concurrentRefusal; refusal != nil {
+		v.session.concurrentRefusal, v.session.hasLeftServer, v.session.hasFailed = nil, true, true
+		v.session.resetAt = time.Time{}
+		v.recordLiveExchange(refusal)
 	}
 }
 
@@ -246,7 +264,7 @@ func (v *Viewer) recordFailure(exchange *Exchange) {
 	if exchange.Number != 0 {
 		v.recordBody(exchange)
 		session.server, session.servedAt = exchange.Host, exchange.SentAt
-		session.lastByteAt, session.resetAt = exchange.LastByteAt, exchange.FinishedAt
+		session.lastByteAt, session.resetAt, session.markerFailedAt = exchange.LastByteAt, exchange.FinishedAt, time.Time{}
 		if exchange.Gap != (Gap{}) {
 			session.markerFailedAt = exchange.FinishedAt
 		}

@@ -27,7 +27,7 @@ type freshnessValidator struct {
 func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 	f := freshnessValidator{validator: v, exchanges: exchanges}
 	for index, e := range exchanges {
-		if e.Error != "" && f.isOwnServer(e) && v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) {
+		if f.isOwnServer(e) && f.isInterruptedByFault(e) {
 			f.isResuming = true
 		}
 		isLast := index == len(exchanges)-1
@@ -43,6 +43,13 @@ func (v *validator) validateFreshness(exchanges []*history.Exchange) {
 
 func (f *freshnessValidator) isOwnServer(e *history.Exchange) bool {
 	return f.served != nil && f.served.Node == e.Node
+}
+
+// isInterruptedByFault reports whether e failed because its node stopped, or that node stopped during the
+// body. Its kernel then sends the rest of the body, and nothing resets it.
+func (v *validator) isInterruptedByFault(e *history.Exchange) bool {
+	stoppedAt, found := v.findNodeStop(e.Node, e.StartedAt, e.FinishedAt)
+	return found && (e.Error != "" || e.Status == http.StatusOK && (stoppedAt > e.HeadersAt || e.HasSlowLink))
 }
 
 // validateHeaderTime checks the bounds that replace the 6 s after a redirect or the failure of a server.
@@ -84,7 +91,7 @@ func (f *freshnessValidator) validateOutcome(index int) {
 		}
 	case http.StatusTemporaryRedirect:
 		f.checkLag(e, e.FinishedAt)
-		if next := f.findNextOutcome(index); f.isOwnServer(e) && (next == nil || next.Node != e.Node) {
+		if f.isOwnServer(e) && !f.leadsBack(index) {
 			f.served, f.redirect = nil, e
 		}
 	default:
@@ -101,17 +108,14 @@ func (f *freshnessValidator) validateBody(index int) {
 	e := f.exchanges[index]
 	f.checkResponseAge(e, e.Number)
 	if f.served == nil { // A first body has the deadline of its successor.
-		f.served, f.position, f.isResuming = e, e.Number, f.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) && e.Error != ""
+		f.served, f.position, f.isResuming = e, e.Number, f.isInterruptedByFault(e)
 	} else if e.Gap != "" && f.isMarkerValid(index) {
 		f.checkLag(e, e.HeadersAt)
 		f.position = max(f.position, e.Number-1)
 	}
-	if e.Error == "" {
+	if e.Error == "" || f.isResuming && !f.isOwnServer(e) {
 		f.checkLag(e, e.FinishedAt)
-		f.position, f.isResuming = e.Number, false
-	} else if f.isResuming && !f.isOwnServer(e) {
-		f.checkLag(e, e.FinishedAt)
-		f.position, f.isResuming = e.Number, f.isNodeDown(e.Node, e.StartedAt, e.FinishedAt)
+		f.position, f.isResuming = e.Number, f.isInterruptedByFault(e)
 	}
 	f.served = e
 }
@@ -130,6 +134,16 @@ func (f *freshnessValidator) findNextOutcome(index int) *history.Exchange {
 		}
 	}
 	return nil
+}
+
+// leadsBack reports whether the redirects from exchanges[index] on return to its node.
+func (f *freshnessValidator) leadsBack(index int) bool {
+	for _, e := range f.exchanges[index+1:] {
+		if e.Node == f.exchanges[index].Node || e.Status != http.StatusTemporaryRedirect {
+			return e.Node == f.exchanges[index].Node
+		}
+	}
+	return false
 }
 
 // isMarkerValid reports whether the marker is followed by its segment, a redirect or a refusal, or its server
