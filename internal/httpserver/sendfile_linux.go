@@ -9,10 +9,12 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 func newPlainConn(socket net.Conn, files *fileCache) net.Conn {
-	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+	if tcpSocket, isTCP := socket.(*rawsocket.Conn); isTCP {
 		return plainConn{tcpSocket, files}
 	}
 	return socket
@@ -20,7 +22,7 @@ func newPlainConn(socket net.Conn, files *fileCache) net.Conn {
 
 // plainConn sends popular bodies with sendfile, from memory files.
 type plainConn struct {
-	*net.TCPConn
+	*rawsocket.Conn
 	files *fileCache
 }
 
@@ -46,7 +48,7 @@ func (c plainConn) ReadFrom(source io.Reader) (int64, error) {
 	file, release := c.files.acquireFile(shared.body)
 	defer release()
 	if file == nil {
-		return shared.WriteTo(c.TCPConn)
+		return shared.WriteTo(c.Conn)
 	}
 	return c.sendFile(file, shared.Size()-int64(shared.Len()), shared.Size())
 }

@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 // Environment holds the dependencies that the lab replaces. The zero value is the production one.
@@ -37,11 +38,7 @@ func (e Environment) applyDefaults(id string) Environment {
 		e.Dial = dialTCP
 	}
 	if e.Listen == nil {
-		e.Listen = func(address string) (net.Listener, error) {
-			var listenConfig net.ListenConfig
-			listenConfig.SetMultipathTCP(false) // MPTCP sockets reject TCP socket options.
-			return listenConfig.Listen(context.Background(), "tcp", address)
-		}
+		e.Listen = rawsocket.ListenTCP
 	}
 	if e.Policy == nil {
 		e.Policy = func(self cluster.Member) placement.Policy {
@@ -60,5 +57,5 @@ func (e Environment) applyDefaults(id string) Environment {
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return rawsocket.DialTCP(ctx, new(net.Dialer), address)
 }

@@ -69,8 +69,8 @@ func (c *conn) ReadSendProgress() (acknowledgedBytes uint64, pendingBytes int, b
 // flight, and then ECONNRESET.
 func (c *conn) ResetConnection() {
 	// Errors mean that the connection is already closed.
-	if tcpSocket, isTCP := c.socket.(*net.TCPConn); isTCP {
-		_ = tcpSocket.SetLinger(0)
+	if c.rawSocket != nil {
+		_ = c.rawSocket.SetLinger(0)
 	}
 	now := c.emulator.lockAndAdvance()
 	c.sender.discardUnsent(now)

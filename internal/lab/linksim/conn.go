@@ -7,8 +7,9 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 // lingerTimeout limits how long a closed connection waits for a receiver that does not read.
@@ -19,7 +20,7 @@ type conn struct {
 	emulator  *Emulator
 	route     route
 	socket    net.Conn
-	rawSocket syscall.RawConn
+	rawSocket *rawsocket.Conn
 	isClosed  atomic.Bool // Set under Emulator.mu.
 
 	writeMu   sync.Mutex // Keeps concurrent writes from interleaving.
@@ -39,9 +40,7 @@ func (e *Emulator) newConn(socket net.Conn, route route) net.Conn {
 	}
 	c := &conn{emulator: e, route: route, socket: socket}
 	c.sender = sender{conn: c, windowBytes: ComputeInitialWindow(e.options.InitialWindow)}
-	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
-		c.rawSocket, _ = tcpSocket.SyscallConn() // It fails only for a nil socket.
-	}
+	c.rawSocket, _ = socket.(*rawsocket.Conn)
 	return c
 }
 

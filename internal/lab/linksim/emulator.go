@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 // Kind is the type of an endpoint.
@@ -100,7 +102,7 @@ func New(options Options) (*Emulator, error) {
 		options.DialSocket = dialTCP
 	}
 	if options.ListenSocket == nil {
-		options.ListenSocket = listenTCP
+		options.ListenSocket = rawsocket.ListenTCP
 	}
 	emulator := &Emulator{
 		options:    options,

@@ -4,17 +4,12 @@ import (
 	"context"
 	"net"
 	"slices"
-	"syscall"
+
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	return dialer.DialContext(ctx, "tcp", address)
-}
-
-func listenTCP(address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1}
-	return config.Listen(context.Background(), "tcp", address)
+	return rawsocket.DialTCP(ctx, &net.Dialer{KeepAlive: -1}, address)
 }
 
 // flushArrivals writes the arrived chunks to the socket. Only the holder of s.isFlushing calls
@@ -101,11 +96,7 @@ func (c *conn) writeWithoutBlocking(data []byte) (length int) {
 	if c.rawSocket == nil { // An in-memory connection.
 		return 0
 	}
-	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
-		length, _ = syscall.Write(int(descriptor), data)
-		return true
-	})
-	return max(length, 0)
+	return c.rawSocket.WriteAvailable(data)
 }
 
 // endSocket sends the end of the stream. Errors mean that the receiver has already gone.
