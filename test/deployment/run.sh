@@ -28,7 +28,7 @@ read_block() {
 # run_on_hosts NAMES COMMANDS... runs the commands on one host after another.
 run_on_hosts() {
   for name in $1; do
-    env HOME="$work/$name" PATH="/usr/local/bin:$PATH" SSL_CERT_FILE="$work/public.crt" no_proxy='*' \
+    env HOME="$work/$name" PATH="/usr/local/bin:$PATH" SSL_CERT_FILE="$work/public.crt" CURL_CA_BUNDLE="$work/public.crt" no_proxy='*' \
       timeout 120 nsenter --target "${host_pids[$name]}" --net --mount --wd="$work/$name" bash -ec "
         $(read_block deployment '2. Install on each host')
         $(read_block deployment 'A region')

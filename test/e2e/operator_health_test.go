@@ -120,7 +120,7 @@ func TestEmptyPathIsNotTheWorkingDirectory(t *testing.T) {
 func TestHLSJoinCountsAsNoLag(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
-	broadcast := startBroadcast(t, c, "chess", broadcastOptions{Interval: 2500 * time.Millisecond})
+	broadcast := startBroadcast(t, c, "chess", broadcastOptions{Interval: 4500 * time.Millisecond})
 	broadcast.waitForCount(t, 3)
 	session := openHLSSession(t, c.GetNode("server-0-0").URL+"/hls/chess/index.m3u8")
 	_, playlist := fetchURL(t, session.playlistURL)
