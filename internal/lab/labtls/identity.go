@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/big"
+	"net"
 	"time"
 
 	"bitlark.example/bitlark/internal/credentials"
@@ -16,7 +17,8 @@ import (
 // serverName is the name that clients verify, whatever address they dial.
 const serverName = "bitlark-lab"
 
-// Identity is a self-signed P-256 certificate that all servers of a run share.
+// Identity is a self-signed P-256 certificate that all processes of a run share. It also
+// signs the certificate of each host.
 type Identity struct {
 	Certificate tls.Certificate
 	// ClientConfig trusts only Certificate. It has no session cache, so each handshake is a full one.
@@ -30,7 +32,7 @@ func DeriveIdentity(secret string) (*Identity, error) {
 		return nil, fmt.Errorf("derive the lab's key: %w", err)
 	}
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1), DNSNames: []string{serverName},
+		SerialNumber: big.NewInt(1), DNSNames: []string{serverName}, IsCA: true, BasicConstraintsValid: true,
 		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC),
 	}
 	template.Subject.CommonName = serverName
@@ -49,4 +51,19 @@ func DeriveIdentity(secret string) (*Identity, error) {
 		Certificate:  tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf},
 		ClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, ServerName: serverName, RootCAs: roots, DynamicRecordSizingDisabled: true},
 	}, nil
+}
+
+// WriteHostCertificate saves a new certificate that also names host, as a node requires of its own.
+func (i *Identity) WriteHostCertificate(host, certificatePath, keyPath string) error {
+	template := &x509.Certificate{DNSNames: []string{serverName}, NotBefore: i.Certificate.Leaf.NotBefore, NotAfter: i.Certificate.Leaf.NotAfter}
+	if address := net.ParseIP(host); address != nil {
+		template.IPAddresses = []net.IP{address}
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
+	certificate, err := credentials.IssueCertificate(template, &i.Certificate)
+	if err != nil {
+		return err
+	}
+	return credentials.WriteKeyPair(certificatePath, keyPath, certificate)
 }

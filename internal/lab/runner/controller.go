@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -79,7 +80,8 @@ func (c *controller) checkHealth(ctx context.Context, node plan.Node) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("/healthz has status %d, expected 200", response.StatusCode)
+		problem, _ := io.ReadAll(response.Body) // The status suffices if the body fails.
+		return fmt.Errorf("/healthz has status %d, expected 200: %s", response.StatusCode, problem)
 	}
 	return nil
 }

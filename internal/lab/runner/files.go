@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-
-	"bitlark.example/bitlark/internal/credentials"
 )
 
 func (h *host) createDirectories() error {
@@ -27,7 +25,7 @@ func (h *host) createDirectories() error {
 	h.files.SecretFile = filepath.Join(directory, "secret")
 	h.files.CertificateFile, h.files.KeyFile = filepath.Join(directory, "public.crt"), filepath.Join(directory, "public.key")
 	return errors.Join(os.WriteFile(h.files.SecretFile, []byte(h.options.Secret), 0o600),
-		credentials.WriteKeyPair(h.files.CertificateFile, h.files.KeyFile, &h.identity.Certificate))
+		h.identity.WriteHostCertificate(h.plan.Hosts[h.options.HostIndex], h.files.CertificateFile, h.files.KeyFile))
 }
 
 // releaseResources kills every process, saves the logs and removes the data.

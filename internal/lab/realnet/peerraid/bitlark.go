@@ -47,7 +47,7 @@ func (b *Bitlark) startStack(ctx context.Context, run *run) error {
 			argv = append(argv, "--listen="+host.FormatAddress(httpPort), "--public-url="+run.formatHostURL(host), "--region=region",
 				"--peer-address="+host.FormatAddress(7070), "--etcd-endpoints="+etcdURL)
 			if run.UsesTLS() {
-				argv = append(argv, "--tls-cert-file="+run.certificatePath, "--tls-key-file="+run.keyPath)
+				argv = append(argv, "--tls-cert-file="+run.getCertificatePath(host), "--tls-key-file="+run.getKeyPath(host))
 			}
 		}
 		if role != "directory" {

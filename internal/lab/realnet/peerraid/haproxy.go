@@ -81,7 +81,7 @@ type HAProxy struct {
 func (h HAProxy) startStack(ctx context.Context, run *run) error {
 	binding := strconv.Itoa(httpPort)
 	if run.UsesTLS() {
-		binding += " ssl crt " + run.certificatePath
+		binding += " ssl crt " + run.getCertificatePath(run.front)
 	}
 	haproxyConfig := fmt.Sprintf(haproxyTemplate, binding, h.BalanceFactor)
 	cacheLock := map[bool]string{true: "on", false: "off"}[h.CacheLock]

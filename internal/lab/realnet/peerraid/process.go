@@ -2,14 +2,11 @@ package peerraid
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
-	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/timing"
@@ -30,13 +27,19 @@ func (r *run) writeFile(name, content string) (path string, err error) {
 	return path, os.WriteFile(path, []byte(content), 0o600)
 }
 
-// createCertificate names the key's file so that HAProxy finds it beside the certificate.
-func (r *run) createCertificate() (err error) {
-	if r.identity, err = labtls.DeriveIdentity(rand.Text()); err != nil {
-		return err
+func (r *run) getCertificatePath(host *realnet.Host) string {
+	return filepath.Join(r.directory, host.IP+".pem")
+}
+
+// getKeyPath returns the path at which HAProxy looks for the key of a certificate.
+func (r *run) getKeyPath(host *realnet.Host) string { return r.getCertificatePath(host) + ".key" }
+
+func (r *run) addHost(rateBps int64) (*realnet.Host, error) {
+	host, err := r.network.AddHost(rateBps)
+	if err != nil || r.identity == nil {
+		return host, err
 	}
-	r.certificatePath, r.keyPath = filepath.Join(r.directory, "public.pem"), filepath.Join(r.directory, "public.pem.key")
-	return credentials.WriteKeyPair(r.certificatePath, r.keyPath, &r.identity.Certificate)
+	return host, r.identity.WriteHostCertificate(host.IP, r.getCertificatePath(host), r.getKeyPath(host))
 }
 
 func (r *run) startProcess(host *realnet.Host, name string, argv ...string) error {

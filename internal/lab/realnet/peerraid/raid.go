@@ -88,8 +88,7 @@ type run struct {
 	servers   []*realnet.Host
 	processes []*subprocess.Process
 	// identity is nil for plain HTTP.
-	identity                 *labtls.Identity
-	certificatePath, keyPath string
+	identity *labtls.Identity
 
 	startedAt time.Time
 	phases    []time.Duration // By stream. The last stream is the raid's.
@@ -120,15 +119,15 @@ func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, dir
 		r.result.Forwarder = network.Close()
 	}()
 	if options.UsesTLS() {
-		if err := r.createCertificate(); err != nil {
+		if r.identity, err = labtls.DeriveIdentity(directory); err != nil {
 			return nil, err
 		}
 	}
-	if r.front, err = network.AddHost(0); err != nil {
+	if r.front, err = r.addHost(0); err != nil {
 		return nil, err
 	}
 	for range options.Servers {
-		server, err := network.AddHost(options.ServerMbps * 1e6)
+		server, err := r.addHost(options.ServerMbps * 1e6)
 		if err != nil {
 			return nil, err
 		}
