@@ -3,7 +3,8 @@
 //
 // Its rules:
 //  1. A served viewer polls its server. Any other viewer tries its candidates in order.
-//  2. An attempt that is overdue stays open, and a second one starts. A third replaces the older.
+//  2. An attempt that is overdue stays open, and a second one starts. A third replaces the older,
+//     unless only that one has reached its node.
 //  3. The first 200 or 204 wins, and cancels the other attempt.
 //  4. After retryBudget attempts, each further one waits for a jittered exponential backoff.
 //
@@ -54,7 +55,7 @@ type attempt[Node comparable] struct {
 	node Node
 	// mayBeHeld is true if a running server may delay the response until it has a segment.
 	mayBeHeld     bool
-	isConfirmed   bool // The node's process has completed a TLS handshake.
+	isConfirmed   bool // The node's process has completed a TLS handshake or a response on the connection.
 	isReceiving   bool // The headers of a 200 or 204 have arrived.
 	redirectCount uint8
 	startedAt     time.Duration
@@ -129,13 +130,16 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 	}
 	if len(inFlight) > 0 {
 		newest := inFlight[len(inFlight)-1]
-		step.HasTimeout, step.TimedOutNode, p.attempts[0] = true, newest.node, newest
+		step.HasTimeout, step.TimedOutNode = true, newest.node
+		if newest.isConfirmed || !p.attempts[0].isConfirmed {
+			p.attempts[0] = newest
+		}
 	}
 	p.lastID++
 	started := &p.attempts[min(len(inFlight), 1)]
 	*started = attempt[Node]{id: p.lastID, mayBeHeld: p.state != stateSearching}
 	p.beginRequest(now, started, step.Node)
-	step.Attempt = started.id
+	step.Attempt, started.isConfirmed = started.id, step.IsPoll
 	return step
 }
 
