@@ -30,6 +30,7 @@ type runCommand struct {
 	workload.Access `embed:""`
 
 	SegmentBytes      int           `default:"1500" help:"Bytes on the wire for a 1.5 MB segment. Links charge the full size."`
+	ReadInterval      time.Duration `default:"10ms" help:"Interval at which the load reads continuing deliveries. It saves CPU, and does not delay joins. 0 reads at once."`
 	CoalesceResponses bool          `help:"Deliver a response's headers with its body. It saves CPU, but delays the headers."`
 	WarmUp            time.Duration `help:"Time in which the background load starts. The default follows from its size."`
 	RandomFaults      time.Duration `placeholder:"INTERVAL" help:"Add seeded random faults, with this mean time from the end of one to the next."`
@@ -67,6 +68,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags, Access: c.Access,
+		ReadInterval: c.ReadInterval,
 		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, DirectoryHosts: c.DirectoryHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{

@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/hlsplayer"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/batchio"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
@@ -31,6 +32,8 @@ type viewerSession struct {
 	// transport records each exchange in the history.
 	transport http.RoundTripper
 	hasLeft   atomic.Bool
+	// isBatched is false during a join, a move or a resume, whose times must be exact.
+	isBatched atomic.Bool
 	// trace is nil unless a join is in progress.
 	trace atomic.Pointer[joinTrace]
 	// countMutex orders RoundTrip and observeRetry, which can overlap during a hedged lookup.
@@ -56,15 +59,16 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 		rateBps = stream.BitrateBps / 2
 	}
 	w.meter.audienceSize.Add(1)
+	session := &viewerSession{worker: w, schedule: schedule, displacingEvent: workload.None}
 	dial := w.newDialer(schedule.Region, rateBps)
 	connection := wire.NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
 		w.meter.recordConnection(w.clock.GetElapsed())
-		return dial(ctx, address)
+		return dial(batchio.WithMode(ctx, &session.isBatched), address)
 	})
 	defer connection.Close()
 	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
 	defer record.Close()
-	session := &viewerSession{worker: w, schedule: schedule, transport: record.WrapTransport(connection), displacingEvent: workload.None}
+	session.transport = record.WrapTransport(connection)
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
 	options := client.ViewerOptions{
 		EntryList: w.entryLists[schedule.Region].drawList(), DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index),
@@ -141,6 +145,7 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 
 func (s *viewerSession) beginJoin(at time.Duration, stream int, isRaid bool) {
 	s.stream, s.isJoining = stream, true
+	s.isBatched.Store(false)
 	s.join = report.Join{ArrivedAt: at, Region: s.schedule.Region, Raid: isRaid, Slow: s.schedule.Slow}
 	s.trace.Store(newJoinTrace(s.worker.clock.ConvertToTime(at)))
 	s.worker.meter.waitingCount.Add(1)
@@ -162,6 +167,7 @@ func (s *viewerSession) RoundTrip(request *http.Request) (response *http.Respons
 		s.join.RedirectCount++
 	case isRedirect && !s.isMoving:
 		s.isMoving = true
+		s.isBatched.Store(false)
 		s.worker.meter.recordMove(s.worker.clock.GetElapsed())
 	case response.StatusCode == http.StatusServiceUnavailable && s.isJoining:
 		s.join.Refused = true
@@ -183,6 +189,7 @@ func (s *viewerSession) observeRetry(cause error, _ time.Duration) {
 		s.displacingEvent = findRecentOutage(s.worker.scenario, s.worker.clock.GetElapsed())
 	}
 	s.isMoving = true
+	s.isBatched.Store(false)
 }
 
 func (s *viewerSession) observeDelivery(delivery client.Delivery) {
@@ -213,6 +220,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 		w.meter.recordResume(s.displacingEvent, now)
 	}
 	s.isJoining, s.isMoving, s.displacingEvent = false, false, workload.None
+	s.isBatched.Store(true)
 }
 
 // recordIncomplete counts a join or a resume that never completed as infinite. A resume that the

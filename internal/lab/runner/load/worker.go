@@ -23,6 +23,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/runner/batchio"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
@@ -71,7 +72,12 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	if w.plan, err = plan.New(w.config.Spec); err != nil {
 		return err
 	}
-	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips()}); err != nil {
+	poller, err := batchio.StartPoller(w.plan.ReadInterval)
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips(), DialSocket: poller.Dial}); err != nil {
 		return err
 	}
 	if w.plan.Access.UsesTLS() {

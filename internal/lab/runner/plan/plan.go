@@ -30,6 +30,8 @@ type Spec struct {
 	SegmentBytes int
 	// CoalesceResponses is linksim.Options.CoalesceResponses.
 	CoalesceResponses bool
+	// ReadInterval is the interval at which workers read the sockets of viewers that are being served.
+	ReadInterval time.Duration
 	// WarmUp is the time from LoadStart to the measured period, or 0 to derive it from the counts.
 	WarmUp time.Duration
 	Hosts  []string
