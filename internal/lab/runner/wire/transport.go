@@ -4,7 +4,6 @@ package wire
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +58,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	err = used.sendRequest(request)
 	isUnanswered := err != nil
 	if err == nil {
-		response, err = http.ReadResponse(used.reader, request)
+		response, err = readResponse(used.reader, request)
 	}
 	if err == nil {
 		response.Body = &responseBody{
@@ -103,11 +102,7 @@ func (t *Transport) acquireConnection(ctx context.Context, address string) (acqu
 
 // sendRequest writes request in one call and returns when the first response byte has arrived.
 func (c *connection) sendRequest(request *http.Request) error {
-	encoded := bytes.NewBuffer(make([]byte, 0, requestBytes))
-	if err := request.Write(encoded); err != nil {
-		return err
-	}
-	if _, err := c.Write(encoded.Bytes()); err != nil {
+	if _, err := c.Write(appendRequest(make([]byte, 0, requestBytes), request)); err != nil {
 		return err
 	}
 	_, err := c.reader.Peek(1)

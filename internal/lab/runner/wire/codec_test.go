@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestRequestIsEncodedAsByStandardLibrary(t *testing.T) {
+	request, err := http.NewRequest(http.MethodGet, "http://a:1/b%20c?d=e", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Bitlark-Transfer", "time=1, size=2")
+	var expected bytes.Buffer
+	if actual, err := appendRequest(nil, request), request.Write(&expected); err != nil || !bytes.Equal(actual, expected.Bytes()) {
+		t.Errorf("request = %q, expected %q (%v)", actual, expected.Bytes(), err)
+	}
+}
+
+func TestResponseIsParsedAsByStandardLibrary(t *testing.T) {
+	describeResponse := func(text string, parse func(*bufio.Reader, *http.Request) (*http.Response, error)) string {
+		reader := bufio.NewReader(strings.NewReader(strings.ReplaceAll(text, "|", "\r\n")))
+		_, _ = reader.Peek(1)
+		response, err := parse(reader, &http.Request{Method: http.MethodGet})
+		if err != nil {
+			return err.Error()
+		}
+		body, err := io.ReadAll(response.Body)
+		return fmt.Sprintln(response.Status, response.StatusCode, response.Header, response.ContentLength, response.Close, body, err, reader.Buffered())
+	}
+	for _, text := range []string{
+		"HTTP/1.1 200 OK|content-length: 2|A:  b:c ||okNEXT", "HTTP/1.1 200 OK|Content-Length: 9||short", "HTTP/1.1 204 No Content|A: b||NEXT",
+		"HTTP/1.1 200 OK|Content-Length: 0|A: 1|A: 2||", "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|0||", "HTTP/1.1 200 OK||to the end",
+		"HTTP/1.1 307 Moved|Connection: close|Content-Length: 0||", "HTTP/1.1 200 OK|Content-Length: x||", "HTTP/1.1 200 OK|Content-Le", "junk||",
+	} {
+		if actual, expected := describeResponse(text, readResponse), describeResponse(text, http.ReadResponse); actual != expected {
+			t.Errorf("response %q = %s, expected %s", text, actual, expected)
+		}
+	}
+}
