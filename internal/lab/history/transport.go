@@ -80,14 +80,12 @@ type bodyObserver func(body []byte, timing Timing, isComplete bool)
 
 // observeBody calls observe exactly once, provided that the caller closes the response body.
 func (r *Recorder) observeBody(response *http.Response, timing Timing, observe bodyObserver) {
-	const maxPreallocatedBytes = 16 << 20
 	timing.LastByteAt = timing.HeadersAt
 	response.Body = &observedBody{
 		ReadCloser:    response.Body,
 		recorder:      r,
 		contentLength: response.ContentLength,
 		timing:        timing,
-		data:          make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedBytes)),
 		observe:       observe,
 	}
 }
@@ -104,7 +102,12 @@ type observedBody struct {
 func (b *observedBody) Read(buffer []byte) (int, error) {
 	length, err := b.ReadCloser.Read(buffer)
 	if length > 0 {
-		b.data, b.timing.LastByteAt = append(b.data, buffer[:length]...), b.recorder.readClock()
+		b.timing.LastByteAt = b.recorder.readClock()
+	}
+	if int64(length) == b.contentLength {
+		b.data = buffer[:length] // The observer returns before the caller can change it.
+	} else {
+		b.data = append(b.data, buffer[:length]...)
 	}
 	if isComplete := err == io.EOF || int64(len(b.data)) == b.contentLength; isComplete || err != nil {
 		b.finishExchange(isComplete)
