@@ -133,6 +133,18 @@ func TestSilentPollStaysOpenUntilFirstHeaders(t *testing.T) {
 	}
 }
 
+func TestThirdAttemptReplacesOlderUnlessOnlyThatIsConnected(t *testing.T) {
+	const thirdAt = timeouts.SilenceTimeout + 200*millisecond
+	p, poll := newServedPolicy(t)
+	p.RecordDial(timeouts.SilenceTimeout, p.expectAttempt("near", timeouts.SilenceTimeout))
+	p.expectInFlight(poll, p.expectAttempt("far", thirdAt))
+
+	p, _ = newServedPolicy(t)
+	second := p.expectAttempt("near", timeouts.SilenceTimeout)
+	p.RecordHandshake(p.now, second, true)
+	p.expectInFlight(second, p.expectAttempt("far", 3*timeouts.SilenceTimeout))
+}
+
 func TestResumeTriesStandbysBeforeEntries(t *testing.T) {
 	p, id := newServedPolicy(t)
 	for _, node := range []string{"near", "far", "entry"} {
