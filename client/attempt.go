@@ -101,13 +101,17 @@ func (v *Viewer) exchangeRequest(current *attempt) (*url.URL, error) {
 		discardBody(response)
 		return resolveReference(current.target, location)
 	}
-	if link, err := parseNextLink(current.target, response.Header); err == nil {
-		v.recordEvent(func(time.Duration) {
-			if v.policy.IsInFlight(current.id) {
-				v.renewToken(link)
-			}
-		})
-	}
+	v.recordEvent(func(time.Duration) {
+		if !v.policy.IsInFlight(current.id) {
+			return
+		}
+		if link, err := parseNextLink(current.target, response.Header); err == nil {
+			v.renewToken(link)
+		}
+		if v.options.FollowRaids && response.Header.Get(api.HeaderRaid) != "" {
+			v.recordRaid(response.Header)
+		}
+	})
 	return nil, readProblem(response)
 }
 

@@ -149,6 +149,7 @@ func TestViewerFollowsRaid(t *testing.T) {
 		"not enabled":    {false, []fakeNode{announce("0")}, "chess/live?after=10&token=a"},
 		"canceled":       {true, []fakeNode{announce("1"), serveNextSegment}, "chess/live?after=11&token=a"},
 		"source ends":    {true, []fakeNode{announce("9000"), ended}, "go/live?token=a"},
+		"only in 410":    {true, []fakeNode{serveNextSegment, addHeaders(ended, api.HeaderRaid, "go", api.HeaderRaidDelay, "0")}, "go/live?token=a"},
 		"target offline": {true, []fakeNode{announce("0"), offline, announce("0")}, "chess/live?after=11&token=a"},
 	} {
 		t.Run(name, func(t *testing.T) {

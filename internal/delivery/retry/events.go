@@ -55,11 +55,18 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 }
 
 // RecordHeaders notes the headers of a 200 or 204, and cancels the other attempt. A body that is
-// incomplete at bodyDeadline, which may be Never, is abandoned.
+// incomplete at bodyDeadline, which may be Never, is abandoned. The viewer is now owed a prompt
+// resume, so it gets its budget back, but only once in silenceTimeout while bodies fail.
 func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadline time.Duration) {
-	if winner := p.findAttempt(id); winner != nil {
-		winner.isReceiving, winner.bodyDeadline = true, bodyDeadline
-		p.RecordProgress(now, id)
+	winner := p.findAttempt(id)
+	if winner == nil {
+		return
+	}
+	winner.isReceiving, winner.bodyDeadline = true, bodyDeadline
+	p.RecordProgress(now, id)
+	if now >= p.refillAt {
+		p.refillAt, p.candidates.index = now+p.silenceTimeout, 0
+		p.setAttemptCount(0)
 	}
 }
 
@@ -111,8 +118,8 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	if !isFound {
 		return
 	}
-	isSlow := now-failed.startedAt >= timeouts.ResumeAllowance
-	if failed.isReceiving && isSlow && now-failed.progressAt < timeouts.ResumeAllowance {
+	isLoop := p.state == stateRepeating && now-failed.startedAt < timeouts.ResumeAllowance
+	if failed.isReceiving && now-failed.progressAt < timeouts.HeaderDeadline && !isLoop {
 		p.state = stateRepeating
 	} else {
 		p.state, p.notBefore = stateSearching, max(p.notBefore, now+p.backoff)

@@ -92,6 +92,7 @@ type Policy[Node comparable] struct {
 	// attemptCount is the part of retryBudget that is spent, and backoff the resulting delay.
 	attemptCount int
 	backoff      time.Duration
+	refillAt     time.Duration // From when response headers restore the budget.
 	refusalCount int
 	notBefore    time.Duration
 }

@@ -157,11 +157,38 @@ func TestResumeTriesStandbysBeforeEntries(t *testing.T) {
 }
 
 func TestBodyIsAbandonedAtItsDeadline(t *testing.T) {
-	for progressAt, node := range map[time.Duration]string{2400 * millisecond: "own", 1400 * millisecond: "near"} {
+	for progressAt, node := range map[time.Duration]string{2400 * millisecond: "own", 0: "near"} {
 		p, poll := newServedPolicy(t)
 		p.RecordHeaders(0, poll, 2500*millisecond)
 		p.RecordProgress(progressAt, poll)
 		p.expectInFlight(p.expectAttempt(node, 2500*millisecond))
+	}
+}
+
+func TestLostBodyIsRetriedAtOnceDespiteEarlierFailures(t *testing.T) {
+	p := newJoiningPolicy(t, "a", "b")
+	for range 6 {
+		id := p.waitForAttempt().Attempt
+		p.RecordFailure(p.now, id)
+	}
+	id := p.waitForAttempt().Attempt
+	p.RecordHeaders(p.now, id, Never)
+	p.SetStandbys([]string{"near", "far"})
+	for _, node := range []string{"a", "near", "far"} {
+		p.RecordFailure(p.now, id)
+		id = p.expectAttempt(node, p.now)
+	}
+}
+
+func TestBodiesThatAlwaysFailLimitRequestRate(t *testing.T) {
+	p := newJoiningPolicy(t, "a", "b")
+	for range 120 {
+		id := p.waitForAttempt().Attempt
+		p.RecordHeaders(p.now, id, Never)
+		p.RecordFailure(p.now, id)
+	}
+	if p.now < 30*time.Second {
+		t.Errorf("120 attempts took %v, expected at least 30s", p.now)
 	}
 }
 
