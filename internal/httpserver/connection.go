@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // connection is the plaintext side of an accepted socket.
@@ -74,16 +76,34 @@ func (c *connection) abortConnection() {
 	c.cancel()
 }
 
+// Close keeps the socket of a watched body that is still in flight, as after "Connection: close",
+// until the peer disconnects or the body's deadline. A closed socket could not be reset.
 func (c *connection) Close() (err error) {
 	c.closeOnce.Do(func() {
-		err = c.Conn.Close()
-		c.cancel()
-		if c.unwatch != nil {
-			c.unwatch()
+		deadline := c.bodyWatch.getPendingDeadline()
+		if deadline.IsZero() || c.ctx.Err() != nil {
+			err = c.closeSocket()
+			return
 		}
-		c.server.Connections.setState(c, stateClosed)
-		c.server.open.Done()
+		go func() {
+			_ = c.CloseWrite() // Otherwise the peer sees the end when the socket is closed.
+			timing.SleepFor(c.ctx, time.Until(deadline))
+			c.bodyWatch.enforceDeadline()
+			_ = c.closeSocket()
+		}()
 	})
+	return err
+}
+
+func (c *connection) closeSocket() error {
+	c.bodyWatch.finishBody()
+	err := c.Conn.Close()
+	c.cancel()
+	if c.unwatch != nil {
+		c.unwatch()
+	}
+	c.server.Connections.setState(c, stateClosed)
+	c.server.open.Done()
 	return err
 }
 

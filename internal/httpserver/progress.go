@@ -35,7 +35,7 @@ func (s tcpSender) ResetConnection() {
 // BodyObserver receives the measurement of a watched body.
 type BodyObserver interface {
 	// RecordTransfer is called at most once, on any goroutine: before the connection's next request is
-	// handled, or at the deadline. transferTime excludes the time in which nothing was in flight.
+	// handled, at its end, or at the deadline. transferTime excludes the time in which nothing was in flight.
 	RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool)
 }
 
@@ -85,7 +85,23 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 	}
 }
 
-// finishBody ends the watch because the connection's next request has arrived. w may be nil.
+// getPendingDeadline returns the deadline of a body that is in flight, or the zero Time. w may be nil.
+func (w *bodyWatch) getPendingDeadline() time.Time {
+	if w == nil {
+		return time.Time{}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.deadline.IsZero() {
+		// A closed socket reports no bytes.
+		if _, pendingBytes, _, _ := w.sender.ReadSendProgress(); pendingBytes > 0 {
+			return w.deadline
+		}
+	}
+	return time.Time{}
+}
+
+// finishBody ends the watch at the connection's next request, or at its end. w may be nil.
 func (w *bodyWatch) finishBody() {
 	if w == nil {
 		return
@@ -119,6 +135,8 @@ func (w *bodyWatch) endWatch(isAtDeadline bool) {
 	receivedBytes, isReset := w.size, isAtDeadline && pendingBytes > 0
 	if isReset {
 		defer w.sender.ResetConnection() // The client's next request must find the measurement.
+	}
+	if pendingBytes > 0 {
 		// The first bound includes the headers, and the second what has not been written yet.
 		receivedBytes = max(min(int(offset-w.startOffset), w.size-pendingBytes), 0)
 	}

@@ -77,9 +77,11 @@ func ChooseSegment(state State) Choice {
 		}
 	}
 	deadline := state.Newest.getDeadline()
-	// A viewer on an adequate link that asks too late for the newest gets it as a first body.
-	if state.IsFirst || (isAdequate && state.Now.After(computeLatestStart(deadline, newestTime))) {
+	if state.IsFirst {
 		deadline = state.computeFirstDeadline()
+	} else if isAdequate && !state.Now.Before(computeLatestStart(deadline, newestTime)) {
+		// The viewer has asked too late for the newest, so it gets that at once, with the deadline of a first body.
+		return Choice{Action: SendNewest, Deadline: timing.GetLater(deadline, state.computeFirstDeadline()), LatestStart: state.Now}
 	}
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
 		return Choice{Action: SendNewest, Deadline: deadline, LatestStart: timing.GetLater(computeLatestStart(deadline, newestTime), state.Now)}

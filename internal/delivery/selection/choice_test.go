@@ -47,6 +47,9 @@ func TestChooseSegment(t *testing.T) {
 			state.Estimate = Estimate{toDuration(testCase.transferTime), testSize}
 		}
 		actual := ChooseSegment(state)
+		if actual.Action == SendNewest && !state.IsFirst && actual.LatestStart.After(now) && actual.LatestStart.After(state.Newest.getDeadline()) {
+			t.Errorf("%s: the body may wait %v, expected no wait beyond the segment's deadline", name, actual.LatestStart.Sub(now))
+		}
 		if timeout := actual.Deadline.Sub(now); actual.Action != testCase.expected || (actual.Action != Refuse && timeout != toDuration(testCase.expectedTimeout)) {
 			t.Errorf("%s: action %d with timeout %v, expected %d with %vs", name, actual.Action, timeout, testCase.expected, testCase.expectedTimeout)
 		}

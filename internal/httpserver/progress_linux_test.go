@@ -1,0 +1,61 @@
+package httpserver
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+)
+
+type measuredTransfer struct {
+	receivedBytes int
+	transferTime  time.Duration
+	isReset       bool
+}
+
+type transferRecorder chan measuredTransfer
+
+func (r transferRecorder) RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool) {
+	r <- measuredTransfer{receivedBytes, transferTime, isReset}
+}
+
+// requestWatchedBody returns a response whose body exceeds a receive buffer, and fits a send buffer.
+func requestWatchedBody(t *testing.T, scheme string, closesConnection bool, timeout time.Duration) (*http.Response, transferRecorder) {
+	body, transfers := make([]byte, 400_000), make(transferRecorder, 1)
+	server := startServer(t, scheme, func(writer http.ResponseWriter, request *http.Request) {
+		WatchBody(request.Context(), len(body), time.Now().Add(timeout), transfers)
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = writer.Write(body)
+	})
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.url, nil)
+	request.Close = closesConnection
+	response, err := server.client.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { response.Body.Close() })
+	return response, transfers
+}
+
+func TestOnlyAnUnacknowledgedBodyIsResetAtItsDeadline(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, scheme := range []string{"http", "https"} {
+		for _, closesConnection := range []bool{false, true} {
+			t.Run(fmt.Sprint(scheme, ", close ", closesConnection), func(t *testing.T) {
+				t.Parallel()
+				stalled, stalledTransfers := requestWatchedBody(t, scheme, closesConnection, timeout)
+				prompt, promptTransfers := requestWatchedBody(t, scheme, closesConnection, timeout)
+				size, err := io.Copy(io.Discard, prompt.Body)
+				if actual := <-promptTransfers; err != nil || actual.isReset || actual.receivedBytes != int(size) || actual.transferTime >= timeout {
+					t.Errorf("prompt reader: %+v, %v; expected the whole body, and a time without the idle part", actual, err)
+				}
+				actual := <-stalledTransfers
+				if _, err = io.Copy(io.Discard, stalled.Body); err == nil || !actual.isReset || actual.receivedBytes >= int(size) || actual.transferTime < timeout/2 {
+					t.Errorf("stalled reader: %+v, %v; expected a reset after a part of the body", actual, err)
+				}
+			})
+		}
+	}
+}
