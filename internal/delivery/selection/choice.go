@@ -69,10 +69,13 @@ func ChooseSegment(state State) Choice {
 	}
 	newestTime := state.Estimate.PredictTransferTime(state.Newest.Size)
 	if state.IsBehind && !state.IsFirst {
-		// No later segment may come to carry a marker for the newest, so that must still fit.
-		finishBy := timing.GetEarlier(state.Successor.getDeadline(), state.Newest.SavedAt.Add(timeouts.FreshnessBound-newestTime))
-		latestStart := computeLatestStart(finishBy, state.Estimate.PredictTransferTime(state.Successor.Size))
-		if state.Now.Add(state.QueueDelay).Before(latestStart) {
+		finishBy, successorTime := state.Successor.getDeadline(), state.Estimate.PredictTransferTime(state.Successor.Size)
+		if isAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
+			finishBy = timing.GetEarlier(finishBy, state.Newest.SavedAt.Add(timeouts.FreshnessBound-newestTime))
+		}
+		// The queue is ordered by latest start, so a longer transfer passes that much of it.
+		latestStart := computeLatestStart(finishBy, successorTime)
+		if state.Now.Add(max(state.QueueDelay-successorTime, 0)).Before(latestStart) {
 			return Choice{Action: SendSuccessor, Deadline: state.Successor.getDeadline(), LatestStart: latestStart}
 		}
 	}
