@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -46,21 +47,33 @@ func NewAdmin(options AdminOptions) (*Admin, error) {
 // RotateKey returns a new key for stream and revokes the earlier one.
 func (a *Admin) RotateKey(ctx context.Context, stream string) (string, error) {
 	var result api.KeyResult
-	err := a.callStreamEndpoint(ctx, http.MethodPost, stream, "/key", &result)
+	err := a.callStreamEndpoint(ctx, http.MethodPost, stream, "/key", nil, &result)
 	return result.Key, err
 }
 
 // GetStream returns the owner, backup and replicas of stream in all regions.
 func (a *Admin) GetStream(ctx context.Context, stream string) (StreamStatus, error) {
 	var status StreamStatus
-	err := a.callStreamEndpoint(ctx, http.MethodGet, stream, "", &status)
+	err := a.callStreamEndpoint(ctx, http.MethodGet, stream, "", nil, &status)
 	return status, err
 }
 
-func (a *Admin) callStreamEndpoint(ctx context.Context, method, stream, pathSuffix string, result any) error {
+// AnnounceRaid sends the audience of stream to target after delay, and replaces an earlier raid of
+// stream. Both streams must be live.
+func (a *Admin) AnnounceRaid(ctx context.Context, stream, target string, delay time.Duration) error {
+	body, _ := json.Marshal(api.RaidRequest{To: target, DelaySeconds: delay.Seconds()}) // No string or duration fails.
+	return a.callStreamEndpoint(ctx, http.MethodPost, stream, "/raid", body, nil)
+}
+
+// CancelRaid cancels the raid of stream, if it has one. Viewers that have switched stay at the target.
+func (a *Admin) CancelRaid(ctx context.Context, stream string) error {
+	return a.callStreamEndpoint(ctx, http.MethodDelete, stream, "/raid", nil, nil)
+}
+
+func (a *Admin) callStreamEndpoint(ctx context.Context, method, stream, pathSuffix string, body []byte, result any) error {
 	stream, err := api.ParseStreamName(stream)
 	if err != nil {
 		return err
 	}
-	return a.callEndpoint(ctx, method, "/v1/admin/streams/"+stream+pathSuffix, result)
+	return a.sendDocument(ctx, method, "/v1/admin/streams/"+stream+pathSuffix, body, result)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,15 @@ type documentCaller struct {
 }
 
 func (c documentCaller) callEndpoint(ctx context.Context, method, path string, result any) error {
+	return c.sendDocument(ctx, method, path, nil, result)
+}
+
+// sendDocument sends the JSON body, unless it is nil. With a nil result it ignores the response's body.
+func (c documentCaller) sendDocument(ctx context.Context, method, path string, body []byte, result any) error {
 	var failures []error
 	for _, baseURL := range c.baseURLs {
 		target := joinURL(baseURL, path)
-		err := c.exchangeRequest(ctx, method, target, result)
+		err := c.exchangeRequest(ctx, method, target, body, result)
 		if err == nil {
 			return nil
 		}
@@ -34,12 +40,15 @@ func (c documentCaller) callEndpoint(ctx context.Context, method, path string, r
 	return errors.Join(failures...)
 }
 
-func (c documentCaller) exchangeRequest(ctx context.Context, method, target string, result any) error {
+func (c documentCaller) exchangeRequest(ctx context.Context, method, target string, body []byte, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, target, nil)
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
@@ -51,6 +60,10 @@ func (c documentCaller) exchangeRequest(ctx context.Context, method, target stri
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return readProblem(response)
+	}
+	if result == nil {
+		discardBody(response)
+		return nil
 	}
 	return decodeDocument(response, result)
 }

@@ -17,20 +17,22 @@ import (
 
 // commands lists the subcommands. Each has a method Run(context.Context) error.
 type commands struct {
-	Dev       DevCommand       `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
-	Publish   PublishCommand   `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
-	Watch     WatchCommand     `cmd:"" help:"Receive a live stream."`
-	Key       KeyCommand       `cmd:"" help:"Create a stream key, and revoke the earlier one."`
-	Sign      SignCommand      `cmd:"" help:"Sign a playback URL of a private stream."`
-	Raid      RaidCommand      `cmd:"" help:"Send a crowd of viewers to a stream."`
-	Status    StatusCommand    `cmd:"" help:"Show the nodes and the top streams of a cluster."`
-	Drain     DrainCommand     `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`
-	Remove    RemoveCommand    `cmd:"" help:"Remove a stopped server or directory node from the cluster."`
-	Server    ServerCommand    `cmd:"" help:"Run a server, which saves and delivers segments."`
-	Directory DirectoryCommand `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
-	Metadata  MetadataCommand  `cmd:"" help:"Run an embedded etcd member."`
-	Etcd      EtcdCommand      `cmd:"" help:"Back up and restore etcd, and change its members."`
-	Version   VersionCommand   `cmd:"" help:"Print the version."`
+	Dev          DevCommand          `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
+	Publish      PublishCommand      `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
+	Watch        WatchCommand        `cmd:"" help:"Receive a live stream."`
+	Key          KeyCommand          `cmd:"" help:"Create a stream key, and revoke the earlier one."`
+	Sign         SignCommand         `cmd:"" help:"Sign a playback URL of a private stream."`
+	Raid         RaidCommand         `cmd:"" help:"Start synthetic viewers of a stream."`
+	AnnounceRaid AnnounceRaidCommand `cmd:"" help:"Send the audience of one stream to another, after a countdown."`
+	CancelRaid   CancelRaidCommand   `cmd:"" help:"Cancel an announced raid."`
+	Status       StatusCommand       `cmd:"" help:"Show the nodes and the top streams of a cluster."`
+	Drain        DrainCommand        `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`
+	Remove       RemoveCommand       `cmd:"" help:"Remove a stopped server or directory node from the cluster."`
+	Server       ServerCommand       `cmd:"" help:"Run a server, which saves and delivers segments."`
+	Directory    DirectoryCommand    `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
+	Metadata     MetadataCommand     `cmd:"" help:"Run an embedded etcd member."`
+	Etcd         EtcdCommand         `cmd:"" help:"Back up and restore etcd, and change its members."`
+	Version      VersionCommand      `cmd:"" help:"Print the version."`
 }
 
 // terminationSignal is closed on SIGTERM. A command's Run may take it as a second parameter.

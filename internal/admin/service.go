@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"time"
 
@@ -21,10 +22,13 @@ const (
 type Metadata interface {
 	cluster.RosterSource
 	RemoveMember(ctx context.Context, id cluster.NodeID) error
+	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
+	DeleteRaid(ctx context.Context, stream string) error
 }
 
 // Directory is the part of directory.Service that a Service uses.
 type Directory interface {
+	CheckLive(ctx context.Context, stream string) error
 	GetLookupCounts() map[string]uint64
 	ListTopStreams(limit int) []api.StreamAudience
 	RequireAdmin(next http.Handler) http.Handler
@@ -38,6 +42,7 @@ type Options struct {
 	Metadata  Metadata
 	Directory Directory
 	Node      Node
+	Logger    *slog.Logger
 }
 
 // Service serves the cluster routes of the admin API on a directory node.
@@ -59,8 +64,26 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 		api.RouteServerStatus: api.NewJSONHandler(s.getServerStatus),
 		api.RouteDrainServer:  api.NewJSONHandler(s.drainServer),
 		api.RouteRemoveNode:   api.NewJSONHandler(s.removeNode),
+		api.RouteAnnounceRaid: newStreamHandler(s.announceRaid),
+		api.RouteCancelRaid:   newStreamHandler(s.cancelRaid),
 	} {
 		mux.Handle(pattern, s.options.Directory.RequireAdmin(handler))
+	}
+}
+
+// newStreamHandler returns a handler that calls serve with the request's stream, for at most
+// commandTimeout. serve returns an error only if it has written nothing.
+func newStreamHandler(serve func(ctx context.Context, writer http.ResponseWriter, request *http.Request, stream string) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+		defer cancel()
+		stream, err := api.GetStreamName(request)
+		if err == nil {
+			err = serve(ctx, writer, request, stream)
+		}
+		if err != nil {
+			api.WriteError(writer, err)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ func NewJSONHandler[Result any](call func(*http.Request) (Result, error)) http.H
 		if result, err := call(request); err != nil {
 			WriteError(writer, err)
 		} else {
-			writeJSON(writer, "application/json", http.StatusOK, result)
+			WriteDocument(writer, http.StatusOK, result)
 		}
 	}
 }
@@ -22,7 +22,7 @@ func WriteUploadResult(writer http.ResponseWriter, result UploadResult, isCreate
 	if isCreated {
 		status = http.StatusCreated
 	}
-	writeJSON(writer, "application/json", status, result)
+	WriteDocument(writer, status, result)
 }
 
 func writeJSON(writer http.ResponseWriter, contentType string, status int, document any) {
@@ -30,4 +30,9 @@ func writeJSON(writer http.ResponseWriter, contentType string, status int, docum
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(document) // A write error means that the client has left.
+}
+
+// WriteDocument sends document as JSON.
+func WriteDocument(writer http.ResponseWriter, status int, document any) {
+	writeJSON(writer, "application/json", status, document)
 }

@@ -17,6 +17,7 @@ const (
 	RouteHLSEntry     = "GET /hls/{stream}/index.m3u8"
 	RouteHLSRewind    = "GET /hls/{stream}/rewind.m3u8"
 	RouteHLSSession   = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
+	RouteHLSLeave     = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"
 )
 
 // Header names.

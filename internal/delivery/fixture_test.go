@@ -17,6 +17,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/peer/peertest"
@@ -89,7 +90,7 @@ func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixtur
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
 		})
 		server.Service = New(Options{
-			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Router: f, Signer: signer, Scheduler: scheduler,
+			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,
 			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
 			IsSaturated: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },

@@ -72,6 +72,9 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	defer p.Close()
 	p.loadProgress(api.ParseTransferReport(reportValue))
 	body, err := p.waitForNext(request.Context())
+	if notice := p.GetRaidNotice(); notice.SetHeaders(writer.Header(), err != nil && p.audience.replica.GetSnapshot().Ended) {
+		p.slot.updateProgress(func(progress *viewerProgress) { progress.dueRaid = notice })
+	}
 	if err != nil {
 		return err
 	}
@@ -166,9 +169,14 @@ func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request)
 		api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "%v", err))
 		return
 	}
+	s.ReleaseSlot(claims)
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+// ReleaseSlot frees the slot of the viewer with the authentic claims, on whichever server it is.
+func (s *Service) ReleaseSlot(claims token.Claims) {
 	s.relocateViewer(claims.ViewerID, "")
 	if claims.Server != s.options.Self.ID {
 		s.sendRelocated(claims.Server, claims.ViewerID, "")
 	}
-	writer.WriteHeader(http.StatusNoContent)
 }

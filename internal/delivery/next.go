@@ -60,6 +60,9 @@ func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
 		} else if p.isResume() && !proven.Ended {
 			return plannedBody{}, nil // The viewer needs to know that this server runs.
 		}
+		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.progress.dueRaid && notice.SwitchAt.Before(holdDeadline) {
+			holdDeadline, wakeAt = notice.SwitchAt, timing.GetEarlier(wakeAt, notice.SwitchAt) // The viewer switches on this connection.
+		}
 		now := time.Now()
 		if !now.Before(holdDeadline) {
 			return plannedBody{}, nil

@@ -18,6 +18,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/peer"
@@ -42,6 +43,7 @@ type Options struct {
 	Network   *peer.Network
 	Roster    cluster.RosterSource
 	Hub       *replica.Hub
+	Raids     *raid.Service
 	Router    Router
 	Signer    *token.Signer
 	Scheduler *egress.Scheduler
@@ -133,6 +135,13 @@ func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
 	}
 	return loads
+}
+
+// HasAudience reports whether stream has a viewer on this server.
+func (s *Service) HasAudience(stream string) bool {
+	s.slots.mu.Lock()
+	defer s.slots.mu.Unlock()
+	return s.slots.audiences[stream] != nil
 }
 
 // DrainViewers stops admission for the rest of the process's life, and returns once every viewer has

@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/token"
@@ -98,6 +99,11 @@ func (s *Session) isResume() bool { return !s.hasSlot && s.viewer.kind == placem
 
 // getHoldDeadline returns when every wait of the request ends.
 func (s *Session) getHoldDeadline() time.Time { return s.receivedAt.Add(timeouts.HoldTime) }
+
+// GetRaidNotice returns the announced raid that applies to the viewer, if any.
+func (s *Session) GetRaidNotice() raid.Notice {
+	return s.service.options.Raids.GetNotice(s.request.Stream, s.enteredAt)
+}
 
 // Close ends the request.
 func (s *Session) Close() { s.service.slots.detachRequest(time.Now(), s.slot) }

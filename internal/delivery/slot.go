@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/selection"
 )
 
@@ -31,6 +32,8 @@ type reservation struct {
 	audience   *audience // nil after the slot's removal.
 	bitrateBps int64
 	address    netip.Addr // Zero until the viewer's first request.
+	// enteredAt is when the viewer joined the stream or switched to it, or zero if that was on another server.
+	enteredAt time.Time
 }
 
 // viewerProgress is what the choice of a segment knows of a viewer's earlier responses.
@@ -42,6 +45,8 @@ type viewerProgress struct {
 	pendingNumber uint64
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool
+	// dueRaid is the latest raid that a response has announced after its countdown.
+	dueRaid raid.Notice
 }
 
 // attachment links one request to a slot. It has copies of the slot's state, which a concurrent

@@ -145,6 +145,9 @@ func (t *slotTable) admitViewer(now time.Time, viewer *admissionRequest, source 
 		if !viewer.isReservation {
 			joined.admittedCount++
 		}
+		if !viewer.isReservation && viewer.claims.Stream != viewer.stream {
+			admitted.enteredAt = now
+		}
 	}
 	return admitted.attachRequest(now, viewer), nil
 }

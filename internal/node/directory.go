@@ -45,7 +45,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 
 	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
 	defer adminTransport.CloseIdleConnections()
-	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m})
+	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run)

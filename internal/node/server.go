@@ -12,14 +12,15 @@ import (
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/playback"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/initialwindow"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
@@ -99,8 +100,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	}
 	s.addServices(newStateSaver(heldStreamsPath, s.ingest.ListHeldStreams, s.Logger))
 	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
+	raids := raid.New(hub)
 	s.delivery = delivery.New(delivery.Options{
-		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
+		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:       s.ingest.GetRepairBps,
 		IsSaturated:        cpuMonitor.IsSaturated,
@@ -124,7 +126,11 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	hlsUpload.RegisterRoutes(mux)
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, cpuMonitor.Run,
-		func(ctx context.Context) error { return directoryAgent.Run(ctx, hub, s.delivery) },
+		func(ctx context.Context) error {
+			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
+		},
+		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
+		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(mux))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))

@@ -17,6 +17,8 @@ const (
 	MoveTimeout = HoldTime + 2*PathAllowance
 	// MoveLease is how long a server relies on a slot that another server has reserved.
 	MoveLease = SlotLease - SegmentDuration
+	// RaidLinger is how long a raid stays announced after its switch, for viewers that were resuming then.
+	RaidLinger = 3 * SlotLease
 	// RateCredit is how far a viewer may run ahead of its reserved rate. It absorbs upload jitter.
 	RateCredit = SegmentDuration / 2
 )

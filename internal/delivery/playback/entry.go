@@ -22,7 +22,7 @@ const (
 	initialSegmentCount = 3
 )
 
-// handleEntry admits a viewer and returns its multivariant playlist.
+// handleEntry admits a viewer, or switches the slot of its token, and returns its multivariant playlist.
 func (s *Service) handleEntry(writer http.ResponseWriter, request *http.Request) {
 	api.SetPlaybackHeaders(writer.Header())
 	s.finishRequest(writer, request, resourceEntry, s.serveEntry(writer, request), func(string) string { return request.URL.EscapedPath() })
@@ -42,7 +42,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 	if signature := query.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		path.signature = signature
 	}
-	viewer := delivery.SessionRequest{Stream: stream, Region: path.region, Hops: parseHops(query)}
+	viewer := delivery.SessionRequest{Stream: stream, Token: query.Get(api.QueryToken), Region: path.region, Hops: parseHops(query)}
 	isRewind := request.Pattern == api.RouteHLSRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
@@ -71,7 +71,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 		var infos []segment.Info
 		waitUntil := restartDeadline
 		if len(snapshot.Segments) > 0 && (acceptsEnded || !snapshot.Ended) {
-			infos = s.catalog.listSegments(ctx, stream, fetchInitialSegments(ctx, session, snapshot), selection{maxCount: initialSegmentCount})
+			infos = s.catalog.listSegments(ctx, stream, fetchInitialSegments(ctx, session.FetchSegment, snapshot), selection{maxCount: initialSegmentCount})
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
@@ -90,10 +90,17 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 	}
 }
 
+// PrepareJoin fetches what an entry request for the stream of source would otherwise wait for.
+func (s *Service) PrepareJoin(ctx context.Context, source *replica.Replica) {
+	if snapshot := source.GetSnapshot(); len(snapshot.Segments) > 0 {
+		s.catalog.listSegments(ctx, snapshot.Location.Stream, fetchInitialSegments(ctx, source.FetchSegment, snapshot), selection{maxCount: initialSegmentCount})
+	}
+}
+
 // fetchInitialSegments returns snapshot with the initial segments that a new replica lacks, as far as
 // they arrive within listTimeout. The player is about to ask for them, and the replica's source is
 // nearer than a holder, which would otherwise have to list them.
-func fetchInitialSegments(ctx context.Context, session Session, snapshot *replica.Snapshot) *replica.Snapshot {
+func fetchInitialSegments(ctx context.Context, fetch func(context.Context, uint64) (*segment.Segment, error), snapshot *replica.Snapshot) *replica.Snapshot {
 	oldest := snapshot.Segments[0]
 	missingCount := min(uint64(max(initialSegmentCount-len(snapshot.Segments), 0)), oldest.Number-1)
 	if missingCount == 0 || oldest.PreviousNumber != oldest.Number-1 || snapshot.Ended {
@@ -105,7 +112,7 @@ func fetchInitialSegments(ctx context.Context, session Session, snapshot *replic
 	var fetches sync.WaitGroup
 	for index := range missingCount {
 		// After an error, the catalog lists the window.
-		fetches.Go(func() { fetched[index], _ = session.FetchSegment(ctx, oldest.Number-missingCount+index) })
+		fetches.Go(func() { fetched[index], _ = fetch(ctx, oldest.Number-missingCount+index) })
 	}
 	fetches.Wait()
 	extended := *snapshot

@@ -13,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
@@ -99,6 +100,8 @@ func (f *fixture) openSession(*http.Request, delivery.SessionRequest) (Session, 
 	f.openErrors = f.openErrors[1:]
 	return nil, err
 }
+
+func (f *fixture) GetRaidNotice() raid.Notice { return raid.Notice{} }
 
 func (f *fixture) CommitSlot() {}
 

@@ -69,15 +69,15 @@ func parseHops(query url.Values) int {
 }
 
 // buildRedirectURL returns the URL of path at the target of redirect. It modifies query.
-func buildRedirectURL(redirect *delivery.Redirect, path string, query url.Values) string {
+func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query url.Values) string {
 	query.Del(api.QueryHops)
 	query.Del(api.QueryToken)
 	if !redirect.Moved {
 		// A player keeps the URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))
 	}
-	if redirect.Token != "" && redirect.Target.Role == cluster.RoleDirectory {
-		query.Set(api.QueryToken, redirect.Token) // A directory node does not read the path.
+	if redirect.Token != "" && (resource == resourceEntry || redirect.Target.Role == cluster.RoleDirectory) {
+		query.Set(api.QueryToken, redirect.Token) // An entry's path has none, and a directory node does not read the path.
 	}
 	if len(query) == 0 {
 		return redirect.Target.PublicURL + path

@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
@@ -41,6 +42,7 @@ const (
 type Session interface {
 	CommitSlot()
 	SignToken() string
+	GetRaidNotice() raid.Notice
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
 	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
 	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error
@@ -87,11 +89,12 @@ func New(options Options) *Service {
 	}
 }
 
-// RegisterRoutes adds the entry, session and steering routes to mux.
+// RegisterRoutes adds the entry, session, leave and steering routes to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteHLSEntry, s.handleEntry)
 	mux.HandleFunc(api.RouteHLSRewind, s.handleEntry)
 	mux.HandleFunc(api.RouteHLSSession, s.handleSessionFile)
+	mux.HandleFunc(api.RouteHLSLeave, s.handleLeave)
 	RegisterSteering(mux, s.options.Roster, s.options.Signer)
 }
 
@@ -168,7 +171,7 @@ func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Reques
 	if resource != resourceEntry {
 		s.redirectedAt.Store(new(time.Now()))
 	}
-	writer.Header().Set("Location", buildRedirectURL(redirect, buildPath(redirect.Token), request.URL.Query()))
+	writer.Header().Set("Location", buildRedirectURL(redirect, resource, buildPath(redirect.Token), request.URL.Query()))
 	writer.Header().Set(api.HeaderRedirectReason, redirect.Reason)
 	if redirect.Moved && resource == resourcePlaylist {
 		// Only a cacheable 301 makes hls.js, Chromium and GStreamer stay at the target. Each

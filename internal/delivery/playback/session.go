@@ -78,6 +78,17 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	})
 }
 
+func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request) {
+	api.SetPlaybackHeaders(writer.Header())
+	_, claims, err := parseSessionPath(request, s.options.Signer)
+	if err != nil {
+		api.WriteError(writer, err)
+		return
+	}
+	s.options.Delivery.ReleaseSlot(claims)
+	writer.WriteHeader(http.StatusNoContent)
+}
+
 func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, resource string, number uint64) error {
 	if resource == resourceUnknown {
 		return api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "an HLS session has no file %q", request.PathValue("file"))
@@ -105,6 +116,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return err
 	}
+	session.GetRaidNotice().SetHeaders(writer.Header(), snapshot.Ended)
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(path.stream)
 	}

@@ -20,6 +20,8 @@ func parseRequest(request *http.Request) (Exchange, bool) {
 	stream, suffix, _ := strings.Cut(strings.TrimPrefix(path, streamsPathPrefix), "/")
 	exchange.Stream = strings.ToLower(stream)
 	switch {
+	case isPlayer && request.Method == http.MethodDelete:
+		exchange.Kind = KindLeave
 	case isPlayer && !strings.Contains(suffix, "/"):
 		exchange.Kind = KindPlayerEntry
 	case isPlayer && strings.HasSuffix(suffix, ".m3u8"):

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
@@ -51,6 +53,9 @@ type Player struct {
 	// entryURL is the base URL of the next entry request, which is due while playlistURL is nil.
 	entryURL    string
 	playlistURL *url.URL
+	// switchToken is the token of the previous stream, until the first failure after SwitchStream.
+	switchToken string
+	hasSwitched bool
 	// pending holds the listed segments that follow lastNumber, the newest one received.
 	pending    []listedSegment
 	lastNumber uint64
@@ -109,6 +114,7 @@ func (p *Player) ReceiveSegment(ctx context.Context) (client.Delivery, error) {
 func (p *Player) scheduleReopening(cause error) bool {
 	delay := reopenDelay + rand.N(reopenDelay)
 	p.failureCount++
+	p.switchToken = ""
 	p.entryURL = p.candidates[p.failureCount%len(p.candidates)]
 	p.playlistURL, p.pending, p.requestAt = nil, nil, time.Now().Add(delay)
 	if problem, isProblem := errors.AsType[*client.Problem](cause); isProblem && problem.Type == api.ProblemStreamOffline {
@@ -120,23 +126,39 @@ func (p *Player) scheduleReopening(cause error) bool {
 	return true
 }
 
-// SwitchStream opens stream at the player's current server, if it has one.
+// SwitchStream opens stream at the player's current server, if it has one, and keeps its slot.
 func (p *Player) SwitchStream(stream string) error {
 	if p.playlistURL != nil {
 		p.entryURL = p.playlistURL.Scheme + "://" + p.playlistURL.Host
+		p.switchToken = strings.Split(p.playlistURL.Path, "/")[4] // See api.RouteHLSSession.
 	}
 	p.options.Stream = stream
-	*p = Player{options: p.options, candidates: p.candidates, entryURL: p.entryURL}
+	*p = Player{options: p.options, candidates: p.candidates, entryURL: p.entryURL, switchToken: p.switchToken, hasSwitched: true}
 	return nil
 }
 
-// Close sends no request, because a stock player leaves silently.
-func (*Player) Close(context.Context) error { return nil }
+// Close frees the slot after SwitchStream, as the page that has switched would. A stock player leaves silently.
+func (p *Player) Close(ctx context.Context) error {
+	if !p.hasSwitched || p.playlistURL == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, playlistTimeout)
+	defer cancel()
+	request := &http.Request{Method: http.MethodDelete, URL: p.playlistURL, Header: http.Header{}}
+	response, err := p.options.Transport.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
 
 func (p *Player) openEntry(ctx context.Context) error {
 	target, err := url.Parse(fmt.Sprintf("%s/hls/%s/index.m3u8?%s=%s", p.entryURL, p.options.Stream, api.QueryRegion, p.options.Region))
 	if err != nil {
 		return err
+	}
+	if p.switchToken != "" {
+		target.RawQuery += "&" + api.QueryToken + "=" + p.switchToken
 	}
 	fetched, err := p.fetchFile(ctx, target, fileTimeout)
 	if err != nil {

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+const maxRaidRequestBytes = 4096
+
+func (s *Service) announceRaid(ctx context.Context, writer http.ResponseWriter, request *http.Request, stream string) error {
+	target, delay, err := parseRaidRequest(http.MaxBytesReader(writer, request.Body, maxRaidRequestBytes))
+	if err != nil {
+		return err
+	}
+	if target == stream {
+		return api.NewInvalidRequest("to is %q, expected another stream than the source", target)
+	}
+	raid := api.Raid{To: target, SwitchAt: time.Now().Add(delay).UTC()}
+	if err := s.options.Directory.CheckLive(ctx, stream); err != nil {
+		return err
+	}
+	if err := s.options.Directory.CheckLive(ctx, target); err != nil {
+		if _, isOffline := errors.AsType[*api.Problem](err); isOffline {
+			return api.NewProblem(http.StatusConflict, api.ProblemStreamOffline, "the target %q is offline or unknown", target)
+		}
+		return err
+	}
+	if err := s.options.Metadata.StoreRaid(ctx, stream, raid, delay+timeouts.RaidLinger); err != nil {
+		return err
+	}
+	s.options.Logger.Info("raid announced", "stream", stream, "to", target, "delay", delay.String())
+	api.WriteDocument(writer, http.StatusAccepted, raid)
+	return nil
+}
+
+func parseRaidRequest(body io.Reader) (target string, delay time.Duration, err error) {
+	var parsed api.RaidRequest
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields() // A misspelled delay would send the audience at once.
+	if err = decoder.Decode(&parsed); err == nil && decoder.More() {
+		err = errors.New("data follows the object")
+	}
+	if err != nil {
+		return "", 0, api.NewInvalidRequest(`the body is not of the form {"to": "name", "delay_seconds": 10}: %v`, err)
+	}
+	if target, err = api.ParseStreamName(parsed.To); err != nil {
+		return "", 0, api.NewInvalidRequest("to: %v", err)
+	}
+	if parsed.DelaySeconds < 0 || parsed.DelaySeconds > api.MaxRaidDelay.Seconds() {
+		return "", 0, api.NewInvalidRequest("delay_seconds is %v, expected 0 to %v", parsed.DelaySeconds, api.MaxRaidDelay.Seconds())
+	}
+	return target, time.Duration(parsed.DelaySeconds * float64(time.Second)), nil
+}
+
+func (s *Service) cancelRaid(ctx context.Context, writer http.ResponseWriter, _ *http.Request, stream string) error {
+	if err := s.options.Metadata.DeleteRaid(ctx, stream); err != nil {
+		return err
+	}
+	s.options.Logger.Info("raid canceled", "stream", stream)
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,100 @@
+package raid
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// prefetch is a goroutine that holds the replica of one target.
+type prefetch struct {
+	cancel    context.CancelFunc
+	isOffline atomic.Bool
+}
+
+// JoinPreparer fetches what a join needs besides the newest segment of a replica.
+type JoinPreparer func(ctx context.Context, source *replica.Replica)
+
+// Run prefetches the targets of the streams for which hasAudience is true, until ctx ends.
+func (s *Service) Run(ctx context.Context, hasAudience func(stream string) bool, prepareJoin JoinPreparer) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	for timing.WaitForChange(ctx, s.changed, timeouts.ProofInterval) == nil {
+		targets := listTargets(s.getRaids(), hasAudience, time.Now())
+		for stream, running := range s.prefetches.Range {
+			if !targets[stream.(string)] {
+				running.(*prefetch).cancel()
+				s.prefetches.Delete(stream)
+			}
+			delete(targets, stream.(string))
+		}
+		for stream := range targets {
+			prefetchContext, cancel := context.WithCancel(ctx)
+			started := &prefetch{cancel: cancel}
+			s.prefetches.Store(stream, started)
+			goroutines.Go(func() {
+				for isRunning := true; isRunning; isRunning = timing.SleepFor(prefetchContext, timeouts.RestartWait) {
+					started.holdReplica(prefetchContext, s.hub, stream, prepareJoin)
+				}
+			})
+		}
+	}
+	return nil
+}
+
+// listTargets returns the streams to which an audience will be sent, also by a chain of raids.
+func listTargets(raids map[string]api.Raid, hasAudience func(stream string) bool, now time.Time) map[string]bool {
+	targets := make(map[string]bool)
+	for source, raid := range raids {
+		if !isActive(raid, now) || !hasAudience(source) {
+			continue
+		}
+		for enteredAt := (time.Time{}); enteredAt.Before(raid.SwitchAt); raid = raids[raid.To] {
+			targets[raid.To], enteredAt = true, raid.SwitchAt
+		}
+	}
+	return targets
+}
+
+// holdReplica returns when ctx ends, or when stream cannot be located or is offline.
+func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, stream string, prepareJoin JoinPreparer) {
+	source, err := hub.AcquireReplica(ctx, stream)
+	if err != nil {
+		p.isOffline.Store(errors.Is(err, cluster.ErrStreamUnknown))
+		return
+	}
+	defer source.ReleaseReference()
+	hub.SetDraining(stream, false)
+	for ctx.Err() == nil {
+		snapshot := source.GetSnapshot()
+		if p.isOffline.Store(snapshot.Ended); snapshot.Ended {
+			return
+		}
+		prepareJoin(ctx, source)
+		select {
+		case <-snapshot.Changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// PlannedHub is the hub as the directory's commands reach it.
+type PlannedHub struct {
+	*replica.Hub
+	Raids *Service
+}
+
+// SetDraining ignores the drain of a prefetched stream. The planner takes replicas that wait for their
+// audience for a surplus, and would move the target's own viewers from one to the next.
+func (h PlannedHub) SetDraining(stream string, draining bool) {
+	_, isPrefetched := h.Raids.prefetches.Load(stream)
+	h.Hub.SetDraining(stream, draining && !isPrefetched)
+}

@@ -1,0 +1,53 @@
+package metadata
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// followValues calls observe with all values under prefix, by the remainder of their keys, at first
+// and after each change, until ctx ends. observe may keep the map.
+func followValues[Value any](ctx context.Context, client *Client, prefix string, observe func(map[string]Value)) {
+	client.followPrefix(ctx, prefix, &valueFollower[Value]{prefix: prefix, observe: observe, logger: client.logger}, nil)
+}
+
+type valueFollower[Value any] struct {
+	prefix  string
+	observe func(map[string]Value)
+	logger  *slog.Logger
+	values  map[string]Value
+}
+
+func (f *valueFollower[Value]) resetKeys(entries []*mvccpb.KeyValue) {
+	f.values = make(map[string]Value, len(entries))
+	for _, entry := range entries {
+		f.applyEntry(entry)
+	}
+	f.observe(f.values)
+}
+
+func (f *valueFollower[Value]) applyEvents(events []*clientv3.Event) {
+	f.values = maps.Clone(f.values)
+	for _, event := range events {
+		if event.Type == clientv3.EventTypePut {
+			f.applyEntry(event.Kv)
+		} else {
+			delete(f.values, strings.TrimPrefix(string(event.Kv.Key), f.prefix))
+		}
+	}
+	f.observe(f.values)
+}
+
+func (f *valueFollower[Value]) applyEntry(entry *mvccpb.KeyValue) {
+	value, err := decodeValue[Value](entry.Key, entry.Value)
+	if err != nil {
+		f.logger.Error("etcd value ignored", "error", err)
+		return
+	}
+	f.values[strings.TrimPrefix(string(entry.Key), f.prefix)] = value
+}
