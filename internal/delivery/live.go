@@ -149,7 +149,7 @@ func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, s
 	header := writer.Header()
 	api.SetSegmentHeaders(header, sent.Info)
 	header[api.HeaderServer] = s.service.serverValue
-	if _, err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body); err != nil {
+	if err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body); err != nil {
 		s.service.metrics.failedDeliveries.Inc()
 		return err
 	}

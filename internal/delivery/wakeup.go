@@ -2,8 +2,9 @@ package delivery
 
 import (
 	"context"
-	"runtime"
 	"time"
+
+	"bitlark.example/bitlark/internal/idle"
 )
 
 // maxConcurrentWakeups is how many requests for one stream may be runnable because of a new segment.
@@ -32,7 +33,7 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, ti
 		select {
 		case <-changed:
 			s.service.runnableCount.Add(1)
-			runtime.Gosched() // A chain of wakeups would otherwise keep the processor until it ends.
+			idle.YieldSometimes()
 			s.service.runnableCount.Add(-1)
 		case <-timer.C:
 		case <-ctx.Done():

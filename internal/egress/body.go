@@ -36,6 +36,7 @@ type Transfer struct {
 	PrepareHeaders func(latestStart time.Time) time.Time
 
 	isContinuation bool
+	isChunked      bool
 }
 
 func computeChunkSize(capacityBps int64) int {
@@ -46,13 +47,11 @@ func computeChunkSize(capacityBps int64) int {
 // After ErrLinkBusy nothing has been sent, and the caller may send an error response. After any
 // other error it must not write.
 func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, class Class, body []byte, deadline time.Time) error {
-	_, err := s.WriteTransfer(ctx, writer, Transfer{Class: class, Deadline: deadline}, body)
-	return err
+	return s.WriteTransfer(ctx, writer, Transfer{Class: class, Deadline: deadline}, body)
 }
 
-// WriteTransfer is WriteBody with more control. The caller can derive the client's own speed from
-// the Timeline.
-func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) (Timeline, error) {
+// WriteTransfer is WriteBody with more control.
+func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) error {
 	controller := http.NewResponseController(writer)
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	prepareHeaders := func(latestStart time.Time) {
@@ -61,26 +60,21 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		}
 	}
 	var flush func()
-	var flushedAt time.Time
 	if !transfer.FlushAt.IsZero() {
 		flush = func() {
-			flushedAt = time.Now()
-			prepareHeaders(timing.GetEarlier(transfer.Deadline, flushedAt.Add(maxSilence)))
+			prepareHeaders(timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence)))
 			_ = controller.Flush() // The write of the body reports a failure.
 		}
 	}
 	chunk := s.cutChunk(body)
+	transfer.isChunked = len(chunk) < len(body)
 	if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 		if errors.Is(err, ErrLinkBusy) {
 			writer.Header().Del("Content-Length")
 		}
-		return Timeline{}, err
+		return err
 	}
 	startedAt := time.Now()
-	timeline := Timeline{StartedAt: startedAt, Size: len(body)}
-	if !flushedAt.IsZero() {
-		timeline.HeaderLead = startedAt.Sub(flushedAt)
-	}
 	prepareHeaders(startedAt)
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {
@@ -88,23 +82,21 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		transfer.Deadline, transfer.isContinuation = writeDeadline, true
 	}
 	if err := controller.SetWriteDeadline(writeDeadline); err != nil && !errors.Is(err, http.ErrNotSupported) {
-		return timeline, fmt.Errorf("set write deadline: %w", err)
+		return fmt.Errorf("set write deadline: %w", err)
 	}
 	for {
 		if err := httpserver.WriteShared(ctx, writer, chunk); err != nil {
-			return timeline, fmt.Errorf("write %d body bytes: %w", len(chunk), err)
+			return fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}
 		if body = body[len(chunk):]; len(body) == 0 {
-			return timeline, nil
+			return nil
 		}
 		chunk = s.cutChunk(body)
-		waitStartedAt := time.Now()
-		transfer.FlushAt = waitStartedAt
+		transfer.FlushAt = time.Now()
 		if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 			// The response has begun, so the error must not match ErrLinkBusy.
-			return timeline, fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())
+			return fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())
 		}
-		timeline.recordGrant(waitStartedAt, time.Now(), len(body))
 	}
 }
 

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	// minDispatchInterval batches grants, so that a busy link costs at most 500 timer wake-ups a second.
+	// Waiting live bodies that one grant covers start in batches, batchInterval apart, so that they share the
+	// wake-ups of threads (journal/delivery-cost.md). Any other transfer waits for minDispatchInterval.
+	batchInterval       = 25 * time.Millisecond
 	minDispatchInterval = 2 * time.Millisecond
 	// maxBackgroundItems bounds the ClassWindow queue and the ClassRepair queue. Admission
 	// bounds the others.
@@ -59,6 +61,8 @@ type Scheduler struct {
 	timerDue   time.Duration // 0 while the timer is not armed.
 	// runnableCount is the number of waiters that have an outcome and are only waiting to run.
 	runnableCount int
+	// unbatchedCount is the number of waiters in the queue for which minDispatchInterval applies.
+	unbatchedCount int
 }
 
 // waiter is one blocked transfer.
@@ -67,7 +71,8 @@ type waiter = Item[wakeup]
 type wakeup struct {
 	outcome chan error // Has capacity 1.
 	// isParked is true while the waiter does nothing but wait. Scheduler.mu guards it.
-	isParked bool
+	isParked  bool
+	isBatched bool
 }
 
 // New returns a Scheduler with an idle link.
@@ -108,13 +113,6 @@ func (s *Scheduler) GetBacklog() time.Duration {
 	return s.queue.GetBacklog(time.Since(s.origin))
 }
 
-// GetBusyTime returns how long live deliveries have waited without a break.
-func (s *Scheduler) GetBusyTime() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.queue.GetBusyTime(time.Since(s.origin))
-}
-
 // HasCPUQueue reports whether transfers wait for a processor rather than for the link.
 func (s *Scheduler) HasCPUQueue() bool {
 	s.mu.Lock()
@@ -152,6 +150,7 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	defer s.waiters.Put(item)
 	item.Class, item.Bytes, item.Count, item.Deadline = transfer.Class, bytes, 1, transfer.Deadline.Sub(s.origin)
 	item.IsContinuation = transfer.isContinuation
+	item.Value.isBatched = transfer.Class == ClassLive && !transfer.isChunked
 	enqueuedAt, isWaiting := s.enqueueWaiter(item)
 	var flushTimer *time.Timer
 	var flushTimeout <-chan time.Time
@@ -164,7 +163,7 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 		select {
 		case err := <-item.Value.outcome:
 			if isWaiting {
-				runtime.Gosched() // A chain of wakeups would otherwise keep the processor until it ends.
+				idle.YieldSometimes()
 				s.setParked(item, false)
 			}
 			if err == nil {
@@ -207,6 +206,9 @@ func (s *Scheduler) enqueueWaiter(item *waiter) (now time.Duration, isWaiting bo
 	// A deadline in the past still gets one attempt, so an idle link never refuses a transfer.
 	item.Deadline = max(item.Deadline, now+1)
 	s.queue.Push(now, item)
+	if !item.Value.isBatched {
+		s.unbatchedCount++
+	}
 	if item.Class == ClassFirst {
 		s.grantNext(now) // Its goroutine has a processor already, so maxRunnableCount does not apply.
 	}
@@ -245,6 +247,7 @@ func (s *Scheduler) cancelWaiter(item *waiter) {
 	defer s.mu.Unlock()
 	if item.Count > 0 {
 		s.queue.RemoveItem(item)
+		s.recordDeparture(item)
 	} else {
 		_ = <-item.Value.outcome //nolint:staticcheck // The outcome is discarded so that item can be reused.
 	}
@@ -254,11 +257,24 @@ func (s *Scheduler) cancelWaiter(item *waiter) {
 func (s *Scheduler) dispatchGrants(now time.Duration) {
 	for s.runnableCount < maxRunnableCount && s.grantNext(now) {
 	}
+	s.armTimer(now)
+}
+
+func (s *Scheduler) recordDeparture(item *waiter) {
+	if !item.Value.isBatched {
+		s.unbatchedCount--
+	}
+}
+
+// armTimer requires s.mu.
+func (s *Scheduler) armTimer(now time.Duration) {
 	if s.runnableCount >= maxRunnableCount {
 		return // setParked continues.
 	}
 	next, isPending := s.queue.GetNextPopTime(now)
-	next = max(next, now+minDispatchInterval)
+	if next = max(next, now+minDispatchInterval); s.unbatchedCount == 0 {
+		next = max(next, now+batchInterval)
+	}
 	if !isPending || (s.timerDue != 0 && s.timerDue <= next) {
 		return
 	}
@@ -276,7 +292,7 @@ func (s *Scheduler) grantNext(now time.Duration) bool {
 	if !found {
 		return false
 	}
-	if grant.Item.Value.isParked {
+	if s.recordDeparture(grant.Item); grant.Item.Value.isParked {
 		s.runnableCount++
 	}
 	if grant.Overdue {

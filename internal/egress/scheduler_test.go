@@ -39,7 +39,7 @@ func TestHeadersAreFlushedWhileBodyWaits(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 		defer cancel()
 		transfer := Transfer{Class: ClassLive, Deadline: time.Now().Add(time.Minute), FlushAt: time.Now().Add(time.Second)}
-		if _, err := scheduler.WriteTransfer(ctx, recorder, transfer, []byte("body")); !errors.Is(err, context.DeadlineExceeded) {
+		if err := scheduler.WriteTransfer(ctx, recorder, transfer, []byte("body")); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("error = %v, expected the context's", err)
 		}
 		if !recorder.Flushed || recorder.Body.Len() != 0 || scheduler.countWaiters(ClassLive) != 0 {
@@ -75,7 +75,7 @@ func TestFlushedResponseIsNeverSilentForLong(t *testing.T) {
 		scheduler.ChargeBytes(2_000_000)
 		time.AfterFunc(time.Second, func() { scheduler.ChargeBytes(2_000_000) })
 		transfer := Transfer{Class: ClassLive, Deadline: startedAt.Add(time.Minute), FlushAt: startedAt}
-		_, err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, []byte("body"))
+		err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, []byte("body"))
 		if actual := time.Since(startedAt); err != nil || actual != maxSilence {
 			t.Errorf("body after %v with error %v, expected it after %v", actual, err, maxSilence)
 		}
@@ -126,6 +126,28 @@ func TestGrantsWaitForTheirGoroutinesToRun(t *testing.T) {
 		}
 		if scheduler.HasCPUQueue() {
 			t.Error("HasCPUQueue() = true after every transfer has a grant, expected false")
+		}
+	})
+}
+
+func TestWaitingLiveBodiesStartInBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transferCount = 500
+		scheduler, startedAt := New(Options{CapacityBps: 8_000_000}), time.Now()
+		delays := make(chan time.Duration)
+		for range transferCount {
+			go func() {
+				_ = scheduler.AcquireGrant(t.Context(), ClassLive, 1000, startedAt.Add(time.Minute))
+				delays <- time.Since(startedAt)
+			}()
+		}
+		batches := make(map[time.Duration]bool)
+		for range transferCount {
+			batches[<-delays] = true
+		}
+		elapsed := time.Since(startedAt)
+		if elapsed < 490*time.Millisecond || len(batches) > int(elapsed/batchInterval)+1 {
+			t.Errorf("500 ms of link time started in %d batches over %v", len(batches), elapsed)
 		}
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 func skipWithoutMemoryFiles(t *testing.T) {
@@ -23,7 +25,7 @@ func skipWithoutMemoryFiles(t *testing.T) {
 
 func TestConcurrentResponsesShareOneFile(t *testing.T) {
 	skipWithoutMemoryFiles(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := rawsocket.ListenTCP("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
