@@ -70,6 +70,11 @@ func (a *Admin) CancelRaid(ctx context.Context, stream string) error {
 	return a.callStreamEndpoint(ctx, http.MethodDelete, stream, "/raid", nil, nil)
 }
 
+// TakeDownStream revokes the key of stream, ends its broadcast and deletes its window.
+func (a *Admin) TakeDownStream(ctx context.Context, stream string) error {
+	return a.callStreamEndpoint(ctx, http.MethodDelete, stream, "", nil, nil)
+}
+
 func (a *Admin) callStreamEndpoint(ctx context.Context, method, stream, pathSuffix string, body []byte, result any) error {
 	stream, err := api.ParseStreamName(stream)
 	if err != nil {

@@ -23,6 +23,7 @@ type Metadata interface {
 	cluster.RosterSource
 	RemoveMember(ctx context.Context, id cluster.NodeID) error
 	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
+	TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error
 	DeleteRaid(ctx context.Context, stream string) error
 }
 
@@ -66,6 +67,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 		api.RouteRemoveNode:   api.NewJSONHandler(s.removeNode),
 		api.RouteAnnounceRaid: newStreamHandler(s.announceRaid),
 		api.RouteCancelRaid:   newStreamHandler(s.cancelRaid),
+		api.RouteTakeDown:     newStreamHandler(s.takeDownStream),
 	} {
 		mux.Handle(pattern, s.options.Directory.RequireAdmin(handler))
 	}

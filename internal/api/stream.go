@@ -4,6 +4,7 @@ package api
 const (
 	RouteRotateKey    = "POST /v1/admin/streams/{stream}/key"
 	RouteStreamStatus = "GET /v1/admin/streams/{stream}"
+	RouteTakeDown     = "DELETE /v1/admin/streams/{stream}"
 )
 
 // KeyResult is the body of RouteRotateKey.

@@ -118,6 +118,9 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
+	if s.isTakenDown(stream, number) {
+		return api.ConvertReadError(segment.ErrExpired, number)
+	}
 	deadline := time.Now().Add(readTimeout)
 	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()

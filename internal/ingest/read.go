@@ -30,6 +30,9 @@ const (
 // ReadSegment returns a segment of the window, from whichever server stores it. Its error is
 // segment.ErrNotSaved or segment.ErrExpired only if that is certain.
 func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
+	if s.isTakenDown(stream, number) {
+		return nil, segment.ErrExpired
+	}
 	return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number})
 }
 

@@ -83,6 +83,7 @@ type Service struct {
 	metrics   *metrics
 	routes    *routeCache
 	holders   *holderPool
+	takedowns sync.Map // Stream name to metadata.Takedown.LastNumber.
 
 	suspensions *suspension.Detector
 

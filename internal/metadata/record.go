@@ -15,6 +15,8 @@ type StreamRecord struct {
 	// Retired is true once the stream is neither live nor in the window. Directory nodes do not
 	// watch retired records.
 	Retired bool `json:"retired"`
+	// NeedsKey is true from a takedown until the next swap, which requires that the stream has a key.
+	NeedsKey bool `json:"needs_key,omitempty"`
 	// Epoch increases with each change of holder or broadcast.
 	Epoch  uint64 `json:"epoch"`
 	Owner  Holder `json:"owner"`

@@ -46,6 +46,9 @@ func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 // SwapStream stores record if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
 func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
+	if err := c.clearNeedsKey(ctx, &record); err != nil {
+		return StreamRecord{}, false, err
+	}
 	activeKey, retiredKey := activePrefix+record.Stream, retiredPrefix+record.Stream
 	record.Writer = c.getWriter()
 	encoded := encodeValue(record)

@@ -61,15 +61,15 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 	}
 	defer log.Close()
 	s := &server{member: m, drain: newDrainState()}
-	mux, err := s.assembleServices(settings, log)
+	handler, err := s.assembleServices(settings, log)
 	if err != nil {
 		return err
 	}
 	s.addServices(newStateSaver(positionPath, s.metadata.GetPosition, s.Logger))
-	return s.runServices(ctx, mux, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
+	return s.runServices(ctx, handler, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
 }
 
-func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (*http.ServeMux, error) {
+func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (http.Handler, error) {
 	addresses, err := clientaddress.NewResolver(settings.TrustedProxies, nil)
 	if err != nil {
 		return nil, err
@@ -132,12 +132,13 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
-	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(mux))
+	handler := s.enforceTakedowns(mux)
+	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
 	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, initialwindow.NewCachedReader())
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
-	return mux, nil
+	return handler, nil
 }
 
 // ReadSegment implements replica.Window. The hub is built before the ingest service, which needs it.

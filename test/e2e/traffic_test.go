@@ -147,12 +147,15 @@ type testViewer struct {
 // startViewer joins stream from region, which may be "", through urls. It does not wait.
 func startViewer(t *testing.T, urls []string, stream, region string) *testViewer {
 	t.Helper()
+	return startViewerWithOptions(t, client.ViewerOptions{DirectoryURLs: urls, Stream: stream, Region: region})
+}
+
+func startViewerWithOptions(t *testing.T, options client.ViewerOptions) *testViewer {
+	t.Helper()
 	viewer := new(testViewer)
+	options.OnRetry = func(cause error, _ time.Duration) { viewer.Retries.appendEvent(cause) }
 	var err error
-	viewer.Viewer, err = client.NewViewer(client.ViewerOptions{
-		DirectoryURLs: urls, Stream: stream, Region: region,
-		OnRetry: func(cause error, _ time.Duration) { viewer.Retries.appendEvent(cause) },
-	})
+	viewer.Viewer, err = client.NewViewer(options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -165,7 +168,7 @@ func startViewer(t *testing.T, urls []string, stream, region string) *testViewer
 			case errors.Is(err, context.Canceled), errors.Is(err, client.ErrBroadcastEnded), errors.Is(err, client.ErrClosed):
 				return nil
 			default:
-				return fmt.Errorf("watch %q: %w", stream, err)
+				return fmt.Errorf("watch %q: %w", options.Stream, err)
 			}
 		}
 	})

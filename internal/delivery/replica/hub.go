@@ -66,9 +66,10 @@ type Hub struct {
 	controlMessenger *peer.Messenger
 	segmentMessenger *peer.Messenger
 
-	replicas sync.Map // Stream name to *Replica.
-	links    sync.Map // cluster.NodeID to *link.
-	copyBps  atomic.Int64
+	replicas  sync.Map // Stream name to *Replica.
+	links     sync.Map // cluster.NodeID to *link.
+	takedowns sync.Map // Stream name to the argument lastNumber of ApplyTakedown.
+	copyBps   atomic.Int64
 
 	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
 	tasks       sync.WaitGroup

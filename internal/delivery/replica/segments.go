@@ -42,6 +42,10 @@ func (r *Replica) findSegment(number uint64) (index int, found bool) {
 
 // addSegment accepts a segment from any server, because a number has only one content.
 func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
+	if r.isTakenDown(added.Number) {
+		r.completeFetch(added.Number, nil, segment.ErrExpired)
+		return
+	}
 	index, found := r.findSegment(added.Number)
 	if found {
 		return
@@ -84,6 +88,9 @@ func (r *Replica) expireSegments(now time.Time) bool {
 
 // addProof accepts a proof from any server or epoch, because a proof stays true.
 func (r *Replica) addProof(proof segment.Proof, now time.Time) {
+	if r.isTakenDown(proof.NewestNumber) {
+		return
+	}
 	if proof.NewestNumber > r.getNewestNumber() {
 		r.addPendingProof(proof, now)
 		return
