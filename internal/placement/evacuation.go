@@ -26,7 +26,14 @@ func (p *regionPolicy) isIsolated(now instant) bool {
 	return p.degraded.Load() && offersExpireAt != 0 && now >= offersExpireAt
 }
 
-// routeEvacuatedViewer returns a server of another region for a displaced viewer of a degraded
+// isOverflowOfSilentRegion reports whether a full server of this region has turned away a viewer whose
+// own region sends no summaries. All viewers of that region have their standby server here.
+func (l *lookup) isOverflowOfSilentRegion() bool {
+	regions := l.listRegions()
+	return l.countFloodedRegions(regions) > 0 && regions[0].getOffer(l.now) == nil
+}
+
+// routeEvacuatedViewer returns a server of another region for a displaced viewer of a degraded or silent
 // region, or "". All of the region's viewers arrive within seconds, so it spreads them over
 // several regions and spares them a second directory node.
 func (l lookup) routeEvacuatedViewer() cluster.NodeID {
@@ -38,11 +45,11 @@ func (l lookup) routeEvacuatedViewer() cluster.NodeID {
 		l.now = lastSummaryAt // Only on this copy of the lookup.
 	}
 	var offers []*regionOffer
-	sharingServerCount := 0
+	sharingServerCount, evacuatedServerCount := 0, len(l.topology.roster.ListMembers(cluster.RoleServer, l.listRegions()[0].name))
 	for _, region := range l.listRegions() {
 		if offer := region.getOffer(l.now); offer != nil && offer.newViewerFreeBps > 0 {
 			offers = append(offers, offer)
-			if sharingServerCount < evacuationServerRatio*len(l.topology.servers) {
+			if sharingServerCount < evacuationServerRatio*max(evacuatedServerCount, 1) {
 				sharingServerCount += len(offer.servers)
 			}
 		}

@@ -97,3 +97,24 @@ func TestRestartedRegionKeepsItsViewersWhileStreamsRecover(t *testing.T) {
 	f.advanceTime(restartGrace)
 	f.checkTarget(request, "near-server")
 }
+
+func TestOverflowOfASilentRegionIsSharedBySeveralRegions(t *testing.T) {
+	f := newFixture(t, 1, DefaultSettings())
+	f.policies = f.policies[:1]
+	roster := f.policies[0].(*regionPolicy).topology.Load().roster
+	members := []cluster.Member{{ID: "silent-server", Role: cluster.RoleServer, Region: "silent"}}
+	for _, region := range roster.ListRegions() {
+		members = slices.Concat(members, roster.ListMembers(cluster.RoleServer, region), roster.ListMembers(cluster.RoleDirectory, region))
+	}
+	f.policies[0].SetRoster(f.now, cluster.NewRoster(members))
+	f.addSummary("near", 1000)
+	f.addSummary("far", 1000)
+	f.joinViewers(5, 400) // The last ones are refused.
+	counts := make(map[cluster.NodeID]int)
+	for viewerID := range uint64(100) {
+		counts[f.lookUp(RouteRequest{Region: "silent", Kind: ViewerDisplaced, ViewerID: viewerID + 1, ExcludedServer: f.servers[0].id}).Target]++
+	}
+	if counts["near-server"] < 30 || counts["far-server"] < 30 {
+		t.Errorf("targets = %v, expected about half in each region", counts)
+	}
+}

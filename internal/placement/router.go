@@ -77,7 +77,7 @@ func (l *lookup) chooseTarget() Decision {
 		}
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
-		if l.policy.degraded.Load() {
+		if l.policy.degraded.Load() || l.isOverflowOfSilentRegion() {
 			if target := l.routeEvacuatedViewer(); target != "" {
 				return Decision{Target: target}
 			}

@@ -50,6 +50,8 @@ func (s *server) admitViewer(at time.Duration, q *request) {
 	if d := s.getDirectory(); d != nil && q.hopCount < api.MaxHops {
 		route.ExcludedServer = s.member.ID
 		decision = d.routeViewer(at, route)
+	} else if r := s.region; s.state == nodeIsolated && r.directories[0].state == nodeIsolated && len(r.neighbors) > 0 {
+		decision.Target = r.neighbors[0].directories[s.directoryIndex].member.ID // The answer of an isolated region's directory node.
 	}
 	q.sendDecision(&s.node, at+s.region.getRoundTrip(s.region), decision, q.hopCount+1)
 }

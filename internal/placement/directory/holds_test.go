@@ -103,3 +103,21 @@ func TestRefusalAtHopLimitHoldsRegionOnlyIfMostServersAreFull(t *testing.T) {
 		f.checkWaitingViewers("no-such-region", false)
 	})
 }
+
+func TestReturningCapacityIsNotOfferedToNewViewersOfOtherRegions(t *testing.T) {
+	for _, viewerRegion := range []string{"east", "west"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.setFreeRate(0)
+			returning := f.servers["east-server-0"]
+			displacedURL := chessURL + "?region=" + viewerRegion + "&token=" + f.signer.SignToken(token.Claims{
+				ViewerID: 1, Stream: "chess", Server: returning.id, ExpiresAt: time.Now().Add(token.Lifetime),
+			})
+			f.lookUp(displacedURL, http.StatusTemporaryRedirect) // To its own server, which may still have the slot.
+			returning.updateState(func() { returning.freeBps = capacityBps })
+			time.Sleep(time.Second)
+			f.lookUp(chessURL, http.StatusServiceUnavailable)
+			f.lookUp("http://west-directory-0/v1/streams/chess/live", http.StatusServiceUnavailable)
+			checkMatch(t, f.lookUp(displacedURL, http.StatusTemporaryRedirect), "http://east-server-0/.*")
+		})
+	}
+}
