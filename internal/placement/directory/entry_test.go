@@ -134,16 +134,20 @@ func TestNodesAreNotReadyBeforeTheStreamRecordsAreLoaded(t *testing.T) {
 }
 
 // BenchmarkEntryLookups measures the agent, gRPC and the directory node together. Run it with -cpu 1.
+// Batches grow with the number of waiting viewers, and so with the directory node's load.
 func BenchmarkEntryLookups(b *testing.B) {
 	f := startFixture(b)
 	f.lookUp(chessURL, http.StatusTemporaryRedirect)
-	b.ReportAllocs()
-	b.SetParallelism(512)
-	b.ResetTimer()
-	b.RunParallel(func(iterations *testing.PB) {
-		for iterations.Next() {
-			f.servers["east-server-0"].enterViewer(b, "chess")
-		}
-	})
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
+	for _, viewerCount := range []int{1, 32, 512} {
+		b.Run(fmt.Sprint("waiting=", viewerCount), func(b *testing.B) {
+			b.ReportAllocs()
+			b.SetParallelism(viewerCount)
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					f.servers["east-server-0"].enterViewer(b, "chess")
+				}
+			})
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
+		})
+	}
 }

@@ -62,7 +62,9 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 	if err != nil {
 		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, err)
 	}
-	timing.SleepFor(ctx, time.Duration(call.response.RefusalDelayNanoseconds))
+	if delay := time.Duration(call.response.RefusalDelayNanoseconds); delay > 0 {
+		timing.SleepFor(ctx, delay)
+	}
 	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(call.response.Target))
 	if request.IsReturning && target.Region != request.Region { // A directory node of an earlier version ignores IsReturning.
 		target = cluster.Member{}
