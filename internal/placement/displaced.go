@@ -98,12 +98,18 @@ func (l *lookup) chooseReturnTarget() cluster.NodeID {
 	return ""
 }
 
-// countFloodedRegions returns how many of regions, the nearest first, a displaced viewer passes over.
-// If it has spilled to this region and met a full server, other displaced viewers are probably
-// filling the last free servers faster than they report, and it has few redirects left.
-func (l *lookup) countFloodedRegions(regions []*regionState) int {
+// countSkippedRegions returns how many of regions, the nearest first, a viewer of another region passes
+// over after a full server here has turned it away. A new viewer has found its own region full or silent.
+// Displaced viewers are probably filling the last free servers here faster than they report, and each
+// has few redirects left.
+func (l *lookup) countSkippedRegions(regions []*regionState) int {
 	server := l.topology.serversByID[l.ExcludedServer]
-	if l.Kind != ViewerDisplaced || server == nil || !server.isContended(l.now) || regions[0].name == l.policy.self.Region {
+	switch {
+	case server == nil || regions[0].name == l.policy.self.Region:
+		return 0
+	case l.Kind == ViewerNew:
+		return 1
+	case !server.isContended(l.now):
 		return 0
 	}
 	return 1 + slices.IndexFunc(regions, func(region *regionState) bool { return region.name == l.policy.self.Region })

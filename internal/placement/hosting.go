@@ -75,22 +75,32 @@ func (d *surgeDetector) isSurging(settings *Settings, topology *topology) bool {
 	return float64(growth) >= max(settings.SurgeViewersPerServer*float64(len(topology.servers)), minSurgeViewerCount)
 }
 
-// hostAtEntryServer returns a decision for the entry server, or one without a target if the viewer
-// should be routed like any other.
-func (l *lookup) hostAtEntryServer(entry *serverState) Decision {
+// isHostedByRule reports whether the entry server should serve the viewer although a replica
+// elsewhere could.
+func (l *lookup) isHostedByRule() bool {
+	entry := l.topology.serversByID[l.EntryServer]
+	if entry == nil { // The directory nodes of its own region do not answer.
+		return l.listRegions()[0].getOffer(l.now) == nil
+	}
 	if l.Kind != ViewerDisplaced {
 		l.stream.demand.surge.missCount.Add(1)
 	}
-	if l.policy.degraded.Load() || entry.degraded.Load() || l.isHeldForDisplacedViewers() {
-		return Decision{}
-	}
 	replicas := l.stream.listServingReplicas()
 	if slices.ContainsFunc(replicas, func(replica *replicaState) bool { return replica.server == entry }) {
-		return Decision{Target: l.recordRedirect(entry)} // Its replica is starting.
+		return true // Its replica is starting.
 	}
 	// The region's first replica belongs on the gateway, whose connection to the origin is warm. The
-	// redirect costs nothing then, because the copy takes longer.
-	if len(replicas) == 0 || !l.appliesHostingRule(replicas) {
+	// redirect costs little then, because it overlaps the copy.
+	return len(replicas) > 0 && l.appliesHostingRule(replicas)
+}
+
+// hostAtEntryServer returns a decision without a target if there is no entry server, or it must not host.
+func (l *lookup) hostAtEntryServer() Decision {
+	entry := l.topology.serversByID[l.EntryServer]
+	if entry == nil {
+		return Decision{Target: l.EntryServer}
+	}
+	if l.policy.degraded.Load() || entry.degraded.Load() || l.isHeldForDisplacedViewers() {
 		return Decision{}
 	}
 	commands := l.holdReplica(entry)

@@ -3,6 +3,8 @@ package placement
 import (
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 // enterViewers lets count viewers join at random servers, and returns how many were redirected.
@@ -95,6 +97,20 @@ func TestViewerThatEntersOutsideItsRegionIsNotSentBack(t *testing.T) {
 	f.addSummary("near", 1000)
 	f.advanceTime(PlanInterval)
 	f.checkTarget(RouteRequest{Region: "near", EntryServer: f.servers[0].id}, f.servers[0].id)
+	f.addSummary("far", 1000)
+	f.advanceTime(PlanInterval)
+	f.checkTarget(RouteRequest{Region: "near", ExcludedServer: f.servers[0].id}, "far-server")
+}
+
+func TestEntryServerHostsRatherThanSpillForLackOfReports(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.addSummary("near", 1000)
+	f.setSilence(true)
+	f.closeSilentSessions()
+	f.advanceTime(time.Second)
+	for _, entry := range []cluster.NodeID{f.servers[0].id, "far-server"} {
+		f.checkTarget(RouteRequest{EntryServer: entry}, entry)
+	}
 }
 
 func TestSpilledViewerReturnsOnlyToAmpleRoom(t *testing.T) {
@@ -108,4 +124,15 @@ func TestSpilledViewerReturnsOnlyToAmpleRoom(t *testing.T) {
 	f.addSummary("near", 500)
 	f.advanceTime(PlanInterval)
 	f.checkTarget(request, "near-server")
+}
+
+// BenchmarkRouteEntryLookup measures the redirect of a small stream's viewer in the largest region.
+func BenchmarkRouteEntryLookup(b *testing.B) {
+	settings := DefaultSettings()
+	settings.SurgeViewersPerServer = 1e9
+	f := newFixture(b, 156, settings)
+	f.joinViewers(10, 1)
+	for index := 0; b.Loop(); index++ {
+		f.policies[0].RouteViewer(f.now, f.random, RouteRequest{Stream: testStream, Region: "home", EntryServer: f.servers[index%len(f.servers)].id})
+	}
 }

@@ -19,10 +19,11 @@ func (r *planningRound) measureLateness() {
 			lateTimes = append(lateTimes, server.reportedAt+lateReportInterval)
 		}
 	}
-	lateAt := never
-	if slices.Sort(lateTimes); len(lateTimes) > 0 {
-		lateAt = lateTimes[len(lateTimes)/2]
+	lateAt := r.policy.plannedAt + ReportTimeout    // A pause of this node delays every report.
+	if slices.Sort(lateTimes); len(lateTimes) > 1 { // One server alone may well have failed.
+		lateAt = min(lateAt, lateTimes[len(lateTimes)/2])
 	}
+	r.policy.plannedAt = r.now
 	r.policy.reportsLateAt.Store(int64(lateAt))
 }
 

@@ -57,8 +57,8 @@ func DrawRetryAfter(random *rand.Rand, kind ViewerKind) time.Duration {
 }
 
 func (l *lookup) chooseTarget() Decision {
-	if entry := l.topology.serversByID[l.EntryServer]; entry != nil {
-		if decision := l.hostAtEntryServer(entry); decision.Target != "" {
+	if l.EntryServer != "" && l.isHostedByRule() {
+		if decision := l.hostAtEntryServer(); decision.Target != "" {
 			return decision
 		}
 	}
@@ -106,9 +106,9 @@ func (l *lookup) chooseTarget() Decision {
 // if no other region is better, the cause is probably at the streams' owners.
 func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSummary bool) {
 	ownRegion, regions := l.policy.self.Region, l.listRegions()
-	floodedCount := l.countFloodedRegions(regions)
+	skippedCount := l.countSkippedRegions(regions)
 	for index, region := range regions {
-		if index < floodedCount && !lastResort {
+		if index < skippedCount && !lastResort {
 			continue
 		}
 		l.mode = l.selectMode(region.name == ownRegion, index == 0, lastResort)
@@ -177,7 +177,7 @@ func (l *lookup) routeInRegion() Decision {
 		return Decision{Target: l.recordRedirect(server), HasReplica: len(commands) > 0, Commands: commands}
 	}
 	if replica == nil {
-		return Decision{}
+		return l.hostAtEntryServer() // Its lookup is newer than its report.
 	}
 	return Decision{Target: l.recordRedirect(replica.server), HasReplica: true}
 }

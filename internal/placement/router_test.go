@@ -171,8 +171,7 @@ func TestSilentServerIsReplacedBeforeItsViewersArrive(t *testing.T) {
 }
 
 func TestServerWithLateReportsGetsLongerTimeoutForAWhile(t *testing.T) {
-	f := newFixture(t, 2, DefaultSettings())
-	f.servers[1].slotCount = 0 // It is full, and its reports show that this node is not the cause.
+	f := newFixture(t, 1, DefaultSettings())
 	expectTargetAfterSilence := func(expected cluster.NodeID) {
 		t.Helper()
 		f.servers[0].silent = true
@@ -276,7 +275,6 @@ func TestCutOffRegionSendsViewersToOtherRegions(t *testing.T) {
 			f.joinViewers(1, 10)
 			cutOff(f.servers[0])
 			f.advanceTime(time.Second)
-			f.closeSilentSessions()
 			f.checkTarget(RouteRequest{}, "near-directory", "far-directory")
 			f.checkTarget(RouteRequest{Forwarded: true}, f.servers[0].id, "")
 			if summary := f.policies[0].SummarizeRegion(f.now, f.random); len(summary.Servers) > 0 {

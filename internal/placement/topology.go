@@ -36,6 +36,7 @@ type regionPolicy struct {
 	// Only the serialized methods use these.
 	servers           map[cluster.NodeID]*serverState
 	regions           map[string]*regionState
+	plannedAt         instant
 	degradedTickCount int
 	withheldBps       int64 // See withholdCapacity.
 	// hasRecovered is true once every replica of the region has been current while it had viewers.
