@@ -42,6 +42,8 @@ const (
 	QueryRegion = "region"
 	// QueryHops counts the redirects that servers have issued for one join.
 	QueryHops = "hops"
+	// QueryStale marks the redirects that follow one with RedirectReasonStale.
+	QueryStale = "stale"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
 )

@@ -101,7 +101,7 @@ func (v *shapedViewer) watchStream(ctx context.Context) {
 			v.owedNumber, v.hasMarker, report = 0, false, api.TransferReport{}
 			time.Sleep(time.Second)
 		default:
-			if v.kind != plainClient {
+			if v.kind == tokenKeepingClient || v.kind == measuringClient {
 				url = regexp.MustCompile(`after=\d+`).ReplaceAllString(link, fmt.Sprint("after=", v.lastNumber))
 			}
 			if v.kind != measuringClient { // The hops keep a former server from forwarding the viewer.

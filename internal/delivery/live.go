@@ -41,6 +41,7 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 	}
 	if redirect, isRedirect := errors.AsType[*Redirect](err); isRedirect {
 		query.Token, query.Hops = redirect.Token, redirect.Hops
+		query.followsStale = query.followsStale || redirect.Reason == api.RedirectReasonStale
 		if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
 			query.Region = s.options.Self.Region
 		}

@@ -2,9 +2,11 @@ package delivery
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -21,7 +23,12 @@ func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getHoldDeadline())
 	defer cancel()
-	return s.audience.replica.FetchSegment(ctx, number)
+	fetched, err := s.audience.replica.FetchSegment(ctx, number)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica,
+			"server %s lacks segment %d of stream %s, and no other server has sent it in time", s.service.options.Self.ID, number, s.request.Stream)
+	}
+	return fetched, err
 }
 
 // WriteSegment sends a segment that the viewer has named, as a 200 response. Such a viewer cannot skip,

@@ -127,6 +127,9 @@ func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, af
 // capacity, or because it can wait no longer. After false, time has passed and the choice is outdated.
 func (p *poll) waitForCapacity(ctx context.Context, body *plannedBody) bool {
 	limit := timing.GetEarlier(p.progress.allowance.GetReadyTime(), timing.GetEarlier(p.getHoldDeadline(), body.LatestStart))
+	if !body.LatestMarker.IsZero() {
+		limit = timing.GetEarlier(limit, body.LatestMarker)
+	}
 	if body.isFirst || !time.Now().Before(limit) {
 		return true
 	}

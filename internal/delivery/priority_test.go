@@ -3,6 +3,7 @@ package delivery
 import (
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,5 +63,20 @@ func TestRefusedDisplacedViewerKeepsItsPriority(t *testing.T) {
 			}
 		}
 		f.expectStatus(link, http.StatusOK)
+	})
+}
+
+func TestRefusalAfterAStaleRedirectNamesTheFirstCause(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.servers["a"].isCutOff.Store(true)
+		f.servers["b"].copyBps.Store(testCapacityBps)
+		f.setRouteTarget("b")
+		time.Sleep(5 * time.Second)
+		refusal := f.expectStatus(f.expectStatus(link, http.StatusTemporaryRedirect).next, http.StatusServiceUnavailable)
+		if !strings.Contains(refusal.Body.String(), "stale-replica") {
+			t.Errorf("refusal = %s, expected stale-replica", refusal.Body)
+		}
+		f.expectViewerCounts(1, 0, 0)
 	})
 }

@@ -37,6 +37,7 @@ func parseLiveQuery(request *http.Request) (query liveQuery, err error) {
 			return liveQuery{}, err
 		}
 	}
+	query.followsStale = query.followsStale && query.Hops > 0
 	return query, nil
 }
 
@@ -50,6 +51,8 @@ func (q *liveQuery) setParameter(name, value string) (err error) {
 		var hops uint64
 		hops, err = parseCount(name, value, 8)
 		q.Hops = int(hops)
+	case api.QueryStale:
+		q.followsStale = true
 	case api.QueryRegion:
 		if q.Region = value; len(value) > api.MaxNameLength {
 			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)
@@ -90,6 +93,9 @@ func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
 	}
 	if q.signature != "" {
 		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
+	}
+	if q.Hops > 0 && q.followsStale {
+		appendParameter(api.QueryStale, "1")
 	}
 	if q.Hops > 0 {
 		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))

@@ -51,6 +51,9 @@ func (s *Session) newRefusal(reason cause) *api.Problem {
 	case causeStale:
 		problemType, detail = api.ProblemStaleReplica, "cannot prove that it has the newest segment of stream "+s.request.Stream
 	}
+	if s.request.followsStale && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
+		problemType, detail = api.ProblemStaleReplica, detail+", and the viewer's own server has no recent freshness proof"
+	}
 	return api.NewProblem(http.StatusServiceUnavailable, problemType, "server %s %s", s.service.options.Self.ID, detail)
 }
 

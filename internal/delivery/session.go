@@ -24,6 +24,8 @@ type SessionRequest struct {
 	Region string
 	// Hops is the Hops of the Redirect that led here, or 0.
 	Hops int
+	// followsStale is true if the first of those redirects came from a stale replica.
+	followsStale bool
 }
 
 // Session is one request of an admitted viewer. It is not safe for concurrent use, but a slot

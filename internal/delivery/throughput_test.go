@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -82,5 +83,28 @@ func TestMarkerDoesNotWaitForASilentHolder(t *testing.T) {
 		if actual := f.expectSegment(link, 3, "2-2").elapsed; actual > time.Second/2 {
 			t.Errorf("marker after %v, expected at most 500ms", actual)
 		}
+	})
+}
+
+func TestMarkerDoesNotWaitForSpareCapacityBeyondItsDeadline(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link, savedAt := f.joinViewers("a", 1)[0], time.Now()
+		f.saveSegmentOfSize(testStream, testBitrateBps, 2*segmentDuration, 2*segmentSize)
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(4 * time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		link = f.expectSegment(link, 2, "").next
+		f.servers["a"].options.Scheduler.ChargeBytes(testCapacityBps)
+		transport := f.startNetwork().newTransport(1, func() int64 { return 1e9 })
+		defer transport.CloseIdleConnections()
+		response, err := (&http.Client{Transport: transport}).Get(link)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if age, gap := time.Since(savedAt), response.Header.Get(api.HeaderGap); gap != "3-3" || age > 5100*time.Millisecond {
+			t.Errorf("marker %q at age %v, expected 3-3 at 5s", gap, age)
+		}
+		_, _ = io.Copy(io.Discard, response.Body)
 	})
 }

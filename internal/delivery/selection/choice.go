@@ -58,6 +58,8 @@ type Choice struct {
 	Deadline time.Time
 	// LatestStart is when the body must leave the egress queue.
 	LatestStart time.Time
+	// LatestMarker, unless zero, is when the headers must leave, because they have a marker.
+	LatestMarker time.Time
 }
 
 // ChooseSegment returns the successor if it is in time and leaves time for the newest, else the
@@ -87,7 +89,11 @@ func ChooseSegment(state State) Choice {
 		return Choice{Action: SendNewest, Deadline: timing.GetLater(deadline, state.computeFirstDeadline()), LatestStart: state.Now}
 	}
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
-		return Choice{Action: SendNewest, Deadline: deadline, LatestStart: timing.GetLater(computeLatestStart(deadline, newestTime), state.Now)}
+		choice := Choice{Action: SendNewest, Deadline: deadline, LatestStart: timing.GetLater(computeLatestStart(deadline, newestTime), state.Now)}
+		if state.IsBehind {
+			choice.LatestMarker = timing.GetLater(state.Successor.getDeadline(), state.Now)
+		}
+		return choice
 	}
 	if state.IsBehind {
 		deadline = state.Successor.getDeadline()
