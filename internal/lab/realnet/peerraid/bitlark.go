@@ -24,7 +24,7 @@ type Bitlark struct {
 	Executable string
 
 	adminToken  string
-	entryList   *client.EntryList
+	entryList   atomic.Pointer[client.EntryList]
 	viewerCount atomic.Int64
 }
 
@@ -68,22 +68,26 @@ func (b *Bitlark) startStack(ctx context.Context, run *run) error {
 			return err
 		}
 	}
-	if err := run.waitUntilHealthy(ctx, append([]*realnet.Host{run.front}, run.servers...)...); err != nil || !run.EntersAtServers() {
+	if err := run.waitUntilHealthy(ctx, append([]*realnet.Host{run.front}, run.servers...)...); err != nil {
 		return err
 	}
-	return b.fetchEntryList(ctx, run)
+	return b.refreshEntries(ctx, run)
 }
 
-// fetchEntryList waits for a list with every server. Viewers use it for the whole run, so it
-// knows nothing of the load.
-func (b *Bitlark) fetchEntryList(ctx context.Context, run *run) (err error) {
+// refreshEntries waits for an entry list with every server.
+func (b *Bitlark) refreshEntries(ctx context.Context, run *run) (err error) {
+	if !run.EntersAtServers() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	transport := realnet.NewTransport(run.front.Dial, run.identity)
 	defer transport.CloseIdleConnections()
 	for timing.SleepFor(ctx, startPollInterval) {
-		b.entryList, err = client.FetchEntryList(ctx, client.EntryListOptions{URLs: []string{run.formatHostURL(run.front)}, Transport: transport})
-		if err == nil && len(b.entryList.Servers) == len(run.servers) {
+		var list *client.EntryList
+		list, err = client.FetchEntryList(ctx, client.EntryListOptions{URLs: []string{run.formatHostURL(run.front)}, Transport: transport})
+		if err == nil && len(list.Servers) == len(run.servers) {
+			b.entryList.Store(list)
 			return nil
 		}
 	}
@@ -118,7 +122,7 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 
 func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
 	viewer, err := hlsplayer.NewViewer(client.ViewerOptions{
-		EntryList: b.entryList, DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport,
+		EntryList: b.entryList.Load(), DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport,
 	}, run.IsHLSViewer(int(b.viewerCount.Add(1))))
 	for err == nil {
 		var delivery client.Delivery

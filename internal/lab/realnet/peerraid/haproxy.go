@@ -134,6 +134,9 @@ func startOrigin(ctx context.Context, run *run) error {
 	return nil
 }
 
+// refreshEntries has no work, because every viewer enters at HAProxy.
+func (HAProxy) refreshEntries(context.Context, *run) error { return nil }
+
 // publishStream has no work, because the origin generates each segment on request.
 func (HAProxy) publishStream(ctx context.Context, _ *run, _ int) error {
 	<-ctx.Done()

@@ -73,6 +73,8 @@ type Result struct {
 type Stack interface {
 	// startStack starts the processes, and returns when they accept requests.
 	startStack(ctx context.Context, run *run) error
+	// refreshEntries updates what new viewers know of the fleet.
+	refreshEntries(ctx context.Context, run *run) error
 	// publishStream makes each segment available at run.getSegmentTime, until ctx ends.
 	publishStream(ctx context.Context, run *run, stream int) error
 	// watchStream calls deliver with each segment of one viewer, until ctx ends.
@@ -165,6 +167,12 @@ func (r *run) driveLoad(parent context.Context, stack Stack, random *rand.Rand) 
 	}
 	for range r.RaidViewers {
 		startViewer(r.Streams, raidStart, r.RaidDuration)
+	}
+	// As after a long steady period, the raid's viewers know of the background load but not of the raid.
+	if timing.SleepFor(ctx, raidStart-time.Second) {
+		if err := stack.refreshEntries(ctx, r); err != nil {
+			cancel(err)
+		}
 	}
 	clients.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, errFinished) {

@@ -99,11 +99,15 @@ func (m *meter) recordJoin(join report.Join, stages result.JoinStages, server st
 		RoundTrip: linksim.ClientRoundTrip + m.scenario.ComputeRoundTrip(join.Region, m.nearestRegions[join.Region]),
 		RateBps:   linksim.ReferenceRateBps, InitialWindow: m.plan.Access.InitialWindow, TLS: m.plan.Access.UsesTLS(),
 	}
+	var playlistTime time.Duration
+	if stages[result.StagePlaylist] > 0 {
+		playlistTime = 2 * spillPath.RoundTrip
+	}
 	serverIndex, isServed := m.nodeIndexes[server]
 	if isRegionDown(m.scenario, join.Region, join.ArrivedAt) {
-		join.FailedRegionFloor = linksim.ComputeJoinFloor(0, spillPath, fullBytes)
+		join.FailedRegionFloor = playlistTime + linksim.ComputeJoinFloor(0, spillPath, fullBytes)
 	} else if isServed && m.plan.Nodes[serverIndex].Region != join.Region {
-		join.SpillFloor = linksim.ComputeJoinFloor(linksim.ClientRoundTrip+workload.LocalRoundTrip, spillPath, fullBytes)
+		join.SpillFloor = playlistTime + linksim.ComputeJoinFloor(linksim.ClientRoundTrip+workload.LocalRoundTrip, spillPath, fullBytes)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
