@@ -6,9 +6,10 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// RecordDial notes that the attempt needs a connection. Without an answer it is soon overdue.
+// RecordDial notes that the attempt needs a connection. Without an answer it is soon overdue,
+// unless a running server has moved the viewer, which is not urgent.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil {
+	if dialing := p.findAttempt(id); dialing != nil && !dialing.isPoll {
 		dialing.overdueAt = now + p.getPathAllowance()/2
 	}
 }
@@ -46,6 +47,7 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 	if redirected == nil {
 		return
 	}
+	p.judgeResponseTime(now, redirected)
 	p.state = stateSearching
 	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)
@@ -76,9 +78,20 @@ func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner == nil {
 		return
 	}
+	p.judgeResponseTime(now, winner)
 	winner.progressAt, winner.overdueAt = now, now+p.silenceTimeout
 	p.node, p.notBefore = winner.node, now
 	p.attempts = [2]attempt[Node]{*winner}
+}
+
+// judgeResponseTime suspects an overload after a long silence. The prompt response of another node
+// ends the suspicion: the silent nodes have failed.
+func (p *Policy[Node]) judgeResponseTime(now time.Duration, answered *attempt[Node]) {
+	if now-answered.progressAt >= p.silenceTimeout {
+		p.suspectOverload(now)
+	} else if answered.node != p.node && now-answered.startedAt < timeouts.ResumeAllowance {
+		p.overloadEndsAt = now
+	}
 }
 
 // RecordCompletion notes the end of a 200 or, if isEmpty is true, a 204. It restores the budget.
@@ -103,8 +116,9 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if !isFound {
 		return
 	}
+	p.judgeResponseTime(now, &refused)
 	p.refusalCount++
-	isRepeated := p.state == stateServed || (isGeneral && p.refusalCount < maxRefusalCount)
+	isRepeated := p.state == stateServed || ((isGeneral || now < p.overloadEndsAt) && p.refusalCount < maxRefusalCount)
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
 	if !isRepeated {
 		p.state, p.refusalCount, p.notBefore = stateSearching, 0, max(p.notBefore, now+p.backoff)
@@ -119,7 +133,7 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 		return
 	}
 	isLoop := p.state == stateRepeating && now-failed.startedAt < timeouts.ResumeAllowance
-	if failed.isReceiving && now-failed.progressAt < timeouts.HeaderDeadline && !isLoop {
+	if failed.isReceiving && (now-failed.progressAt < timeouts.HeaderDeadline || now < p.overloadEndsAt) && !isLoop {
 		p.state = stateRepeating
 	} else {
 		p.state, p.notBefore = stateSearching, max(p.notBefore, now+p.backoff)

@@ -7,6 +7,8 @@
 //     unless only that one has reached its node.
 //  3. The first 200 or 204 wins, and cancels the other attempt.
 //  4. After retryBudget attempts, each further one waits for a jittered exponential backoff.
+//  5. If a silent server answers after all, or other nodes are as silent, the viewer suspects an
+//     overload. For some seconds it then keeps its server, and no timeout starts an attempt.
 //
 // Every instant is an offset from an origin that the caller chooses.
 package retry
@@ -14,6 +16,7 @@ package retry
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -55,6 +58,7 @@ type attempt[Node comparable] struct {
 	node Node
 	// mayBeHeld is true if a running server may delay the response until it has a segment.
 	mayBeHeld     bool
+	isPoll        bool // The attempt began at the viewer's server, which may have moved it.
 	isConfirmed   bool // The node's process has completed a TLS handshake or a response on the connection.
 	isReceiving   bool // The headers of a 200 or 204 have arrived.
 	redirectCount uint8
@@ -90,11 +94,12 @@ type Policy[Node comparable] struct {
 	attempts [2]attempt[Node]
 	lastID   AttemptID
 	// attemptCount is the part of retryBudget that is spent, and backoff the resulting delay.
-	attemptCount int
-	backoff      time.Duration
-	refillAt     time.Duration // From when response headers restore the budget.
-	refusalCount int
-	notBefore    time.Duration
+	attemptCount   int
+	backoff        time.Duration
+	refillAt       time.Duration // From when response headers restore the budget.
+	overloadEndsAt time.Duration
+	refusalCount   int
+	notBefore      time.Duration
 }
 
 // NewPolicy returns the Policy of a viewer that joins at candidates, which must not be empty. See
@@ -102,7 +107,7 @@ type Policy[Node comparable] struct {
 func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration, seed uint64) *Policy[Node] {
 	return &Policy[Node]{
 		silenceTimeout: silenceTimeout, random: *rand.NewPCG(seed, seed),
-		candidates: rotation[Node]{entries: candidates}, notBefore: math.MinInt64,
+		candidates: rotation[Node]{entries: candidates}, notBefore: math.MinInt64, refillAt: math.MinInt64, overloadEndsAt: math.MinInt64,
 	}
 }
 
@@ -134,11 +139,13 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 		step.HasTimeout, step.TimedOutNode = true, newest.node
 		if newest.isConfirmed || !p.attempts[0].isConfirmed {
 			p.attempts[0] = newest
+		} else if p.attemptCount >= retryBudget || slices.Index(p.candidates.standbys, step.Node) > 0 {
+			p.suspectOverload(now) // This attempt leaves the region, so a further one could tell no more.
 		}
 	}
 	p.lastID++
 	started := &p.attempts[min(len(inFlight), 1)]
-	*started = attempt[Node]{id: p.lastID, mayBeHeld: p.state != stateSearching}
+	*started = attempt[Node]{id: p.lastID, isPoll: step.IsPoll, mayBeHeld: p.state != stateSearching}
 	p.beginRequest(now, started, step.Node)
 	step.Attempt, started.isConfirmed = started.id, step.IsPoll
 	return step
@@ -180,7 +187,7 @@ func (p *Policy[Node]) EndSession(now time.Duration) {
 func (p *Policy[Node]) getStartTime() time.Duration {
 	startAt, inFlight := p.notBefore, p.listAttempts()
 	for index := range inFlight {
-		startAt = max(startAt, inFlight[index].overdueAt+p.backoff)
+		startAt = max(startAt, inFlight[index].overdueAt+p.backoff, p.overloadEndsAt)
 	}
 	return startAt
 }
@@ -199,9 +206,17 @@ func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duratio
 func (p *Policy[Node]) setAttemptCount(attemptCount int) {
 	p.attemptCount, p.backoff = attemptCount, 0
 	if attemptCount >= retryBudget {
-		half := timeouts.ResumeAllowance << min(attemptCount-retryBudget, maxBackoffDoublings) / 2
-		p.backoff = half + time.Duration(p.random.Uint64()%uint64(half))
+		p.backoff = p.drawDelay(timeouts.ResumeAllowance << min(attemptCount-retryBudget, maxBackoffDoublings))
 	}
+}
+
+func (p *Policy[Node]) suspectOverload(now time.Duration) {
+	p.overloadEndsAt = now + p.drawDelay(timeouts.SlotLease)
+}
+
+// drawDelay returns half to all of limit.
+func (p *Policy[Node]) drawDelay(limit time.Duration) time.Duration {
+	return limit/2 + time.Duration(p.random.Uint64()%uint64(limit/2))
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node], node Node) {

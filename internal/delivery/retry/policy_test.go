@@ -145,6 +145,31 @@ func TestThirdAttemptReplacesOlderUnlessOnlyThatIsConnected(t *testing.T) {
 	p.expectInFlight(second, p.expectAttempt("far", 3*timeouts.SilenceTimeout))
 }
 
+func TestSuspectedOverloadSuspendsTimeouts(t *testing.T) {
+	const thirdAt = timeouts.SilenceTimeout + timeouts.PathAllowance
+	for winner, isSuspended := range map[AttemptID]bool{0: true, 2: true, 4: false} {
+		p, _ := newServedPolicy(t)
+		p.expectAttempt("near", timeouts.SilenceTimeout)
+		p.expectAttempt("far", thirdAt)
+		if winner != 0 {
+			p.RecordHeaders(p.now, winner, Never)
+			p.RecordCompletion(p.now, winner, false)
+			p.waitForAttempt()
+		}
+		p.waitForAttempt()
+		if delay := p.now - thirdAt; (delay >= timeouts.SlotLease/2) != isSuspended || delay > timeouts.SlotLease {
+			t.Errorf("after the response to attempt %d, the next timeout is %v, expected suspension: %v", winner, delay, isSuspended)
+		}
+	}
+}
+
+func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.RecordRedirect(0, poll, "distant")
+	p.RecordDial(0, poll)
+	p.expectAttempt("near", timeouts.SilenceTimeout)
+}
+
 func TestResumeTriesStandbysBeforeEntries(t *testing.T) {
 	p, id := newServedPolicy(t)
 	for _, node := range []string{"near", "far", "entry"} {
