@@ -29,24 +29,16 @@ func appendRequest(buffer []byte, request *http.Request) []byte {
 	return append(buffer, "\r\n"...)
 }
 
-// responseStorage is reused for each response of a connection.
-type responseStorage struct {
-	response http.Response
-	header   http.Header
-	values   []string
-	body     fixedBody
-}
-
-// readResponse parses the usual response with one allocation: one whose headers are buffered,
+// readResponse parses the usual response with few allocations: one whose headers are buffered,
 // and whose length is known. It leaves any other to http.ReadResponse.
-func (s *responseStorage) readResponse(reader *bufio.Reader, request *http.Request) (*http.Response, error) {
+func readResponse(reader *bufio.Reader, request *http.Request) (*http.Response, error) {
 	const headerEnd = "\r\n\r\n"
 	buffered, _ := reader.Peek(reader.Buffered())
 	if length := bytes.Index(buffered, []byte(headerEnd)); length >= 0 && request.Method != http.MethodHead {
-		if response := s.parseHeaders(string(buffered[:length])); response != nil {
+		if response := parseHeaders(string(buffered[:length])); response != nil {
 			_, _ = reader.Discard(length + len(headerEnd)) // The bytes are buffered.
 			if response.Request, response.Body = request, http.NoBody; response.ContentLength > 0 {
-				s.body, response.Body = fixedBody{reader: reader, remainingBytes: response.ContentLength}, &s.body
+				response.Body = &fixedBody{reader: reader, remainingBytes: response.ContentLength}
 			}
 			return response, nil
 		}
@@ -55,7 +47,7 @@ func (s *responseStorage) readResponse(reader *bufio.Reader, request *http.Reque
 }
 
 // parseHeaders returns nil unless text starts a persistent HTTP/1.1 response of a known length.
-func (s *responseStorage) parseHeaders(text string) *http.Response {
+func parseHeaders(text string) *http.Response {
 	statusLine, text, _ := strings.Cut(text, "\r\n")
 	status, isHTTP11 := strings.CutPrefix(statusLine, "HTTP/1.1 ")
 	statusCode, err := strconv.Atoi(status[:min(len(status), 3)])
@@ -63,10 +55,7 @@ func (s *responseStorage) parseHeaders(text string) *http.Response {
 		return nil
 	}
 	lineCount := strings.Count(text, "\n") + 1
-	if clear(s.header); len(s.values) < lineCount {
-		s.header, s.values = make(http.Header, lineCount), make([]string, lineCount)
-	}
-	header, values, contentLength := s.header, s.values, int64(-1)
+	header, values, contentLength := make(http.Header, lineCount), make([]string, lineCount), int64(-1)
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(line, ":")
 		name, values[0] = http.CanonicalHeaderKey(name), strings.TrimSpace(value)
@@ -84,10 +73,9 @@ func (s *responseStorage) parseHeaders(text string) *http.Response {
 	if err != nil || contentLength < 0 || len(header) != lineCount {
 		return nil
 	}
-	s.response = http.Response{
+	return &http.Response{
 		Status: status, StatusCode: statusCode, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: header, ContentLength: contentLength,
 	}
-	return &s.response
 }
 
 // fixedBody returns io.EOF together with its last bytes, as the bodies of net/http do.

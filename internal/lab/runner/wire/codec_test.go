@@ -33,13 +33,12 @@ func TestResponseIsParsedAsByStandardLibrary(t *testing.T) {
 		body, err := io.ReadAll(response.Body)
 		return fmt.Sprintln(response.Status, response.StatusCode, response.Header, response.ContentLength, response.Close, body, err, reader.Buffered())
 	}
-	var storage responseStorage
 	for _, text := range []string{
 		"HTTP/1.1 200 OK|content-length: 2|A:  b:c ||okNEXT", "HTTP/1.1 200 OK|Content-Length: 9||short", "HTTP/1.1 204 No Content|A: b||NEXT",
 		"HTTP/1.1 200 OK|Content-Length: 0|A: 1|A: 2||", "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|0||", "HTTP/1.1 200 OK||to the end",
 		"HTTP/1.1 307 Moved|Connection: close|Content-Length: 0||", "HTTP/1.1 200 OK|Content-Length: x||", "HTTP/1.1 200 OK|Content-Le", "junk||",
 	} {
-		if actual, expected := describeResponse(text, storage.readResponse), describeResponse(text, http.ReadResponse); actual != expected {
+		if actual, expected := describeResponse(text, readResponse), describeResponse(text, http.ReadResponse); actual != expected {
 			t.Errorf("response %q = %s, expected %s", text, actual, expected)
 		}
 	}

@@ -14,8 +14,12 @@ import (
 	"sync/atomic"
 )
 
-// readBufferBytes holds the headers and a scaled segment, so a response takes one read call.
-const readBufferBytes = 2560
+const (
+	// readBufferBytes holds the headers and a scaled segment, so a response takes one read call.
+	readBufferBytes = 2560
+	// requestBytes is the expected size of an encoded request.
+	requestBytes = 448
+)
 
 // DialFunc opens a connection to a host:port address, including any TLS handshake.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
@@ -31,18 +35,15 @@ type Transport struct {
 // connection belongs to one exchange, unless it is Transport.idle.
 type connection struct {
 	net.Conn
-	address        string
-	reader         *bufio.Reader
-	encodedRequest []byte
-	responseStorage
+	address string
+	reader  *bufio.Reader
 }
 
 // NewTransport returns a Transport without a connection.
 func NewTransport(dial DialFunc) *Transport { return &Transport{dial: dial} }
 
 // RoundTrip returns when the response headers have arrived. The end of the request's context
-// closes the connection, also while the body is read. Once the body is closed, the next request
-// overwrites the response.
+// closes the connection, also while the body is read.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	if err := ctx.Err(); err != nil {
@@ -57,7 +58,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	err = used.sendRequest(request)
 	isUnanswered := err != nil
 	if err == nil {
-		response, err = used.readResponse(used.reader, request)
+		response, err = readResponse(used.reader, request)
 	}
 	if err == nil {
 		response.Body = &responseBody{
@@ -101,8 +102,7 @@ func (t *Transport) acquireConnection(ctx context.Context, address string) (acqu
 
 // sendRequest writes request in one call and returns when the first response byte has arrived.
 func (c *connection) sendRequest(request *http.Request) error {
-	c.encodedRequest = appendRequest(c.encodedRequest[:0], request)
-	if _, err := c.Write(c.encodedRequest); err != nil {
+	if _, err := c.Write(appendRequest(make([]byte, 0, requestBytes), request)); err != nil {
 		return err
 	}
 	_, err := c.reader.Peek(1)
