@@ -132,9 +132,9 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	if !isFound {
 		return
 	}
-	isLoop := p.state == stateRepeating && now-failed.startedAt < timeouts.ResumeAllowance
+	isLoop := p.state == stateReloading && now-failed.startedAt < timeouts.ResumeAllowance
 	if failed.isReceiving && (now-failed.progressAt < timeouts.HeaderDeadline || now < p.overloadEndsAt) && !isLoop {
-		p.state = stateRepeating
+		p.state = stateReloading
 	} else {
 		p.state, p.notBefore = stateSearching, max(p.notBefore, now+p.backoff)
 	}

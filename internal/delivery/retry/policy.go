@@ -46,8 +46,10 @@ const (
 	stateSearching state = iota
 	// stateServed selects Policy.node, whose last response was a complete 200 or 204.
 	stateServed
-	// stateRepeating selects Policy.node, which is running but did not complete the last request.
+	// stateRepeating selects Policy.node, after a refusal or an interruption by the application.
 	stateRepeating
+	// stateReloading selects Policy.node, whose body was lost. The link may be slow, or the node down.
+	stateReloading
 )
 
 // AttemptID identifies a request and the redirects that follow it. The zero value is no attempt.
@@ -145,7 +147,7 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 	}
 	p.lastID++
 	started := &p.attempts[min(len(inFlight), 1)]
-	*started = attempt[Node]{id: p.lastID, isPoll: step.IsPoll, mayBeHeld: p.state != stateSearching}
+	*started = attempt[Node]{id: p.lastID, isPoll: step.IsPoll, mayBeHeld: step.IsPoll || p.state == stateRepeating}
 	p.beginRequest(now, started, step.Node)
 	step.Attempt, started.isConfirmed = started.id, step.IsPoll
 	return step

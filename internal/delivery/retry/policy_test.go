@@ -187,6 +187,7 @@ func TestBodyIsAbandonedAtItsDeadline(t *testing.T) {
 		p.RecordHeaders(0, poll, 2500*millisecond)
 		p.RecordProgress(progressAt, poll)
 		p.expectInFlight(p.expectAttempt(node, 2500*millisecond))
+		p.expectAttempt(map[string]string{"own": "near", "near": "far"}[node], timeouts.SilenceTimeout)
 	}
 }
 
