@@ -118,18 +118,19 @@ func (v *Viewer) exchangeRequest(current *attempt) (*url.URL, error) {
 // handleFailure returns err if the Viewer retries it, and otherwise ends the round. It requires v.mu.
 func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) error {
 	problem, isProblem := errors.AsType[*Problem](err)
+	isGeneralRefusal := isProblem && (problem.Type == api.ProblemNoCapacity || problem.Type == api.ProblemSlowLink)
 	switch {
+	case (isGeneralRefusal || !isTransient(err)) && v.revertRaid():
+		v.interruptRound()
 	case errors.Is(err, ErrDigestMismatch):
 		v.policy.RecordInvalidResponse(now, failed.id)
 	case isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests):
 		if problem.Type == api.ProblemSlowLink {
 			v.lastTransfer = api.TransferReport{} // The next body measures the throughput again.
 		}
-		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, problem.Type == api.ProblemNoCapacity || problem.Type == api.ProblemSlowLink)
+		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, isGeneralRefusal)
 	case isTransient(err):
 		v.policy.RecordFailure(now, failed.id)
-	case v.revertRaid():
-		v.interruptRound()
 	case problem.Status == http.StatusNotFound:
 		return v.endSession(now, fmt.Errorf("%w: %w", ErrStreamOffline, err))
 	case problem.Status == http.StatusGone:

@@ -139,6 +139,7 @@ func TestViewerFollowsRaid(t *testing.T) {
 	announce := func(delay string) fakeNode {
 		return addHeaders(serveNextSegment, api.HeaderRaid, "go", api.HeaderRaidDelay, delay)
 	}
+	full := newRejectingNode(http.StatusServiceUnavailable, api.ProblemNoCapacity, 0)
 	offline, ended := newRejectingNode(http.StatusNotFound, api.ProblemStreamOffline, 0), newRejectingNode(http.StatusGone, api.ProblemBroadcastEnded, 0)
 	for name, testCase := range map[string]struct {
 		isEnabled   bool
@@ -150,6 +151,7 @@ func TestViewerFollowsRaid(t *testing.T) {
 		"canceled":       {true, []fakeNode{announce("1"), serveNextSegment}, "chess/live?after=11&token=a"},
 		"source ends":    {true, []fakeNode{announce("9000"), ended}, "go/live?token=a"},
 		"only in 410":    {true, []fakeNode{serveNextSegment, addHeaders(ended, api.HeaderRaid, "go", api.HeaderRaidDelay, "0")}, "go/live?token=a"},
+		"target full":    {true, []fakeNode{announce("0"), addHeaders(newRedirectingNode("a"), "Location", "/v1/streams/go/live?token=moved"), full}, "chess/live?after=10&token=a"},
 		"target offline": {true, []fakeNode{announce("0"), offline, announce("0")}, "chess/live?after=11&token=a"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,9 +22,10 @@ type raidState struct {
 	// target is the announced stream, to which the viewer switches once isDue is true.
 	target string
 	isDue  bool
-	// source and sourceNumber are the position before the switch, until the target has responded.
+	// source, sourceNumber and sourceURL are the position before the switch, until the target has responded.
 	source       string
 	sourceNumber uint64
+	sourceURL    *url.URL
 	// rejectedTarget is ignored for as long as it is announced.
 	rejectedTarget string
 }
@@ -33,7 +34,7 @@ type raidState struct {
 func (s *session) applySwitch(stream string) bool {
 	var raid raidState
 	if stream == "" && s.raid.isDue {
-		stream, raid = s.raid.target, raidState{source: s.stream, sourceNumber: s.lastNumber}
+		stream, raid = s.raid.target, raidState{source: s.stream, sourceNumber: s.lastNumber, sourceURL: s.slotURL}
 	}
 	if stream == "" || stream == s.stream {
 		return false
@@ -60,7 +61,7 @@ func (s *session) revertRaid() bool {
 	if s.raid.source == "" {
 		return false
 	}
-	s.stream, s.lastNumber, s.raid = s.raid.source, s.raid.sourceNumber, raidState{rejectedTarget: s.stream}
+	s.stream, s.lastNumber, s.slotURL, s.raid = s.raid.source, s.raid.sourceNumber, s.raid.sourceURL, raidState{rejectedTarget: s.stream}
 	return true
 }
 

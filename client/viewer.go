@@ -43,7 +43,7 @@ type ViewerOptions struct {
 	// Signature is the signature parameter of a signed playback URL, for a private stream.
 	Signature string
 	// FollowRaids makes the Viewer switch to the target of an announced raid, with its slot.
-	// Delivery.Stream shows the switch. If the target is offline or private, the Viewer stays.
+	// Delivery.Stream shows the switch. If the target is offline, private or full, the Viewer stays.
 	FollowRaids bool
 	// Transport receives one RoundTrip call per HTTP exchange, and at most two at a time. The Viewer
 	// observes its handshakes through net/http/httptrace.

@@ -170,7 +170,7 @@ func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = st
 // CancelAttempts cancels the attempts in flight at the application's request, as for a channel
 // switch. A served viewer continues at its server at once.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
-	if p.state == stateServed || p.attempts[0].isReceiving {
+	if p.state == stateServed || p.attempts[0].isReceiving || p.attempts[0].mayBeHeld {
 		p.state, p.notBefore = stateRepeating, now
 	}
 	clear(p.attempts[:])

@@ -34,7 +34,7 @@ func TestStagesFollowTheExchangesThatLedToTheSegment(t *testing.T) {
 			response, _ := trace.traceRoundTrip(transport, httptest.NewRequest(http.MethodGet, "/v1/streams/show/live", nil))
 			response.Body.Close()
 		}
-		time.Sleep(7)
+		time.Sleep(7 * time.Nanosecond)
 		expected := result.JoinStages{
 			result.StageWait: 300, result.StageConnect: 21, result.StageHandshake: 21, result.StageRedirect: 1, result.StageHeaders: 20, result.StageBody: 7,
 		}

@@ -31,7 +31,7 @@ func TestResponseIsParsedAsByStandardLibrary(t *testing.T) {
 			return err.Error()
 		}
 		body, err := io.ReadAll(response.Body)
-		return fmt.Sprintln(response.Status, response.StatusCode, response.Header, response.ContentLength, response.Close, body, err, reader.Buffered())
+		return fmt.Sprintln(response.Status, response.StatusCode, response.Header, response.ContentLength, response.Close, string(body), err, reader.Buffered())
 	}
 	for _, text := range []string{
 		"HTTP/1.1 200 OK|content-length: 2|A:  b:c ||okNEXT", "HTTP/1.1 200 OK|Content-Length: 9||short", "HTTP/1.1 204 No Content|A: b||NEXT",
