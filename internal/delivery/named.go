@@ -13,6 +13,9 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
+// PrefetchPredecessors lets a replica that is starting receive the segments of an HLS join together.
+func (s *Session) PrefetchPredecessors() { s.audience.replica.PrefetchPredecessors() }
+
 // FetchSegment returns a segment of the session's stream, from memory or from another server. It
 // returns within timeouts.HoldTime of the request.
 func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {

@@ -79,9 +79,10 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
+	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
-		ChargeEgress: scheduler.ChargeBytes, Logger: s.Logger, Metrics: s.Metrics,
+		ChargeEgress: scheduler.ChargeBytes, IsSaturated: cpuMonitor.IsSaturated, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
 	heldStreamsPath := filepath.Join(settings.DataDir, heldStreamsFileName)
@@ -99,7 +100,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 	s.addServices(newStateSaver(heldStreamsPath, s.ingest.ListHeldStreams, s.Logger))
-	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
 	raids := raid.New(hub)
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,

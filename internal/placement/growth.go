@@ -90,7 +90,7 @@ func (l *lookup) rankServers(key uint64, servers []*serverState, hasReplica map[
 		if bestPreferred && !preferred {
 			continue
 		}
-		score := float64(server.capacityBps.Load()) / -math.Log(server.computeUniformScore(key))
+		score := float64(server.capacityBps.Load()) / -math.Log(computeUniformScore(key, server.hash))
 		if score > bestScore || preferred != bestPreferred {
 			best, bestScore, bestPreferred = server, score, preferred
 		}
@@ -98,9 +98,9 @@ func (l *lookup) rankServers(key uint64, servers []*serverState, hasReplica map[
 	return best, bestPreferred
 }
 
-// computeUniformScore returns the rendezvous score of s for key, strictly between 0 and 1.
-func (s *serverState) computeUniformScore(key uint64) float64 {
-	return (float64(mixHashes(key, s.hash)>>12) + 0.5) / (1 << 52)
+// computeUniformScore returns the rendezvous score of a server for key, strictly between 0 and 1.
+func computeUniformScore(key, serverHash uint64) float64 {
+	return (float64(mixHashes(key, serverHash)>>12) + 0.5) / (1 << 52)
 }
 
 // addPrefetchCredits keeps the credits below a limit that lets two raids reach every server at once.

@@ -49,6 +49,9 @@ func (p *regionPolicy) assignSources(now instant, topology *topology, location *
 		if nearest := topology.serversByID[origins[0]]; nearest != nil && !nearest.isAvailable(now) {
 			slices.Reverse(origins) // Trying a silent origin would cost the replica a timeout.
 		}
+		if gateway := p.addGatewayReplica(now, topology, origins[0], replica); gateway != nil {
+			return append(replica.attachSources([]*replicaState{gateway}), origins...)
+		}
 		replica.source, replica.depth = origins[0], 1
 		return origins
 	}

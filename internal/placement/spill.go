@@ -142,7 +142,7 @@ func (l *lookup) chooseOfferedServer(offer *regionOffer) *serverState {
 		if spread > 1 {
 			minScore := 1 - float64(spread)/float64(len(servers))
 			likelyServers := slices.DeleteFunc(slices.Clone(servers), func(server *serverState) bool {
-				return server.computeUniformScore(l.stream.hash) < minScore
+				return computeUniformScore(l.stream.hash, server.hash) < minScore
 			})
 			if server := l.chooseServer(likelyServers); server != nil {
 				return server

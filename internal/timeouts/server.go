@@ -1,5 +1,7 @@
 package timeouts
 
+import "time"
+
 // Derived values of a server.
 const (
 	// HoldTime is how long a request waits for a segment or a proof. It leaves time for one lookup.
@@ -21,4 +23,17 @@ const (
 	RaidLinger = 3 * SlotLease
 	// RateCredit is how far a viewer may run ahead of its reserved rate. It absorbs upload jitter.
 	RateCredit = SegmentDuration / 2
+	// SourceAnswerMargin is the time that a source has to answer a subscription, besides the network's.
+	SourceAnswerMargin = PathAllowance / 8
+	// ProbeReplyWindow lets a preferred source answer a probe after another one.
+	ProbeReplyWindow = SourceAnswerMargin / 5
 )
+
+// ComputeSourceAnswerTimeout returns how long a starting replica waits for the first answer of a source
+// at the estimated distance roundTrip. A new connection needs three round trips, and an open one needs one.
+func ComputeSourceAnswerTimeout(roundTrip time.Duration, isConnected bool) time.Duration {
+	if isConnected {
+		return SourceAnswerMargin + 3*roundTrip/2
+	}
+	return SourceAnswerMargin + 9*roundTrip/2
+}

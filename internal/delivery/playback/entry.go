@@ -62,6 +62,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 // waitForStart returns the newest segments, at least one. It waits for a young broadcast to have
 // initialSegmentCount of them, as long as its segments arrive on time and until holdUntil.
 func (s *Service) waitForStart(ctx context.Context, session Session, stream string, acceptsEnded bool, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
+	session.PrefetchPredecessors()
 	restartDeadline := time.Now().Add(timeouts.RestartWait)
 	for {
 		snapshot, err := session.WaitUntilCurrent(ctx)

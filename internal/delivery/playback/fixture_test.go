@@ -117,6 +117,8 @@ func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	}, nil
 }
 
+func (f *fixture) PrefetchPredecessors() {}
+
 func (f *fixture) FetchSegment(_ context.Context, number uint64) (*segment.Segment, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

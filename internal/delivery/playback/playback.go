@@ -44,6 +44,7 @@ type Session interface {
 	SignToken() string
 	GetRaidNotice() raid.Notice
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
+	PrefetchPredecessors()
 	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
 	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error
 	Close()

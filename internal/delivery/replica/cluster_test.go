@@ -38,6 +38,7 @@ type testCluster struct {
 
 	chargedBytes    atomic.Int64
 	clockOffset     atomic.Int64 // Of suspendedServer.
+	saturatedServer atomic.Value // A cluster.NodeID.
 	locateCount     atomic.Int64
 	windowReadCount atomic.Int64
 
@@ -58,16 +59,24 @@ func listServerIDs() []cluster.NodeID {
 
 // runClusterTest calls test after the first segment has been saved.
 func runClusterTest(t *testing.T, test func(t *testing.T, c *testCluster)) {
+	runRegionalClusterTest(t, nil, test)
+}
+
+// runRegionalClusterTest puts the servers in regions, which are "west", "north" or "east".
+func runRegionalClusterTest(t *testing.T, regions map[cluster.NodeID]string, test func(t *testing.T, c *testCluster)) {
+	// Each pair of these is about roundTrip apart, and "west" is nearest to "east".
+	coordinates := map[string]cluster.Coordinates{"west": {Longitude: -34}, "north": {Latitude: 64}, "east": {Longitude: 34}}
 	// In Go 1.26 all timers of a synctest bubble share one race context, and the race detector
 	// crashes if two threads run an overdue timer at once.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var members []cluster.Member
 		for _, id := range listServerIDs() {
-			members = append(members, cluster.Member{ID: id, Role: cluster.RoleServer, Live: true})
+			members = append(members, cluster.Member{
+				ID: id, Role: cluster.RoleServer, Live: true, Region: regions[id], Coordinates: coordinates[regions[id]], CapacityBps: 1e9})
 		}
 		c := &testCluster{
-			t: t, fabric: peertest.NewFabric(members...), network: newFaultyNetwork(),
+			t: t, fabric: peertest.NewFabric(members...), network: newFaultyNetwork(regions),
 			hubs: make(map[cluster.NodeID]*Hub), stops: make(map[cluster.NodeID]func()),
 			location: cluster.StreamLocation{
 				Stream: testStream, Epoch: 1, Owner: "owner", Backup: "backup", BitrateBps: testBitrateBps, Live: true},
@@ -94,6 +103,7 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 			}
 			return time.Duration(c.clockOffset.Load())
 		},
+		IsSaturated:  func() bool { return c.saturatedServer.Load() == id },
 		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)

@@ -21,6 +21,7 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 	defer r.mu.Unlock()
 	r.becomeOrigin(location, now)
 	r.addSegment(saved, now)
+	h.warmer.sample.Store(saved)
 }
 
 // PublishProof exposes a freshness proof of the owner and backup pair, with the same effect on

@@ -17,6 +17,8 @@ type status struct {
 	hasRoute  bool
 	location  cluster.StreamLocation
 	ancestors []cluster.NodeID
+
+	isSenderSaturated bool
 }
 
 func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
@@ -29,13 +31,7 @@ func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 		}
 	}
 	if withRoute {
-		encoded.Route = &replicapb.Route{
-			Epoch:      r.location.Epoch,
-			Owner:      string(r.location.Owner),
-			Backup:     string(r.location.Backup),
-			BitrateBps: r.location.BitrateBps,
-			Live:       r.location.Live,
-		}
+		encoded.Route = encodeLocation(r.location)
 		for _, ancestor := range r.upstream.ancestors {
 			encoded.Route.Ancestors = append(encoded.Route.Ancestors, string(ancestor))
 		}
@@ -43,10 +39,43 @@ func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 	return encoded
 }
 
+// encodeRelay returns nil unless to is asked as a gateway. The caller has not changed the source yet.
+func (r *Replica) encodeRelay(to candidate) *replicapb.Relay {
+	if to.relayedOrigin == "" {
+		return nil
+	}
+	relay := &replicapb.Relay{Route: encodeLocation(r.location), Origin: string(to.relayedOrigin)}
+	if _, hasFailed := r.upstream.failedAt[r.upstream.source]; hasFailed {
+		relay.FailedSource = string(r.upstream.source)
+	}
+	return relay
+}
+
+func encodeLocation(location cluster.StreamLocation) *replicapb.Route {
+	return &replicapb.Route{
+		Epoch:      location.Epoch,
+		Owner:      string(location.Owner),
+		Backup:     string(location.Backup),
+		BitrateBps: location.BitrateBps,
+		Live:       location.Live,
+	}
+}
+
+func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocation {
+	return cluster.StreamLocation{
+		Stream:     stream,
+		Epoch:      route.Epoch,
+		Owner:      cluster.NodeID(route.Owner),
+		Backup:     cluster.NodeID(route.Backup),
+		BitrateBps: route.BitrateBps,
+		Live:       route.Live,
+	}
+}
+
 // decodeStatus omits a proof that was computed for an earlier process of this server.
-func (h *Hub) decodeStatus(stream string, encoded *replicapb.Status, clockID uint64, now time.Time) status {
-	var decoded status
-	if proof := encoded.GetProof(); proof != nil && clockID == h.clock.id {
+func (h *Hub) decodeStatus(stream string, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
+	decoded := status{isSenderSaturated: batch.Saturated}
+	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
 		decoded.hasProof = true
 		decoded.proof = segment.Proof{
 			NewestNumber: proof.NewestNumber,
@@ -56,14 +85,7 @@ func (h *Hub) decodeStatus(stream string, encoded *replicapb.Status, clockID uin
 	}
 	if route := encoded.GetRoute(); route != nil {
 		decoded.hasRoute = true
-		decoded.location = cluster.StreamLocation{
-			Stream:     stream,
-			Epoch:      route.Epoch,
-			Owner:      cluster.NodeID(route.Owner),
-			Backup:     cluster.NodeID(route.Backup),
-			BitrateBps: route.BitrateBps,
-			Live:       route.Live,
-		}
+		decoded.location = decodeLocation(stream, route)
 		for _, ancestor := range route.Ancestors {
 			decoded.ancestors = append(decoded.ancestors, cluster.NodeID(ancestor))
 		}

@@ -69,11 +69,25 @@ func (r *Replica) findOrFetchSegment(number uint64) (*segment.Segment, *fetch, e
 	if pending.askedSource == "" {
 		close(pending.sourceFailed)
 	} else {
-		r.hub.getLink(pending.askedSource).sendControl(&replicapb.Control{
-			Stream: r.stream, Kind: &replicapb.Control_FetchNumber{FetchNumber: number}}, true)
+		r.sendFetch(number)
 	}
 	r.hub.startTask(fetchTimeout, func(ctx context.Context) { r.runFetch(ctx, number, pending) })
 	return nil, pending, nil
+}
+
+func (r *Replica) sendFetch(number uint64) {
+	r.hub.getLink(r.upstream.source).sendControl(&replicapb.Control{
+		Stream: r.stream, Kind: &replicapb.Control_FetchNumber{FetchNumber: number}}, true)
+}
+
+// repeatFetches asks a new source for the segments that the previous one has not sent.
+func (r *Replica) repeatFetches() {
+	for number, pending := range r.fetches {
+		if pending.askedSource != "" {
+			pending.askedSource = r.upstream.source
+			r.sendFetch(number)
+		}
+	}
 }
 
 // runFetch falls back to the Window. It runs without the lock.
@@ -116,8 +130,11 @@ func (r *Replica) completeFetch(number uint64, result *segment.Segment, err erro
 func (r *Replica) handleFetch(from cluster.NodeID, number uint64) {
 	var retained *segment.Segment
 	var pending *fetch
-	if r.isStarted() && r.subscribers[from] != nil {
+	if requester := r.subscribers[from]; r.isStarted() && requester != nil {
 		retained, pending, _ = r.findOrFetchSegment(number)
+		if retained != nil && slices.Contains(requester.prefetchedNumbers, number) && time.Since(requester.prefetchedAt) < sourceFetchTimeout {
+			return // The segment is in transit.
+		}
 	}
 	if pending == nil {
 		r.hub.answerFetch(from, r.stream, number, retained)

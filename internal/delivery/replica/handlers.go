@@ -30,16 +30,19 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 	}
 	h.getLink(from).recordBatch(batch, now)
 	for _, control := range batch.Controls {
-		h.handleControl(from, control, batch.ReceiverClockId, now)
+		h.handleControl(from, control, batch, now)
 	}
 }
 
-func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, clockID uint64, now time.Time) {
+func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
 	stream := control.Stream
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
 		r := h.lockReplica(stream)
 		defer r.mu.Unlock()
+		if relay := control.Relay; relay.GetRoute() != nil {
+			r.startRelay(decodeLocation(stream, relay.Route), cluster.NodeID(relay.Origin), cluster.NodeID(relay.FailedSource), now)
+		}
 		r.handleSubscribe(from, kind.SubscribeAfter, now)
 	case *replicapb.Control_Unsubscribe:
 		h.updateReplica(stream, func(r *Replica) { r.removeSubscriber(from) })
@@ -49,11 +52,13 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
 		r := h.lockReplica(stream)
 		defer r.mu.Unlock()
-		r.handleStatus(from, h.decodeStatus(stream, kind.Status, clockID, now), now)
+		r.handleStatus(from, h.decodeStatus(stream, kind.Status, batch, now), now)
 	case *replicapb.Control_Probe:
-		h.updateReplica(stream, func(r *Replica) { r.handleProbe(from) })
+		h.handleProbe(from, stream, control.Relay != nil)
+	case *replicapb.Control_Prefetch:
+		h.updateReplica(stream, func(r *Replica) { r.handlePrefetch(from) })
 	case *replicapb.Control_ProbeReply:
-		received := h.decodeStatus(stream, kind.ProbeReply, clockID, now)
+		received := h.decodeStatus(stream, kind.ProbeReply, batch, now)
 		h.updateReplica(stream, func(r *Replica) { r.handleProbeReply(from, received, now) })
 	case *replicapb.Control_FetchNumber:
 		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {

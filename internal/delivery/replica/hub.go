@@ -52,6 +52,8 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
+	// IsSaturated reports whether this server lacks CPU time. Nil means never.
+	IsSaturated func() bool
 	// ReadClockOffset is the argument of suspension.NewDetector.
 	ReadClockOffset func() time.Duration
 	Logger          *slog.Logger
@@ -70,6 +72,7 @@ type Hub struct {
 	links     sync.Map // cluster.NodeID to *link.
 	takedowns sync.Map // Stream name to the argument lastNumber of ApplyTakedown.
 	copyBps   atomic.Int64
+	warmer    gatewayWarmer
 
 	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
 	tasks       sync.WaitGroup
@@ -80,6 +83,9 @@ type Hub struct {
 // New returns a Hub. The caller must call Run.
 func New(options Options) *Hub {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.IsSaturated == nil {
+		options.IsSaturated = func() bool { return false }
+	}
 	h := &Hub{
 		options: options,
 		metrics: newMetrics(options.Metrics),
@@ -129,6 +135,7 @@ func (h *Hub) runTicks(ctx context.Context) {
 			}
 			r.handleTick(now)
 		})
+		h.warmGateways(now)
 	}
 }
 

@@ -26,6 +26,9 @@ type link struct {
 	usesSegments atomic.Bool
 	// isWarm is true once a segment has opened the congestion window towards the peer.
 	isWarm atomic.Bool
+	// Only Hub.warmGateways uses these.
+	keptAliveAt time.Time
+	warmUpBytes int
 
 	mu         sync.Mutex // Guards the fields below, and orders the batches.
 	anchor     clockAnchor
@@ -52,12 +55,16 @@ func (l *link) getAnchor() clockAnchor {
 	return l.anchor
 }
 
+// isConnected reports whether the peer has sent a message in this session.
+func (l *link) isConnected() bool { return l.getAnchor().clockID != 0 }
+
 // recordBatch updates the anchor, and answers with a clock reading if the peer needs one. The
-// first reading is repeated at once, because it waited for the connection to open.
+// first reading is repeated at once, because it waited for the connection to open. A peer that opens
+// the connection without a request gets a reading too, which shows that this server is running.
 func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	isFirstReply := l.anchor.clockID == 0 && !l.sentAt.IsZero()
+	isFirstReply := l.anchor.clockID == 0 && (!l.sentAt.IsZero() || len(batch.Controls) == 0)
 	l.anchor = l.anchor.selectTighter(clockAnchor{clockID: batch.SenderClockId, sentAt: batch.SentAt, receivedAt: now})
 	if isFirstReply || !l.sentAt.IsZero() && len(batch.Controls) > 0 && now.Sub(l.sentAt) > anchorInterval {
 		l.flushControls()
@@ -102,6 +109,7 @@ func (l *link) flushControls() {
 		SentAt:          l.hub.clock.getReading(l.sentAt),
 		ReceiverClockId: l.anchor.clockID,
 		Controls:        l.controls,
+		Saturated:       l.hub.options.IsSaturated(),
 	}
 	l.controls = nil
 	l.hub.metrics.sentBatches.Inc()
@@ -119,14 +127,19 @@ func (l *link) openSegmentConnection() {
 }
 
 func (l *link) sendSegment(stream string, sent *segment.Segment) {
-	l.usesSegments.Store(true)
 	l.isWarm.Store(true)
-	if !l.hub.segmentMessenger.SendMessage(l.peer, encodeSegment(stream, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body) {
+	l.sendPayload(encodeSegment(stream, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body)
+}
+
+// sendPayload sends one message on the segment connection. The peer discards one with an empty header.
+func (l *link) sendPayload(header *replicapb.Segment, payload []byte) {
+	l.usesSegments.Store(true)
+	if !l.hub.segmentMessenger.SendMessage(l.peer, header, payload) {
 		l.handleOverflow()
 		return
 	}
-	l.hub.options.ChargeEgress(len(sent.Body))
-	l.hub.metrics.sentBytes.Add(float64(len(sent.Body)))
+	l.hub.options.ChargeEgress(len(payload))
+	l.hub.metrics.sentBytes.Add(float64(len(payload)))
 }
 
 // handleOverflow ends all subscriptions with the peer, which then subscribes again or elsewhere.

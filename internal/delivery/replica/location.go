@@ -124,7 +124,7 @@ func (r *Replica) becomeOrigin(location cluster.StreamLocation, now time.Time) {
 	r.publishedAt = now
 	if !r.isOrigin {
 		r.isOrigin, r.reportedLiveAt = true, time.Time{}
-		r.setSource("", now)
+		r.setSource(candidate{}, now)
 		r.publishSnapshot(false)
 	}
 }

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	oneWayDelay = 50 * time.Millisecond
-	roundTrip   = 2 * oneWayDelay
+	oneWayDelay   = 50 * time.Millisecond
+	roundTrip     = 2 * oneWayDelay
+	regionalDelay = 250 * time.Microsecond
 )
 
 // blockRule reports whether bytes from one server to another are held back.
@@ -20,14 +21,17 @@ type blockRule func(from, to cluster.NodeID, carriesSegments bool) bool
 // faultyNetwork delays all bytes by oneWayDelay, and holds them back without closing the
 // connection while its rule matches.
 type faultyNetwork struct {
+	// regions is empty, or has the region of each server. The delay inside a region is regionalDelay.
+	regions map[cluster.NodeID]string
+
 	mu          sync.Mutex // Guards the fields below.
 	isBlocked   blockRule
 	extraDelay  time.Duration
 	ruleChanged chan struct{}
 }
 
-func newFaultyNetwork() *faultyNetwork {
-	return &faultyNetwork{ruleChanged: make(chan struct{})}
+func newFaultyNetwork(regions map[cluster.NodeID]string) *faultyNetwork {
+	return &faultyNetwork{regions: regions, ruleChanged: make(chan struct{})}
 }
 
 // stopRelays returns after the bytes in transit have been discarded.
@@ -73,6 +77,10 @@ func (n *faultyNetwork) relayBytes(source, destination net.Conn, from, to cluste
 		data      []byte
 		arrivesAt time.Time
 	}
+	delay := oneWayDelay
+	if n.regions[from] != "" && n.regions[from] == n.regions[to] {
+		delay = regionalDelay
+	}
 	packets := make(chan packet, 4096)
 	go func() {
 		defer close(packets)
@@ -80,7 +88,7 @@ func (n *faultyNetwork) relayBytes(source, destination net.Conn, from, to cluste
 		for {
 			byteCount, err := source.Read(buffer)
 			n.mu.Lock()
-			arrivesAt := time.Now().Add(oneWayDelay + n.extraDelay)
+			arrivesAt := time.Now().Add(delay + n.extraDelay)
 			n.mu.Unlock()
 			packets <- packet{bytes.Clone(buffer[:byteCount]), arrivesAt}
 			if err != nil {

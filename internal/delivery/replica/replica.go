@@ -193,7 +193,7 @@ func (r *Replica) handleTick(now time.Time) {
 }
 
 func (r *Replica) removeFromHub(now time.Time) {
-	r.setSource("", now)
+	r.setSource(candidate{}, now)
 	r.removed = true
 	r.hub.replicas.Delete(r.stream)
 	r.hub.metrics.replicas.Dec()

@@ -22,6 +22,10 @@ type subscriber struct {
 	subscribedAt time.Time
 	// newestNumber is the newest segment that the subscriber holds or was sent.
 	newestNumber uint64
+	// prefetchedNumbers were fetched at prefetchedAt because of needsPredecessors.
+	needsPredecessors bool
+	prefetchedNumbers []uint64
+	prefetchedAt      time.Time
 }
 
 // canServe is false if this replica is leaving, too deep, or a descendant of the server id.
@@ -99,6 +103,7 @@ func (r *Replica) sendNewSegment(target *subscriber, sent *segment.Segment) {
 	if sent.Number > target.newestNumber {
 		target.newestNumber = sent.Number
 		target.link.sendSegment(r.stream, sent)
+		r.sendPredecessors(target)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/replica/replicapb"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
@@ -18,11 +19,12 @@ const (
 	stallTimeout = 1500 * time.Millisecond
 	// Each consecutive timeout extends the next by timeoutIncrement, so that a replica whose
 	// sources are all slow settles on one.
-	timeoutIncrement  = 500 * time.Millisecond
-	maxTimeoutCount   = 4
-	sourceRetryDelay  = 300 * time.Millisecond
-	failureRetention  = 10 * time.Second
-	healthyResetDelay = 10 * time.Second
+	timeoutIncrement = 500 * time.Millisecond
+	maxTimeoutCount  = 4
+	// saturationExtension is the least extension while this server or its source lacks CPU time.
+	saturationExtension = silenceTimeout
+	sourceRetryDelay    = 300 * time.Millisecond
+	failureRetention    = 10 * time.Second
 )
 
 // changeReason is the label of a source change in metrics and logs.
@@ -46,32 +48,22 @@ type upstream struct {
 	ancestors    []cluster.NodeID
 	subscribedAt time.Time
 	heardAt      time.Time
+	// hasAnswered is false until the first status of source, for which a starting replica waits answerTimeout.
+	hasAnswered       bool
+	answerTimeout     time.Duration
+	isSourceSaturated bool // As of its last status.
+	// isRelay is true once a subscriber has made this gateway copy from an origin.
+	isRelay           bool
+	needsPredecessors bool
 	// progressAt is the start of the wait for the segment of a pending proof.
 	progressAt   time.Time
 	failedAt     map[cluster.NodeID]time.Time
 	timeoutCount int
 
 	probedAt time.Time
-	// fresherSource answered a probe at fresherSourceAt with a newer proof than the replica has.
-	fresherSource   cluster.NodeID
-	fresherSourceAt time.Time
-}
-
-// listCandidates returns the possible sources in order of preference.
-func (r *Replica) listCandidates() []cluster.NodeID {
-	var live, others []cluster.NodeID
-	roster := r.hub.options.Roster.GetRoster()
-	for _, id := range slices.Concat(r.upstream.listedSources, []cluster.NodeID{r.location.Owner, r.location.Backup}) {
-		if id == "" || id == r.hub.options.Self || slices.Contains(live, id) || slices.Contains(others, id) {
-			continue
-		}
-		if member, _ := roster.GetMember(id); member.Live {
-			live = append(live, id)
-		} else {
-			others = append(others, id)
-		}
-	}
-	return append(live, others...)
+	// responsive has answered a probe while the source was silent. So has current, which can also give a
+	// starting replica its first segment at once. fresher has a newer proof than the replica.
+	responsive, current, fresher alternative
 }
 
 // selectSource subscribes to the first candidate without a recent failure, else to the one whose
@@ -82,13 +74,13 @@ func (r *Replica) selectSource(now time.Time) {
 	}
 	failedAt := r.upstream.failedAt
 	maps.DeleteFunc(failedAt, func(_ cluster.NodeID, at time.Time) bool { return now.Sub(at) > failureRetention })
-	var selected cluster.NodeID
-	for _, candidate := range r.listCandidates() {
-		if now.Sub(failedAt[candidate]) >= sourceRetryDelay && (selected == "" || failedAt[candidate].Before(failedAt[selected])) {
-			selected = candidate
+	var selected candidate
+	for _, next := range r.listCandidates() {
+		if at := failedAt[next.server]; now.Sub(at) >= sourceRetryDelay && (selected.server == "" || at.Before(failedAt[selected.server])) {
+			selected = next
 		}
 	}
-	if selected == "" || !failedAt[selected].IsZero() {
+	if selected.server == "" || !failedAt[selected.server].IsZero() {
 		r.refreshLocation(now)
 	}
 	r.setSource(selected, now)
@@ -100,23 +92,32 @@ func (r *Replica) refreshLocation(now time.Time) {
 	}
 }
 
-// setSource ends the current subscription and, unless source is "", starts one.
-func (r *Replica) setSource(source cluster.NodeID, now time.Time) {
+// setSource ends the current subscription and, unless next is the zero candidate, starts one.
+func (r *Replica) setSource(next candidate, now time.Time) {
 	u := &r.upstream
-	if source == u.source {
+	if next.server == u.source {
 		return
 	}
 	if u.source != "" {
 		r.hub.sendUnsubscribe(u.source, r.stream)
 	}
-	u.source, u.ancestors, u.fresherSource = source, nil, ""
+	relay := r.encodeRelay(next)
+	u.source, u.ancestors = next.server, nil
+	u.responsive, u.current, u.fresher = alternative{}, alternative{}, alternative{}
 	u.subscribedAt, u.heardAt, u.progressAt = now, now, now
-	if source != "" {
-		u.ancestors = []cluster.NodeID{source}
-		link := r.hub.getLink(source)
+	u.hasAnswered, u.isSourceSaturated = false, false
+	if u.source != "" {
+		u.ancestors = []cluster.NodeID{u.source}
+		link := r.hub.getLink(u.source)
+		u.answerTimeout = timeouts.ComputeSourceAnswerTimeout(r.hub.estimateRoundTrip(u.source), link.isConnected())
 		link.sendControl(&replicapb.Control{
-			Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}}, true)
+			Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay}, true)
 		link.openSegmentConnection()
+		r.sendPrefetch()
+		r.repeatFetches()
+		if len(r.segments) == 0 {
+			r.scheduleCheck(u.answerTimeout)
+		}
 	}
 	r.sendStatus(now, true, true)
 }
@@ -128,8 +129,16 @@ func (r *Replica) recordFailure(reason changeReason, now time.Time) {
 		u.failedAt = make(map[cluster.NodeID]time.Time)
 	}
 	u.failedAt[u.source] = now
+	if reason == reasonStalled || reason == reasonSilent && len(r.segments) > 0 {
+		u.timeoutCount = min(u.timeoutCount+1, maxTimeoutCount)
+	}
 	r.hub.metrics.sourceFailures.WithLabelValues(string(reason)).Inc()
 	r.hub.options.Logger.Debug("replica source failed", "stream", r.stream, "source", u.source, "reason", reason)
+}
+
+func (r *Replica) replaceSource(next candidate, reason changeReason, now time.Time) {
+	r.recordFailure(reason, now)
+	r.setSource(next, now)
 }
 
 // failSource replaces failed if it is the current source.
@@ -146,7 +155,7 @@ func (r *Replica) handleStatus(from cluster.NodeID, received status, now time.Ti
 	if from != u.source {
 		r.hub.sendUnsubscribe(from, r.stream)
 	} else {
-		u.heardAt = now
+		u.heardAt, u.hasAnswered, u.isSourceSaturated = now, true, received.isSenderSaturated
 		if received.hasRoute {
 			r.applyRoute(received, now)
 		}
@@ -168,26 +177,27 @@ func (r *Replica) applyRoute(received status, now time.Time) {
 	}
 }
 
+// computeTimeoutExtension returns the time that is added to each timeout of the subscription.
+func (r *Replica) computeTimeoutExtension() time.Duration {
+	extension := time.Duration(r.upstream.timeoutCount) * timeoutIncrement
+	if r.upstream.isSourceSaturated || r.hub.options.IsSaturated() {
+		return max(extension, saturationExtension)
+	}
+	return extension
+}
+
 // checkUpstream enforces the timeouts of the subscription.
 func (r *Replica) checkUpstream(now time.Time) {
 	u := &r.upstream
-	extension := time.Duration(u.timeoutCount) * timeoutIncrement
-	isSilent := now.Sub(u.heardAt) > silenceTimeout+extension
-	isStalled := len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+extension
 	switch {
 	case r.isOrigin:
 		r.fetchUnpublishedSegment(now)
 	case u.source == "":
 		r.selectSource(now)
-	case isSilent || isStalled:
-		u.timeoutCount = min(u.timeoutCount+1, maxTimeoutCount)
-		reason := reasonStalled
-		if isSilent {
-			reason = reasonSilent
-		}
-		r.failSource(u.source, reason, now)
-	case now.Sub(u.subscribedAt) > healthyResetDelay:
-		u.timeoutCount = 0
+	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension():
+		r.failSource(u.source, reasonStalled, now)
+	case now.Sub(u.subscribedAt) > failureRetention:
+		u.timeoutCount, u.failedAt = 0, nil
 	}
-	r.checkProofAge(now)
+	r.checkAlternatives(now)
 }

@@ -147,7 +147,7 @@ func (s *server) dropState() {
 	for _, held := range s.listReplicas() {
 		held.removeFromServer(r.now)
 		for _, child := range held.subscribers {
-			s.rejectSubscriber(r.now, child.replica)
+			s.rejectSubscriber(r.now, child.replica, false)
 		}
 		for _, lost := range slices.Clone(held.slots) {
 			lost.releaseSlot(r.now)

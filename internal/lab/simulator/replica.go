@@ -37,7 +37,8 @@ type replica struct {
 	source        *server
 	depth         int
 	// fallbacks are the sources to try after source.
-	fallbacks []*server
+	fallbacks []sourceCandidate
+	isRelay   bool
 }
 
 func (s *server) addReplica(at time.Duration, stream *stream) *replica {

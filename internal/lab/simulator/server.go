@@ -33,6 +33,7 @@ type server struct {
 
 	replicas    map[int]*replica // By stream index.
 	connections map[*server]*peerConnection
+	gateways    [][]*server // By region index. Immutable.
 
 	changedReplicas []*replica
 	reportedAt      time.Duration
@@ -46,7 +47,7 @@ type server struct {
 func (s *server) resetState() {
 	r := s.region
 	*s = server{
-		node: s.node, directoryIndex: r.random.IntN(r.simulation.options.DirectoryCount),
+		node: s.node, gateways: s.gateways, directoryIndex: r.random.IntN(r.simulation.options.DirectoryCount),
 		link: newLink(s.member.CapacityBps, r.now), budget: admission.NewBudget(s.member.CapacityBps),
 		replicas: make(map[int]*replica), connections: make(map[*server]*peerConnection),
 		reportedAt: r.now - placement.ReportInterval, needsCompleteReport: true,

@@ -117,6 +117,7 @@ func newSimulation(scenario *workload.Scenario, options Options) *simulation {
 		}
 	}
 	s.updateRoster()
+	s.assignGateways()
 	for _, r := range s.regions {
 		r.neighbors = slices.DeleteFunc(slices.Clone(s.regions), func(other *region) bool { return other == r })
 		slices.SortStableFunc(r.neighbors, func(a, b *region) int { return cmp.Compare(r.getRoundTrip(a), r.getRoundTrip(b)) })

@@ -30,8 +30,10 @@ type Batch struct {
 	// The clock of the proofs in this batch.
 	ReceiverClockId uint64     `protobuf:"fixed64,3,opt,name=receiver_clock_id,json=receiverClockId,proto3" json:"receiver_clock_id,omitempty"`
 	Controls        []*Control `protobuf:"bytes,4,rep,name=controls,proto3" json:"controls,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender lacks CPU time, so its messages can be late.
+	Saturated     bool `protobuf:"varint,5,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -92,6 +94,13 @@ func (x *Batch) GetControls() []*Control {
 	return nil
 }
 
+func (x *Batch) GetSaturated() bool {
+	if x != nil {
+		return x.Saturated
+	}
+	return false
+}
+
 type Control struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -105,7 +114,10 @@ type Control struct {
 	//	*Control_ProbeReply
 	//	*Control_FetchNumber
 	//	*Control_FetchFailedNumber
-	Kind          isControl_Kind `protobuf_oneof:"kind"`
+	//	*Control_Prefetch
+	Kind isControl_Kind `protobuf_oneof:"kind"`
+	// With subscribe_after or probe: the receiver is asked as a gateway.
+	Relay         *Relay `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +238,22 @@ func (x *Control) GetFetchFailedNumber() uint64 {
 	return 0
 }
 
+func (x *Control) GetPrefetch() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Prefetch); ok {
+			return x.Prefetch
+		}
+	}
+	return false
+}
+
+func (x *Control) GetRelay() *Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -267,6 +295,11 @@ type Control_FetchFailedNumber struct {
 	FetchFailedNumber uint64 `protobuf:"varint,9,opt,name=fetch_failed_number,json=fetchFailedNumber,proto3,oneof"`
 }
 
+type Control_Prefetch struct {
+	// Subscriber to source: also send the two segments before the first one of the subscription.
+	Prefetch bool `protobuf:"varint,10,opt,name=prefetch,proto3,oneof"`
+}
+
 func (*Control_SubscribeAfter) isControl_Kind() {}
 
 func (*Control_Unsubscribe) isControl_Kind() {}
@@ -283,6 +316,71 @@ func (*Control_FetchNumber) isControl_Kind() {}
 
 func (*Control_FetchFailedNumber) isControl_Kind() {}
 
+func (*Control_Prefetch) isControl_Kind() {}
+
+// Relay lets a gateway copy a stream of which it has no replica.
+type Relay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without ancestors.
+	Route  *Route `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Origin string `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The source that the sender replaces after a failure, or empty.
+	FailedSource  string `protobuf:"bytes,3,opt,name=failed_source,json=failedSource,proto3" json:"failed_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Relay) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *Relay) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Relay) GetFailedSource() string {
+	if x != nil {
+		return x.FailedSource
+	}
+	return ""
+}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent before the first proof. The sender holds the segment that it names.
@@ -295,7 +393,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +405,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +418,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Status) GetProof() *Proof {
@@ -349,7 +447,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +459,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +472,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Proof) GetNewestNumber() uint64 {
@@ -413,7 +511,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +523,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +536,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -484,7 +582,7 @@ func (x *Route) GetAncestors() []string {
 }
 
 // Segment is the header of every message of the segment protocol, and the body is its payload.
-// A header without a stream only opens the connection.
+// A header without a stream only opens or warms the connection.
 type Segment struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Stream              string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -505,7 +603,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +615,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +628,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Segment) GetStream() string {
@@ -607,12 +705,13 @@ var File_internal_delivery_replica_replicapb_replica_proto protoreflect.FileDesc
 
 const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\"\xaa\x01\n" +
+	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\"\xc8\x01\n" +
 	"\x05Batch\x12&\n" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
-	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\"\xf6\x02\n" +
+	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\x12\x1c\n" +
+	"\tsaturated\x18\x05 \x01(\bR\tsaturated\"\xc2\x03\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -623,8 +722,15 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vprobe_reply\x18\a \x01(\v2\x17.bitlark.replica.StatusH\x00R\n" +
 	"probeReply\x12#\n" +
 	"\ffetch_number\x18\b \x01(\x04H\x00R\vfetchNumber\x120\n" +
-	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumberB\x06\n" +
-	"\x04kindJ\x04\b\x14\x10\x18\"d\n" +
+	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumber\x12\x1c\n" +
+	"\bprefetch\x18\n" +
+	" \x01(\bH\x00R\bprefetch\x12,\n" +
+	"\x05relay\x18\v \x01(\v2\x16.bitlark.replica.RelayR\x05relayB\x06\n" +
+	"\x04kindJ\x04\b\x14\x10\x18\"r\n" +
+	"\x05Relay\x12,\n" +
+	"\x05route\x18\x01 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\tR\x06origin\x12#\n" +
+	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"d\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
 	"\x05route\x18\x02 \x01(\v2\x16.bitlark.replica.RouteR\x05route\"]\n" +
@@ -665,26 +771,29 @@ func file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP() []byte
 	return file_internal_delivery_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_delivery_replica_replicapb_replica_proto_goTypes = []any{
 	(*Batch)(nil),   // 0: bitlark.replica.Batch
 	(*Control)(nil), // 1: bitlark.replica.Control
-	(*Status)(nil),  // 2: bitlark.replica.Status
-	(*Proof)(nil),   // 3: bitlark.replica.Proof
-	(*Route)(nil),   // 4: bitlark.replica.Route
-	(*Segment)(nil), // 5: bitlark.replica.Segment
+	(*Relay)(nil),   // 2: bitlark.replica.Relay
+	(*Status)(nil),  // 3: bitlark.replica.Status
+	(*Proof)(nil),   // 4: bitlark.replica.Proof
+	(*Route)(nil),   // 5: bitlark.replica.Route
+	(*Segment)(nil), // 6: bitlark.replica.Segment
 }
 var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
 	1, // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
-	2, // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
-	2, // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
-	3, // 3: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
-	4, // 4: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
+	3, // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
+	2, // 3: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
+	5, // 4: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
+	4, // 5: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
+	5, // 6: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_replica_replicapb_replica_proto_init() }
@@ -701,6 +810,7 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 		(*Control_ProbeReply)(nil),
 		(*Control_FetchNumber)(nil),
 		(*Control_FetchFailedNumber)(nil),
+		(*Control_Prefetch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -708,7 +818,7 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_replica_replicapb_replica_proto_rawDesc), len(file_internal_delivery_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
