@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +27,10 @@ func TestViewersOutliveTheSourceOfTheirReplica(t *testing.T) {
 			}
 			servers := c.ListNodes(cluster.RoleServer, region)
 			source, subscriber := servers[0], servers[1]
+			for _, server := range servers {
+				// A server hosts a join that has been redirected, instead of sending it to the existing replica.
+				waitForStatus(t, http.StatusOK, http.MethodGet, server.URL+"/v1/streams/"+broadcast.Stream+"/live?hops=1", "", "")
+			}
 			startViewer(t, []string{source.URL}, broadcast.Stream, region).waitForMore(t, 2)
 			viewer := startViewer(t, []string{subscriber.URL}, broadcast.Stream, region)
 			viewer.waitForMore(t, 2)
