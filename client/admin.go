@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -32,6 +33,8 @@ type (
 	StreamStatus = api.StreamStatus
 	// ReplicaStatus describes one replica of a stream.
 	ReplicaStatus = api.ReplicaStatus
+	// StreamSummary describes the audience and the recent uploads of a stream.
+	StreamSummary = api.StreamSummary
 )
 
 // NewAdmin validates options.
@@ -56,6 +59,26 @@ func (a *Admin) GetStream(ctx context.Context, stream string) (StreamStatus, err
 	var status StreamStatus
 	err := a.callStreamEndpoint(ctx, http.MethodGet, stream, "", nil, &status)
 	return status, err
+}
+
+// ListStreams returns every live stream, ascending by name. It sends one request for each 1,000.
+func (a *Admin) ListStreams(ctx context.Context) ([]StreamSummary, error) {
+	streams := []StreamSummary{}
+	for after := ""; ; {
+		var page api.StreamPage
+		if err := a.callEndpoint(ctx, http.MethodGet, "/v1/admin/streams?"+url.Values{api.QueryAfter: {after}}.Encode(), &page); err != nil {
+			return nil, err
+		}
+		if streams, after = append(streams, page.Streams...), page.Next; after == "" {
+			return streams, nil
+		}
+	}
+}
+
+// GetStreamHealth describes stream, which need not be live.
+func (a *Admin) GetStreamHealth(ctx context.Context, stream string) (summary StreamSummary, err error) {
+	err = a.callStreamEndpoint(ctx, http.MethodGet, stream, "/health", nil, &summary)
+	return summary, err
 }
 
 // AnnounceRaid sends the audience of stream to target after delay, and replaces an earlier raid of

@@ -26,6 +26,7 @@ type commands struct {
 	AnnounceRaid AnnounceRaidCommand `cmd:"" help:"Send the audience of one stream to another, after a countdown."`
 	CancelRaid   CancelRaidCommand   `cmd:"" help:"Cancel an announced raid."`
 	Takedown     TakedownCommand     `cmd:"" help:"Revoke a stream's key, end its broadcast and delete its window."`
+	Streams      StreamsCommand      `cmd:"" help:"List the live streams, with their viewers and upload problems."`
 	Status       StatusCommand       `cmd:"" help:"Show the nodes and the top streams of a cluster."`
 	Drain        DrainCommand        `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`
 	Remove       RemoveCommand       `cmd:"" help:"Remove a stopped server or directory node from the cluster."`

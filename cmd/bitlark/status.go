@@ -59,11 +59,18 @@ func printStatusTables(status client.ClusterStatus) error {
 		}
 	}
 	if len(status.TopStreams) > 0 {
-		fmt.Fprintln(table, "\nSTREAM\tVIEWERS\tREPLICAS")
+		fmt.Fprintln(table, "\nSTREAM\tVIEWERS\tREPLICAS\t"+healthColumns)
 	}
 	for _, stream := range status.TopStreams {
-		fmt.Fprintf(table, "%s\t%d\t%d\n", stream.Stream, stream.ViewerCount, stream.ReplicaCount)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", stream.Stream, stream.ViewerCount, stream.ReplicaCount, formatHealth(stream.Live, stream.StreamHealth))
 	}
+	if len(status.TroubledStreams) > 0 {
+		fmt.Fprintln(table, "\nUPLOAD PROBLEMS\t"+healthColumns)
+	}
+	for _, stream := range status.TroubledStreams {
+		fmt.Fprintf(table, "%s\t%s\n", stream.Name, formatHealth(stream.Live, stream.StreamHealth))
+	}
+	fmt.Fprintf(table, "\nLive streams: %d. `bitlark streams` lists all.\n", status.LiveStreamCount)
 	printWarnings(table, status)
 	return table.Flush()
 }

@@ -13,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/initialwindow"
 )
@@ -22,9 +23,11 @@ const Protocol = "admin"
 
 // Paths of the internal routes.
 const (
-	pathNode   = "/node"
-	pathRegion = "/region"
-	pathDrain  = "/drain"
+	pathNode    = "/node"
+	pathRegion  = "/region"
+	pathDrain   = "/drain"
+	pathUploads = "/uploads"
+	pathStreams = "/streams"
 )
 
 // Node is the condition of a server or a directory node.
@@ -42,7 +45,7 @@ type Server interface {
 }
 
 // NewServerHandler returns the internal routes of the server self.
-func NewServerHandler(self cluster.Member, server Server, metrics prometheus.Gatherer) http.Handler {
+func NewServerHandler(self cluster.Member, server Server, uploads *health.Tracker, metrics prometheus.Gatherer) http.Handler {
 	getStatus := func(*http.Request) (api.ServerStatus, error) {
 		status := api.ServerStatus{ID: string(self.ID), State: server.GetState(), CapacityBps: self.CapacityBps, ReplicaCount: server.CountReplicas()}
 		status.Warnings = server.ListWarnings()
@@ -50,6 +53,7 @@ func NewServerHandler(self cluster.Member, server Server, metrics prometheus.Gat
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+pathNode, api.NewJSONHandler(getStatus))
+	mux.Handle("GET "+pathUploads, newUploadsHandler(uploads))
 	mux.Handle("POST "+pathDrain, api.NewJSONHandler(func(request *http.Request) (api.ServerStatus, error) {
 		server.StartDrain()
 		return getStatus(request)

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
@@ -30,6 +31,9 @@ type Metadata interface {
 // Directory is the part of directory.Service that a Service uses.
 type Directory interface {
 	CheckLive(ctx context.Context, stream string) error
+	CountViewers(includesAll bool, names []string) map[string]int
+	GetLocation(stream string) cluster.StreamLocation
+	ListLiveStreams() []string
 	GetLookupCounts() map[string]uint64
 	ListTopStreams(limit int) []api.StreamAudience
 	RequireAdmin(next http.Handler) http.Handler
@@ -43,6 +47,7 @@ type Options struct {
 	Metadata  Metadata
 	Directory Directory
 	Node      Node
+	Uploads   *health.Tracker
 	Logger    *slog.Logger
 }
 
@@ -51,6 +56,7 @@ type Service struct {
 	options       Options
 	regionReport  cachedValue[regionReport]
 	clusterStatus cachedValue[api.ClusterStatus]
+	allStreams    cachedValue[streamReport]
 }
 
 // New returns a Service. It has no background work.
@@ -60,11 +66,13 @@ func New(options Options) *Service { return &Service{options: options} }
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	for pattern, handler := range map[string]http.Handler{
 		api.RouteClusterStatus: api.NewJSONHandler(func(request *http.Request) (api.ClusterStatus, error) {
-			return s.clusterStatus.getValue(request.Context(), s.collectCluster), nil
+			return s.clusterStatus.getValue(request.Context(), cacheLifetime, s.collectCluster), nil
 		}),
 		api.RouteServerStatus: api.NewJSONHandler(s.getServerStatus),
 		api.RouteDrainServer:  api.NewJSONHandler(s.drainServer),
 		api.RouteRemoveNode:   api.NewJSONHandler(s.removeNode),
+		api.RouteListStreams:  api.NewJSONHandler(s.listStreams),
+		api.RouteStreamHealth: api.NewJSONHandler(s.getStreamHealth),
 		api.RouteAnnounceRaid: newStreamHandler(s.announceRaid),
 		api.RouteCancelRaid:   newStreamHandler(s.cancelRaid),
 		api.RouteTakeDown:     newStreamHandler(s.takeDownStream),
@@ -96,7 +104,11 @@ func (s *Service) NewInternalHandler() http.Handler {
 		return s.describeSelf(), nil
 	}))
 	mux.Handle("GET "+pathRegion, api.NewJSONHandler(func(request *http.Request) (regionReport, error) {
-		return s.regionReport.getValue(request.Context(), s.collectOwnRegion), nil
+		return s.regionReport.getValue(request.Context(), cacheLifetime, s.collectOwnRegion), nil
+	}))
+	mux.Handle("GET "+pathUploads, newUploadsHandler(s.options.Uploads))
+	mux.Handle("GET "+pathStreams, api.NewJSONHandler(func(request *http.Request) (streamReport, error) {
+		return s.collectOwnStreams(request.Context(), parseSelection(request)), nil
 	}))
 	return mux
 }

@@ -31,7 +31,7 @@ type regionReport struct {
 	TopStreams []api.StreamAudience `json:"top_streams"`
 }
 
-// cachedValue computes a value at most once in each cacheLifetime. Concurrent callers wait for
+// cachedValue computes a value again once it is too old for a caller. Concurrent callers wait for
 // one computation, which has a timeout of its own.
 type cachedValue[T any] struct {
 	mu     sync.Mutex // Guards latest.
@@ -44,13 +44,13 @@ type computation[T any] struct {
 	finishedAt time.Time
 }
 
-func (c *computation[T]) isExpired() bool {
-	return notify.IsClosed(c.done) && time.Since(c.finishedAt) > cacheLifetime
+func (c *computation[T]) isExpired(maxAge time.Duration) bool {
+	return notify.IsClosed(c.done) && time.Since(c.finishedAt) > maxAge
 }
 
-func (c *cachedValue[T]) getValue(ctx context.Context, compute func(context.Context) T) T {
+func (c *cachedValue[T]) getValue(ctx context.Context, maxAge time.Duration, compute func(context.Context) T) T {
 	c.mu.Lock()
-	isMiss := c.latest == nil || c.latest.isExpired()
+	isMiss := c.latest == nil || c.latest.isExpired(maxAge)
 	if isMiss {
 		c.latest = &computation[T]{done: make(chan struct{})}
 	}
@@ -88,6 +88,7 @@ func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
 		}
 	}
 	status.TopStreams = audiences.ListLargest(clusterStreamLimit)
+	s.addStreamHealth(ctx, &status)
 	return status
 }
 
@@ -95,21 +96,29 @@ func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
 // and the report has no streams.
 func (s *Service) collectRegion(ctx context.Context, roster *cluster.Roster, region string) regionReport {
 	if region == s.options.Self.Region {
-		return s.regionReport.getValue(ctx, s.collectOwnRegion)
+		return s.regionReport.getValue(ctx, cacheLifetime, s.collectOwnRegion)
 	}
+	if report, isAnswered := callRegion[regionReport](ctx, s.options.Transport, roster, region, pathRegion); isAnswered {
+		return report
+	}
+	return regionReport{Status: s.pollMembers(ctx, region, regionTimeout)}
+}
+
+// callRegion reads path from one directory node of region after another.
+func callRegion[Result any](ctx context.Context, transport http.RoundTripper, roster *cluster.Roster, region, path string) (result Result, isAnswered bool) {
 	directories := cluster.RankMembers(region, roster.ListMembers(cluster.RoleDirectory, region))
 	for _, member := range directories[:min(len(directories), maxRegionAttempts)] {
 		if !member.Live {
 			break
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, regionTimeout)
-		report, err := callNode[regionReport](attemptCtx, s.options.Transport, http.MethodGet, member.ID, pathRegion)
+		answer, err := callNode[Result](attemptCtx, transport, http.MethodGet, member.ID, path)
 		cancel()
 		if err == nil {
-			return report
+			return answer, true
 		}
 	}
-	return regionReport{Status: s.pollMembers(ctx, region, regionTimeout)}
+	return result, false
 }
 
 func (s *Service) collectOwnRegion(ctx context.Context) regionReport {

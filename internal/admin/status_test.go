@@ -17,7 +17,7 @@ func TestConcurrentCallersShareOneComputation(t *testing.T) {
 			time.Sleep(delay)
 			ctx, cancel := context.WithCancel(t.Context())
 			cancel() // A caller that has left must not spoil the result for the others.
-			return cache.getValue(ctx, func(ctx context.Context) int32 {
+			return cache.getValue(ctx, cacheLifetime, func(ctx context.Context) int32 {
 				if time.Sleep(2 * cacheLifetime); ctx.Err() != nil {
 					return -1
 				}

@@ -37,7 +37,10 @@ type ClusterStatus struct {
 	Regions []RegionStatus `json:"regions"`
 	// TopStreams have the most viewers, descending. They are merged from the top streams of each
 	// region, so a count omits the regions in which the stream is minor.
-	TopStreams []StreamAudience `json:"top_streams"`
+	TopStreams      []StreamAudience `json:"top_streams"`
+	LiveStreamCount int              `json:"live_stream_count"`
+	// TroubledStreams have dropped or rejected uploads, or are live and late with their next save.
+	TroubledStreams []StreamCondition `json:"troubled_streams"`
 }
 
 // RegionStatus describes the members of one region, ascending by ID.
@@ -89,6 +92,9 @@ type StreamAudience struct {
 	Stream       string `json:"stream"`
 	ViewerCount  int    `json:"viewer_count"`
 	ReplicaCount int    `json:"replica_count"`
+	// Live and StreamHealth are set only in a ClusterStatus.
+	Live bool `json:"live"`
+	StreamHealth
 }
 
 // AudienceTotals sums the audiences of each stream.
@@ -97,7 +103,7 @@ type AudienceTotals map[string]StreamAudience
 // AddAudience adds added to the total of its stream.
 func (t AudienceTotals) AddAudience(added StreamAudience) {
 	total := t[added.Stream]
-	t[added.Stream] = StreamAudience{added.Stream, total.ViewerCount + added.ViewerCount, total.ReplicaCount + added.ReplicaCount}
+	t[added.Stream] = StreamAudience{Stream: added.Stream, ViewerCount: total.ViewerCount + added.ViewerCount, ReplicaCount: total.ReplicaCount + added.ReplicaCount}
 }
 
 // ListLargest returns up to limit totals, descending by viewers. The result is not nil.

@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 const (
@@ -57,6 +58,11 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	s.useNode(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
 	select {
 	case outcome := <-outcomes:
+		if outcome.Created {
+			saved := metadata.SegmentRecord{BroadcastID: queued.BroadcastID, Index: queued.Index}
+			saved.Info = segment.Info{Number: outcome.Number, Size: len(queued.Body), Duration: queued.Duration}
+			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail)
+		}
 		return &ingestpb.SubmitResponse{
 			Route:      ingestpb.EncodeRoute(outcome.Record),
 			Redirected: outcome.Redirected,

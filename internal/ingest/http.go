@@ -29,6 +29,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {
+				s.options.Uploads.RecordRejection(request, err)
 				api.WriteError(writer, err)
 			}
 		})

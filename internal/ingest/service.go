@@ -17,6 +17,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
@@ -70,6 +71,7 @@ type Options struct {
 	HeldStreams     []ownership.HeldStream
 	MaxSegmentBytes int
 	UploadBudget    *requestbody.Budget
+	Uploads         *health.Tracker
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
 	MaxBitrateBps int64
 	Logger        *slog.Logger

@@ -34,8 +34,8 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	}
 	service := directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: m.metadata, Policy: m.Policy(m.self), Signer: m.signer,
-		ResolveRegion: addresses.GetRegion,
-		AdminToken:    adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
+		ResolveRegion: addresses.GetRegion, Uploads: m.uploads,
+		AdminToken: adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	mux := newMux(m.Metrics, m.checkPublicCertificate)
 	service.RegisterRoutes(mux)
@@ -45,7 +45,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 
 	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
 	defer adminTransport.CloseIdleConnections()
-	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m, Logger: m.Logger})
+	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run)

@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/privacy"
@@ -25,6 +26,7 @@ type member struct {
 	self     cluster.Member
 	metadata *metadata.Client
 	network  *peer.Network
+	uploads  *health.Tracker
 
 	connections   *httpserver.ConnectionTable
 	publicAddress string
@@ -61,6 +63,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			Live:        true,
 		},
 	}
+	m.uploads = health.NewTracker(m.self.ID, m.Logger)
 	err := m.loadCredentials(settings)
 	if err != nil {
 		return nil, err

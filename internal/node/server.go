@@ -94,7 +94,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		HeldStreams: heldStreams, UploadBudget: uploadBudget, Logger: s.Logger, Metrics: s.Metrics,
+		HeldStreams: heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -121,7 +121,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{
-		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget,
+		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
@@ -134,7 +134,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	)
 	handler := s.enforceTakedowns(mux)
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
-	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.Metrics))
+	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
 	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, initialwindow.NewCachedReader())
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)

@@ -22,6 +22,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/requestbody"
@@ -59,6 +60,7 @@ type Options struct {
 	Metadata        Metadata
 	MaxSegmentBytes int
 	UploadBudget    *requestbody.Budget
+	Uploads         *health.Tracker
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
 }
@@ -129,6 +131,7 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 		status = problem.Status
 	}
 	s.rejections.WithLabelValues(strconv.Itoa(status)).Inc()
+	s.options.Uploads.RecordRejection(request, err)
 	api.WriteError(writer, err)
 }
 

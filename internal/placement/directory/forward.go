@@ -77,6 +77,7 @@ func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Reque
 		return err
 	})
 	if err != nil {
+		f.options.Uploads.RecordRejection(request, err)
 		api.WriteError(writer, err)
 	}
 }

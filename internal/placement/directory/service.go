@@ -19,6 +19,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/peer"
@@ -63,6 +64,7 @@ type Options struct {
 	ResolveRegion func(*http.Request) string
 	// MaxSegmentBytes limits the body of a forwarded upload.
 	MaxSegmentBytes int
+	Uploads         *health.Tracker
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
 }

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
 )
 
 // GetLookupCounts returns this node's lookups since its start, by outcome: redirected, spilled,
@@ -19,14 +19,8 @@ func (s *Service) GetLookupCounts() map[string]uint64 {
 // scans every replica of the region, which delays reports but not lookups.
 func (s *Service) ListTopStreams(limit int) []api.StreamAudience {
 	audiences := make(api.AudienceTotals)
-	for _, member := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, s.options.Self.Region) {
-		s.mutex.Lock()
-		if current := s.sessions[member.ID]; current != nil {
-			for stream, replica := range current.replicas {
-				audiences.AddAudience(api.StreamAudience{Stream: stream, ViewerCount: replica.ViewerCount, ReplicaCount: 1})
-			}
-		}
-		s.mutex.Unlock()
-	}
+	s.visitReplicas(func(replica placement.ReplicaReport) {
+		audiences.AddAudience(api.StreamAudience{Stream: replica.Stream, ViewerCount: replica.ViewerCount, ReplicaCount: 1})
+	})
 	return audiences.ListLargest(limit)
 }

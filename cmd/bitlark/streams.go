@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
+)
+
+// healthColumns are the headings of formatHealth.
+const healthColumns = "STATE\tMBIT/S\tDECLARED\tLAST SAVE\tDROPPED\tREJECTED\tLAST REJECTION"
+
+// StreamsCommand lists streams.
+type StreamsCommand struct {
+	Stream string `arg:"" optional:"" help:"Show only this stream, also if it is offline."`
+	AdminFlags
+	JSON bool `name:"json" help:"Print a JSON array instead of a table."`
+}
+
+// Run prints the streams once.
+func (c *StreamsCommand) Run(ctx context.Context) error {
+	admin, err := c.newAdmin()
+	if err != nil {
+		return err
+	}
+	streams := make([]client.StreamSummary, 1)
+	if c.Stream == "" {
+		streams, err = admin.ListStreams(ctx)
+	} else {
+		streams[0], err = admin.GetStreamHealth(ctx, c.Stream)
+	}
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(streams)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "STREAM\tVIEWERS\t"+healthColumns)
+	for _, stream := range streams {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", stream.Name, stream.ViewerCount, formatHealth(stream.Live, stream.StreamHealth))
+	}
+	return table.Flush()
+}
+
+func formatHealth(isLive bool, health api.StreamHealth) string {
+	state, lastSave, lastRejection := "offline", "-", "-"
+	if isLive {
+		state = "live"
+	}
+	if age := health.LastSaveAgeSeconds; age != nil {
+		lastSave = fmt.Sprintf("%.0f s ago", *age)
+	}
+	if rejection := health.LastRejection; rejection != nil { // The detail can contain a client's text.
+		lastRejection = fmt.Sprintf("%.0f s ago: %d %#q", rejection.AgeSeconds, rejection.Status, rejection.Detail)
+	}
+	return fmt.Sprintf("%s\t%.3f\t%.3f\t%s\t%d\t%d\t%s", state, float64(health.BitrateBps)/1e6, float64(health.DeclaredBitrateBps)/1e6,
+		lastSave, health.DroppedUploadCount, health.RejectedUploadCount, lastRejection)
+}

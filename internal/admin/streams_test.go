@@ -1,0 +1,163 @@
+package admin
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const fleetRegionCount = 14
+
+// fakeFleet runs the admin routes of all nodes in one process. The host "public" has the public routes.
+type fakeFleet struct {
+	Metadata
+	roster      *cluster.Roster
+	handlers    map[string]http.Handler
+	names       []string
+	viewerCount int
+	entry       *Service
+	admin       *client.Admin
+}
+
+func (f *fakeFleet) GetRoster() *cluster.Roster { return f.roster }
+
+func (f *fakeFleet) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	f.handlers[request.URL.Host].ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+// fakeNode is the directory node and each server of one region.
+type fakeNode struct {
+	Directory
+	fleet        *fakeFleet
+	viewerCounts map[string]int
+}
+
+func (fakeNode) GetState() api.NodeState                     { return api.NodeServing }
+func (fakeNode) ListWarnings() []string                      { return nil }
+func (fakeNode) StartDrain()                                 {}
+func (fakeNode) CountReplicas() int                          { return 0 }
+func (fakeNode) GetLookupCounts() map[string]uint64          { return nil }
+func (fakeNode) RequireAdmin(next http.Handler) http.Handler { return next }
+func (fakeNode) GetLocation(string) cluster.StreamLocation {
+	return cluster.StreamLocation{Live: true, Owner: "owner"}
+}
+func (n fakeNode) ListLiveStreams() []string { return slices.Clone(n.fleet.names) }
+
+func (n fakeNode) CountViewers(includesAll bool, names []string) map[string]int {
+	counts := maps.Clone(n.viewerCounts)
+	maps.DeleteFunc(counts, func(stream string, _ int) bool { return !includesAll && !slices.Contains(names, stream) })
+	return counts
+}
+
+func (n fakeNode) ListTopStreams(limit int) []api.StreamAudience {
+	audiences := make(api.AudienceTotals)
+	for stream, count := range n.viewerCounts {
+		audiences.AddAudience(api.StreamAudience{Stream: stream, ViewerCount: count})
+	}
+	return audiences.ListLargest(limit)
+}
+
+func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
+	f := &fakeFleet{handlers: make(map[string]http.Handler)}
+	var members []cluster.Member
+	var nodes []fakeNode
+	var owners []*health.Tracker
+	for index := range fleetRegionCount + serverCount {
+		self := cluster.Member{ID: cluster.NodeID(fmt.Sprint("node-", index)), Role: cluster.RoleServer, Region: fmt.Sprint("region-", index%fleetRegionCount), Live: true}
+		uploads := health.NewTracker(self.ID, slog.New(slog.DiscardHandler))
+		if index < fleetRegionCount {
+			self.Role, nodes = cluster.RoleDirectory, append(nodes, fakeNode{fleet: f, viewerCounts: make(map[string]int)})
+			f.entry = New(Options{Self: self, Transport: f, Metadata: f, Directory: nodes[index], Node: nodes[index], Uploads: uploads})
+			f.handlers[string(self.ID)] = f.entry.NewInternalHandler()
+		} else {
+			f.handlers[string(self.ID)], owners = NewServerHandler(self, fakeNode{}, uploads, prometheus.NewRegistry()), append(owners, uploads)
+		}
+		members = append(members, self)
+	}
+	for index := range streamCount {
+		name := fmt.Sprintf("channel-%08x", uint32(index)*2654435761) // The factor shuffles the order.
+		f.names = append(f.names, name)
+		saved := metadata.SegmentRecord{BroadcastID: "first", Info: segment.Info{Number: 1, Size: 1.5e6}}
+		saved.Duration = time.Minute // No save becomes overdue during a benchmark.
+		owners[index%serverCount].RecordSave(name, saved, metadata.SegmentRecord{})
+		for viewer := range 4 * streamCount / (index + 1) {
+			nodes[(index+viewer)%fleetRegionCount].viewerCounts[name]++
+			f.viewerCount++
+		}
+	}
+	mux := http.NewServeMux()
+	f.entry.RegisterRoutes(mux)
+	f.roster, f.handlers["public"] = cluster.NewRoster(members), mux
+	var err error
+	if f.admin, err = client.NewAdmin(client.AdminOptions{DirectoryURLs: []string{"http://public"}, Transport: f}); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f *fakeFleet) checkList(t testing.TB) {
+	streams, err := f.admin.ListStreams(t.Context())
+	viewerCount := 0
+	for index, stream := range streams {
+		if viewerCount += stream.ViewerCount; stream.BitrateBps == 0 || index > 0 && stream.Name <= streams[index-1].Name {
+			t.Fatalf("stream %d = %+v, expected a bitrate and ascending names", index, stream)
+		}
+	}
+	if err != nil || len(streams) != len(f.names) || viewerCount != f.viewerCount {
+		t.Fatalf("list has %d streams and %d viewers (%v), expected %d and %d", len(streams), viewerCount, err, len(f.names), f.viewerCount)
+	}
+}
+
+func TestPagesListEachStreamOnce(t *testing.T) {
+	for _, streamCount := range []int{0, api.MaxPageSize, 2*api.MaxPageSize + 1} {
+		newFakeFleet(t, 30, streamCount).checkList(t)
+	}
+}
+
+// BenchmarkFullScale includes the work of all 1,214 nodes, without a network and without caches.
+func BenchmarkFullScale(b *testing.B) {
+	f := newFakeFleet(b, 1200, 60_000)
+	b.Run("all-pages", func(b *testing.B) {
+		for b.Loop() {
+			f.entry.allStreams.latest = nil
+			f.checkList(b)
+		}
+	})
+	for name, path := range map[string]string{"first-page": "streams", "health": "streams/" + f.names[0] + "/health", "status": "status"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				time.Sleep(cacheLifetime)
+				b.StartTimer()
+				recorder := httptest.NewRecorder()
+				if f.handlers["public"].ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/admin/"+path, nil)); recorder.Code != http.StatusOK {
+					b.Fatalf("GET %s = %d, expected 200", path, recorder.Code)
+				}
+				b.ReportMetric(float64(recorder.Body.Len()), "body-bytes")
+			}
+		})
+	}
+}
+
+func TestOnlyTheCurrentOwnerMakesAStreamOverdue(t *testing.T) {
+	report := streamReport{Uploads: health.Reports{"moved": {OverdueOwner: "former"}, "silent": {OverdueOwner: "owner"}}}
+	if actual := newFakeFleet(t, 1, 0).entry.listTroubledStreams(report); len(actual) != 1 || actual[0].Name != "silent" {
+		t.Errorf("troubled streams = %+v, expected only silent", actual)
+	}
+}

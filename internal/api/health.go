@@ -1,0 +1,59 @@
+package api
+
+// Routes of the admin API that report on streams.
+const (
+	RouteListStreams  = "GET /v1/admin/streams"
+	RouteStreamHealth = "GET /v1/admin/streams/{stream}/health"
+)
+
+const (
+	// QueryLimit is the page size of RouteListStreams.
+	QueryLimit = "limit"
+	// MaxPageSize is the default of QueryLimit, and its highest value.
+	MaxPageSize = 1000
+)
+
+// StreamPage is the body of RouteListStreams.
+type StreamPage struct {
+	// Streams are live, and ascending by name.
+	Streams []StreamSummary `json:"streams"`
+	// Next is the QueryAfter of the next page, or "" on the last.
+	Next string `json:"next,omitempty"`
+	// UnreachableRegions are missing from the counts.
+	UnreachableRegions []string `json:"unreachable_regions,omitempty"`
+}
+
+// StreamSummary is the body of RouteStreamHealth.
+type StreamSummary struct {
+	StreamCondition
+	ViewerCount int `json:"viewer_count"`
+}
+
+// StreamCondition is the state of the broadcast of a stream.
+type StreamCondition struct {
+	Name string `json:"name"`
+	Live bool   `json:"live"`
+	StreamHealth
+}
+
+// StreamHealth describes the uploads of the last five minutes, as far as running nodes have seen them.
+type StreamHealth struct {
+	DeclaredBitrateBps int64 `json:"declared_bitrate_bps"`
+	// BitrateBps is measured over the latest segments.
+	BitrateBps         int64    `json:"bitrate_bps"`
+	LastSaveAgeSeconds *float64 `json:"last_save_age_seconds,omitempty"`
+	// DroppedUploadCount counts the indexes that a later saved upload has passed over.
+	DroppedUploadCount uint64 `json:"dropped_upload_count"`
+	// RejectedUploadCount counts error responses, also those whose retry has succeeded.
+	RejectedUploadCount uint64           `json:"rejected_upload_count"`
+	LastRejection       *UploadRejection `json:"last_rejection,omitempty"`
+}
+
+// UploadRejection is the error response of Node to an upload.
+type UploadRejection struct {
+	AgeSeconds float64     `json:"age_seconds"`
+	Node       string      `json:"node"`
+	Status     int         `json:"status"`
+	Type       ProblemType `json:"type"`
+	Detail     string      `json:"detail"`
+}

@@ -1,0 +1,80 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// Selection is a set of streams: the union of what its fields select.
+type Selection struct {
+	IncludesAll bool
+	// IncludesTroubled selects the streams with a dropped or rejected upload, or an overdue save.
+	IncludesTroubled bool
+	Names            []string
+}
+
+// Report is what one or more nodes know about a stream.
+type Report struct {
+	api.StreamHealth
+	// OverdueOwner made the last save and has not made the next in time, or is "". It may no longer be the owner.
+	OverdueOwner cluster.NodeID `json:"overdue_owner,omitempty"`
+}
+
+// Reports maps stream names to their reports.
+type Reports map[string]Report
+
+// ListReports returns the selected streams of which this node has seen an upload.
+func (t *Tracker) ListReports(selection Selection) Reports {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, reports := time.Now(), make(Reports)
+	t.removeExpired(now)
+	for stream, e := range t.entries {
+		isOverdue := now.Sub(e.savedAt) > e.newest.Duration+timeouts.FreshnessBound
+		if selection.IncludesAll || selection.IncludesTroubled && (isOverdue || len(e.failures) > 0) || slices.Contains(selection.Names, stream) {
+			report := Report{StreamHealth: e.describeHealth(now)}
+			if isOverdue {
+				report.OverdueOwner = t.self
+			}
+			reports[stream] = report
+		}
+	}
+	return reports
+}
+
+func (e *entry) describeHealth(now time.Time) (health api.StreamHealth) {
+	getAge := func(at time.Time) float64 { return float64(now.Sub(at).Milliseconds()) / 1000 }
+	if !e.savedAt.IsZero() {
+		health.BitrateBps, health.LastSaveAgeSeconds = int64(math.Round(e.recentBits/e.recentSeconds)), new(getAge(e.savedAt))
+	}
+	for _, bucket := range e.failures {
+		health.DroppedUploadCount += bucket.droppedCount
+		health.RejectedUploadCount += bucket.rejectedCount
+	}
+	if health.RejectedUploadCount > 0 {
+		health.LastRejection = new(e.rejection)
+		health.LastRejection.AgeSeconds = getAge(e.rejectedAt)
+	}
+	return health
+}
+
+// MergeReports adds the reports of other nodes to r.
+func (r Reports) MergeReports(others Reports) {
+	for stream, other := range others {
+		merged := r[stream]
+		if age := other.LastSaveAgeSeconds; age != nil && (merged.LastSaveAgeSeconds == nil || *age < *merged.LastSaveAgeSeconds) {
+			merged.LastSaveAgeSeconds, merged.BitrateBps, merged.OverdueOwner = age, other.BitrateBps, other.OverdueOwner
+		}
+		if rejection := other.LastRejection; rejection != nil && (merged.LastRejection == nil || rejection.AgeSeconds < merged.LastRejection.AgeSeconds) {
+			merged.LastRejection = rejection
+		}
+		merged.DroppedUploadCount += other.DroppedUploadCount
+		merged.RejectedUploadCount += other.RejectedUploadCount
+		r[stream] = merged
+	}
+}

@@ -1,0 +1,155 @@
+// Package health records the outcomes of each stream's uploads on one node, and merges the reports of
+// several nodes. The owner records saves, and the node that answers the client records rejections.
+package health
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// bucketDuration is the resolution at which counts expire, and the least time between two log lines of a stream.
+	bucketDuration = 30 * time.Second
+	// maxUnsavedStreams bounds the entries that a client without a key can create.
+	maxUnsavedStreams = 1000
+	maxLogRate        = 1
+	maxLogBurst       = 20
+	// bitrateDecay is the weight of the earlier segments at each save.
+	bitrateDecay = 0.8
+)
+
+// Tracker holds the last segment.WindowDuration. A nil Tracker records nothing.
+type Tracker struct {
+	self       cluster.NodeID
+	logger     *slog.Logger
+	logLimiter *rate.Limiter
+
+	mu           sync.Mutex // Guards the fields below, and those of each entry.
+	entries      map[string]*entry
+	unsavedCount int // At least the number of entries without a save.
+	sweptAt      time.Time
+}
+
+type entry struct {
+	newest                    metadata.SegmentRecord
+	savedAt                   time.Time
+	recentBits, recentSeconds float64
+	rejection                 api.UploadRejection
+	rejectedAt                time.Time
+	failures                  []failureBucket // Ascending by time.
+}
+
+type failureBucket struct {
+	startedAt                   time.Time
+	droppedCount, rejectedCount uint64
+}
+
+// NewTracker returns the empty Tracker of the node self.
+func NewTracker(self cluster.NodeID, logger *slog.Logger) *Tracker {
+	return &Tracker{self: self, logger: logger, logLimiter: rate.NewLimiter(maxLogRate, maxLogBurst), entries: make(map[string]*entry)}
+}
+
+// RecordSave records a new segment. epochTail is the newest segment before its epoch, which another server may have saved.
+func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRecord) {
+	if t == nil {
+		return
+	}
+	var droppedCount uint64
+	isFirstDrop := false
+	t.updateEntry(stream, true, func(e *entry, now time.Time) {
+		previous := e.newest
+		if epochTail.Number > previous.Number {
+			previous = epochTail
+		}
+		if saved.Number < previous.Number {
+			return
+		}
+		// Each saved upload takes one number. After a jump of the numbers, the count is unknown.
+		if numberStep := saved.Number - previous.Number; saved.BroadcastID == previous.BroadcastID && saved.Index > previous.Index+numberStep {
+			bucket := e.openBucket(now)
+			droppedCount, isFirstDrop = saved.Index-previous.Index-numberStep, bucket.droppedCount == 0
+			bucket.droppedCount += droppedCount
+		}
+		e.newest, e.savedAt = saved, now
+		e.recentBits, e.recentSeconds = e.recentBits*bitrateDecay+float64(8*saved.Size), e.recentSeconds*bitrateDecay+saved.Duration.Seconds()
+	})
+	if isFirstDrop && t.logLimiter.Allow() {
+		t.logger.Warn("uploads dropped", "stream", stream, "upload_count", droppedCount, "next_index", saved.Index)
+	}
+}
+
+// RecordRejection records that request is answered with cause, as by api.WriteError, if it is an upload.
+func (t *Tracker) RecordRejection(request *http.Request, cause error) {
+	stream, err := api.GetStreamName(request)
+	if t == nil || err != nil || request.Method != http.MethodPut && request.Method != http.MethodPost {
+		return
+	}
+	problem, isProblem := errors.AsType[*api.Problem](cause)
+	if !isProblem {
+		problem = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "%v", cause)
+	}
+	rejection := api.UploadRejection{Node: string(t.self), Status: problem.Status, Type: problem.Type, Detail: fmt.Sprintf("%.300s", problem.Detail)}
+	isFirstRejection := false
+	t.updateEntry(stream, false, func(e *entry, now time.Time) {
+		bucket := e.openBucket(now)
+		bucket.rejectedCount++
+		e.rejection, e.rejectedAt, isFirstRejection = rejection, now, bucket.rejectedCount == 1
+	})
+	if isFirstRejection && t.logLimiter.Allow() {
+		t.logger.Warn("upload rejected", "stream", stream, "status", rejection.Status, "detail", rejection.Detail)
+	}
+}
+
+// updateEntry calls update with t.mu held, unless that needs an entry beyond maxUnsavedStreams.
+func (t *Tracker) updateEntry(stream string, isSave bool, update func(e *entry, now time.Time)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if now.Sub(t.sweptAt) > bucketDuration {
+		t.removeExpired(now)
+	}
+	if t.entries[stream] == nil {
+		if !isSave {
+			if t.unsavedCount >= maxUnsavedStreams {
+				return
+			}
+			t.unsavedCount++
+		}
+		t.entries[strings.Clone(stream)] = &entry{} // The name may be a part of a long request.
+	}
+	update(t.entries[stream], now)
+}
+
+// removeExpired requires t.mu.
+func (t *Tracker) removeExpired(now time.Time) {
+	t.sweptAt, t.unsavedCount = now, 0
+	maps.DeleteFunc(t.entries, func(_ string, e *entry) bool {
+		for len(e.failures) > 0 && now.Sub(e.failures[0].startedAt) > segment.WindowDuration {
+			e.failures = e.failures[1:]
+		}
+		if e.savedAt.IsZero() && len(e.failures) > 0 {
+			t.unsavedCount++
+		}
+		return len(e.failures) == 0 && now.Sub(e.savedAt) > segment.WindowDuration
+	})
+}
+
+func (e *entry) openBucket(now time.Time) *failureBucket {
+	if len(e.failures) == 0 || now.Sub(e.failures[len(e.failures)-1].startedAt) >= bucketDuration {
+		e.failures = append(e.failures, failureBucket{startedAt: now})
+	}
+	return &e.failures[len(e.failures)-1]
+}

@@ -1,0 +1,64 @@
+package health
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+func newSegment(broadcastID string, index, number uint64) metadata.SegmentRecord {
+	return metadata.SegmentRecord{BroadcastID: broadcastID, Index: index, Info: segment.Info{Number: number, Size: 500, Duration: 2 * time.Second}}
+}
+
+func TestReportsOfSuccessiveOwnersMerge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		former, current := NewTracker("former", slog.New(slog.DiscardHandler)), NewTracker("current", slog.New(slog.DiscardHandler))
+		tail := newSegment("first", 7, 2)
+		former.RecordSave("show", newSegment("first", 5, 1), metadata.SegmentRecord{})
+		former.RecordSave("show", tail, metadata.SegmentRecord{})
+		time.Sleep(time.Minute)
+		current.RecordSave("show", newSegment("first", 10, 3), tail)
+		current.RecordSave("show", newSegment("first", 10, 3), tail)
+		current.RecordSave("show", newSegment("second", 90, 4), tail)
+		time.Sleep(time.Second)
+		for _, trackers := range [][]*Tracker{{former, current}, {current, former}} {
+			merged := make(Reports)
+			for _, tracker := range trackers {
+				merged.MergeReports(tracker.ListReports(Selection{Names: []string{"show"}}))
+			}
+			if actual := merged["show"]; actual.DroppedUploadCount != 3 || *actual.LastSaveAgeSeconds != 1 || actual.BitrateBps != 2000 || actual.OverdueOwner != "" {
+				t.Errorf("report = %+v, expected 3 drops, and a save at 2000 bit/s 1 s ago", actual)
+			}
+		}
+	})
+}
+
+func TestRejectionsHaveBoundedMemoryAndLogLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		tracker := NewTracker("self", slog.New(slog.NewTextHandler(&log, nil)))
+		for index := range 2 * maxUnsavedStreams {
+			request := httptest.NewRequest(http.MethodPut, "/", nil)
+			request.SetPathValue("stream", fmt.Sprint("unknown-", index))
+			tracker.RecordRejection(request, api.NewInvalidKeyProblem("unknown"))
+		}
+		tracker.RecordSave("show", newSegment("first", 0, 1), metadata.SegmentRecord{})
+		all := Selection{IncludesAll: true}
+		if entryCount, lineCount := len(tracker.ListReports(all)), bytes.Count(log.Bytes(), []byte("\n")); entryCount != maxUnsavedStreams+1 || lineCount != maxLogBurst {
+			t.Errorf("%d entries and %d log lines, expected %d and %d", entryCount, lineCount, maxUnsavedStreams+1, maxLogBurst)
+		}
+		time.Sleep(segment.WindowDuration + time.Second)
+		if entryCount := len(tracker.ListReports(all)); entryCount != 0 {
+			t.Errorf("%d entries after the window, expected 0", entryCount)
+		}
+	})
+}
