@@ -1,0 +1,28 @@
+package delivery
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+func TestDueRaidEndsOneHold(t *testing.T) {
+	for name, requestDelay := range map[string]time.Duration{"held at the switch": 0, "busy at the switch": 1200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				link := f.joinViewers("a", 1)[0]
+				f.servers["a"].options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: time.Now().Add(time.Second)}})
+				time.Sleep(requestDelay)
+				for _, expected := range []time.Duration{max(time.Second-requestDelay, 0), timeouts.HoldTime} {
+					response := f.expectStatus(link, http.StatusNoContent)
+					if response.elapsed != expected || response.Header().Get(api.HeaderRaid) != "other" || response.Header().Get(api.HeaderRaidDelay) != "0" {
+						t.Errorf("204 after %v has headers %v, expected a due raid after %v", response.elapsed, response.Header(), expected)
+					}
+				}
+			})
+		})
+	}
+}
