@@ -121,6 +121,11 @@ func (c *Cluster) GetStreamStatus(ctx context.Context, stream string) (history.P
 	return status, err
 }
 
+// TakeDownStream ends the stream's broadcast and withdraws its window.
+func (c *Cluster) TakeDownStream(ctx context.Context, stream string) error {
+	return c.callAdmin(ctx, http.MethodDelete, "/v1/admin/streams/"+stream, nil)
+}
+
 func (c *Cluster) callAdmin(ctx context.Context, method, path string, reply any) error {
 	request, err := http.NewRequestWithContext(ctx, method, c.ListNodes(RoleDirectory)[0].URL+path, nil)
 	if err != nil {
@@ -134,6 +139,9 @@ func (c *Cluster) callAdmin(ctx context.Context, method, path string, reply any)
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("%s %s: status %d", method, path, response.StatusCode)
+	}
+	if reply == nil {
+		return nil
 	}
 	return json.NewDecoder(response.Body).Decode(reply)
 }

@@ -86,6 +86,11 @@ func listScenarios() map[string]scenario {
 		"roll-back-etcd":            loseEtcdHistory(true, false),
 		"wipe-etcd-in-restart":      loseEtcdHistory(false, true),
 		"roll-back-etcd-in-restart": loseEtcdHistory(true, true),
+		"takedown": func(i *Injector, ctx context.Context) error {
+			fault, err := i.load.RunTakedown(ctx)
+			i.faults = append(i.faults, fault)
+			return err
+		},
 		"restart-cluster": func(i *Injector, ctx context.Context) error {
 			return i.killNodes(ctx, "restart-cluster", history.ScopeCluster, i.cluster.Nodes, i.drawDuration(0, 15))
 		},
