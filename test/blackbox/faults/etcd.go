@@ -17,6 +17,9 @@ import (
 // unattendedTime is how long the cluster runs on an old or empty etcd before an operator acts.
 const unattendedTime = 30 * time.Second
 
+// nodeRestartTime is how long after a restore the nodes may still be healthy from before their restart.
+const nodeRestartTime = 3 * time.Second
+
 // loseEtcdHistory returns a scenario in which etcd returns with an old copy of its data, or with none.
 func loseEtcdHistory(hasOldCopy, restartsCluster bool) scenario {
 	return selectServers(ownerIndex, 1, func(i *Injector, ctx context.Context, owners []deployment.Node) error {
@@ -50,6 +53,6 @@ func loseEtcdHistory(hasOldCopy, restartsCluster bool) scenario {
 			i.recordFault("etcd-history-lost", history.ScopeTransparent, members, func() error { traffic.WaitForDuration(ctx, unattendedTime); return nil }),
 			i.recordFault("restore-etcd", history.ScopeCluster, i.cluster.Nodes,
 				func() error { return i.cluster.RunEtcdCommand("restore", backupPath) },
-				func() error { return i.cluster.CheckHealth(i.cluster.Nodes) }))
+				func() error { time.Sleep(nodeRestartTime); return i.cluster.CheckHealth(i.cluster.Nodes) }))
 	})
 }
