@@ -31,11 +31,13 @@ func (v *Viewer) WrapTransport(base http.RoundTripper) http.RoundTripper {
 			v.openExchange.Store(&started)
 		}
 		v.recorder.observeBody(response, started.Timing, func(body []byte, timing Timing, isComplete bool) {
-			v.openExchange.CompareAndSwap(&started, nil)
 			finished := started
 			finished.Timing = timing
 			finished.parseBody(body, isComplete)
-			v.RecordExchange(finished)
+			v.recorder.mu.Lock() // Viewer.Close sees the exchange either open or recorded.
+			defer v.recorder.mu.Unlock()
+			v.openExchange.CompareAndSwap(&started, nil)
+			v.applyExchange(finished)
 		})
 		return response, nil
 	})

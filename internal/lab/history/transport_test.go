@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/lab/linksim"
@@ -78,4 +79,18 @@ func TestTransportsRecordWhatIsOnTheWire(t *testing.T) {
 	if _, found := recorder.GetAvailableAt("news", 2); found {
 		t.Error("GetAvailableAt found the truncated segment 2")
 	}
+}
+
+func TestCloseJudgesTheBodyInFlight(t *testing.T) {
+	runScenarios(t, []scenarioTest{{"first body beyond its deadline", func(s *scenario) {
+		s.publishSegments(2)
+		s.viewers.readClock = func() time.Time { return getTime(2.1) }
+		viewer := s.viewers.NewViewer(ViewerInfo{ID: 1})
+		response, err := viewer.WrapTransport(roundTripFunc(func(*http.Request) (*http.Response, error) {
+			return &http.Response{StatusCode: http.StatusOK, Header: http.Header{api.HeaderSegment: {"1"}}, Body: http.NoBody}, nil
+		})).RoundTrip(httptest.NewRequest(http.MethodGet, "http://server:1/v1/streams/news/live", nil))
+		requireNoError(t, err)
+		viewer.closeAt(getTime(10.1))
+		response.Body.Close()
+	}, expectOne(ClauseLate)}})
 }
