@@ -82,6 +82,14 @@ func TestTwoAttemptsInFlight(t *testing.T) {
 		{"join closes its other body", newExactScript(setHost(otherServer, truncateBody(2.1, newDelivery(2.1, 1))), first, newDelivery(4.2, 2)), nil},
 		{"server answers before the standby", newWatchScript(6, first, setHost(otherServer, newResponse(5.2, 0)), second), nil},
 		{"standby replaces a silent server", newExactScript(first, setHost(otherServer, second), cancelled), expectOne(ClauseDropped)},
+		{"moved viewer cancels its other attempt during the body", newExactScript(first, newResponse(3, 307),
+			setHost(testDirectory, newResponse(4.2, 0)), setHost(otherServer, setHeadersTime(4.1, second))), nil},
+		{"moved viewer cancels its other attempt before the headers", newExactScript(first, newResponse(3, 307),
+			setHost(testDirectory, newResponse(5.28, 0)), setHost(otherServer, second)), nil},
+		{"moved viewer's only attempt fails", newExactScript(first, newResponse(3, 307),
+			setHost(otherServer, newResponse(4, 0)), setHost(otherServer, second)), expectOne(ClauseDropped)},
+		{"standby's headers cancel the request to a silent server", newExactScript(first, cancelled,
+			setHost(otherServer, setHeadersTime(5.3, newDelivery(5.5, 2)))), expectOne(ClauseDropped)},
 		{"both bodies complete", newExactScript(first, setHost(otherServer, first)), expectOne(ClauseNotIncreasing)},
 	})
 }

@@ -74,6 +74,8 @@ type interruption struct {
 	// failedAt is the end of the last exchange if that one failed. The failure counts as a drop
 	// only if the viewer retries, because a viewer that leaves cancels its own request.
 	failedAt time.Time
+	// isServerFailure is true if that exchange went to the viewer's server, or had a part of its body.
+	isServerFailure bool
 	// concurrentRefusal is another node's refusal while the request to the server was open.
 	concurrentRefusal *Exchange
 	// resetAt is the end of an incomplete body, until the next outcome.
@@ -146,7 +148,10 @@ func (v *Viewer) applyExchange(exchange Exchange) {
 		v.resetSession(exchange.Stream)
 	}
 	if !session.failedAt.IsZero() {
-		v.reportDrop(&Exchange{Timing: Timing{FinishedAt: session.failedAt}})
+		// An attempt that ended while this exchange was open did not interrupt the viewer.
+		if session.isServerFailure || !exchange.SentAt.Before(session.failedAt) {
+			v.reportDrop(&Exchange{Timing: Timing{FinishedAt: session.failedAt}})
+		}
 		session.failedAt = time.Time{}
 	}
 	switch exchange.Kind {
@@ -260,7 +265,7 @@ func (v *Viewer) recordBody(exchange *Exchange) {
 
 func (v *Viewer) recordFailure(exchange *Exchange) {
 	session := &v.session
-	session.resetAt = time.Time{}
+	session.resetAt, session.isServerFailure = time.Time{}, exchange.Host == session.server || exchange.LastByteAt.After(exchange.HeadersAt)
 	if exchange.Number != 0 {
 		v.recordBody(exchange)
 		session.server, session.servedAt = exchange.Host, exchange.SentAt

@@ -11,7 +11,7 @@ import (
 // concurrentExchangeCount bounds how many exchanges of a viewer end between two that overlap.
 const concurrentExchangeCount = 4
 
-// removeLostAttempts removes each attempt that a viewer abandoned because a concurrent one was answered.
+// removeLostAttempts removes each attempt that a viewer abandoned for a concurrent one that was answered.
 // An unanswered request to the viewer's own server stays, as a failure at the start of that other attempt.
 func removeLostAttempts(exchanges []*history.Exchange) []*history.Exchange {
 	var result []*history.Exchange
@@ -19,7 +19,8 @@ func removeLostAttempts(exchanges []*history.Exchange) []*history.Exchange {
 		neighbors := exchanges[max(0, index-concurrentExchangeCount):min(len(exchanges), index+concurrentExchangeCount)]
 		winnerIndex := slices.IndexFunc(neighbors, func(other *history.Exchange) bool {
 			isDuring := other != e && other.Status != 0 && e.StartedAt < other.HeadersAt && other.HeadersAt <= cmp.Or(e.HeadersAt, e.FinishedAt)
-			return isDuring && (e.Status == 0 || other.Status/100 == 2)
+			isStillOpen := other.Status != 0 && other.StartedAt < e.FinishedAt && e.FinishedAt < other.HeadersAt
+			return e.Status == 0 && (isDuring || isStillOpen) || isDuring && other.Status/100 == 2
 		})
 		switch {
 		case winnerIndex < 0 || e.Canceled || e.HasStatus(http.StatusOK):
