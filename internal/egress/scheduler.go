@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Waiting live bodies that one grant covers start in batches, batchInterval apart, so that they share the
+	// In a long queue, live bodies that one grant covers start in batches, batchInterval apart, so that they share the
 	// wake-ups of threads (journal/delivery-cost.md). Any other transfer waits for minDispatchInterval.
 	batchInterval       = 25 * time.Millisecond
 	minDispatchInterval = 2 * time.Millisecond
@@ -272,7 +272,7 @@ func (s *Scheduler) armTimer(now time.Duration) {
 		return // setParked continues.
 	}
 	next, isPending := s.queue.GetNextPopTime(now)
-	if next = max(next, now+minDispatchInterval); s.unbatchedCount == 0 {
+	if next = max(next, now+minDispatchInterval); s.unbatchedCount == 0 && s.queue.CountItems(ClassLive) >= maxRunnableCount {
 		next = max(next, now+batchInterval)
 	}
 	if !isPending || (s.timerDue != 0 && s.timerDue <= next) {

@@ -146,7 +146,7 @@ func TestWaitingLiveBodiesStartInBatches(t *testing.T) {
 			batches[<-delays] = true
 		}
 		elapsed := time.Since(startedAt)
-		if elapsed < 490*time.Millisecond || len(batches) > int(elapsed/batchInterval)+1 {
+		if elapsed < 490*time.Millisecond || len(batches) > int(elapsed/batchInterval)+maxRunnableCount {
 			t.Errorf("500 ms of link time started in %d batches over %v", len(batches), elapsed)
 		}
 	})
