@@ -2,6 +2,7 @@ package nodebench
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -43,20 +44,31 @@ func isSupported(kind string, selected scenario) bool {
 	}
 }
 
-func (t *trial) runServer(ctx context.Context, kind string) (err error) {
+func (t *trial) runServer(ctx context.Context, kind string) error {
 	defer t.stopProcesses()
 	// Peers drop root before they read their files.
 	if err := os.Chmod(t.directory, 0o755); err != nil {
 		return err
 	}
-	secrets := credentials.Secrets{[]byte("secret of a benchmark certificate")}
-	if t.certificate, err = secrets.WriteClusterCertificate(t.directory); err != nil {
+	if err := t.writeCertificate(); err != nil {
 		return err
 	}
 	if kind == "bitlark" {
 		return t.runBitlark(ctx)
 	}
 	return t.runPeer(ctx, kind)
+}
+
+func (t *trial) writeCertificate() error {
+	host, _, _ := net.SplitHostPort(serverAddress)
+	certificate, err := credentials.IssueCertificate(&x509.Certificate{
+		NotAfter: time.Now().AddDate(1, 0, 0), IPAddresses: []net.IP{net.ParseIP(host)},
+	}, nil)
+	if err != nil {
+		return err
+	}
+	t.certificate.Certificate, t.certificate.Key = filepath.Join(t.directory, "certificate.pem"), filepath.Join(t.directory, "key.pem")
+	return credentials.WriteKeyPair(t.certificate.Certificate, t.certificate.Key, certificate)
 }
 
 func (t *trial) stopProcesses() { subprocess.StopProcesses(stopTimeout, t.processes...) }
