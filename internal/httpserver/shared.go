@@ -17,7 +17,7 @@ type sharedReader struct {
 }
 
 // corkable is a connection that can hold back partial packets.
-type corkable interface{ setCork(isCorked bool) }
+type corkable interface{ SetCork(isCorked bool) }
 
 type corkableKey struct{}
 
@@ -38,9 +38,9 @@ func WriteShared(ctx context.Context, writer io.Writer, body []byte) error {
 		return err
 	}
 	if socket, isCorkable := ctx.Value(corkableKey{}).(corkable); isCorkable {
-		// net/http writes the headers by themselves, which would cost a packet.
-		socket.setCork(true)
-		defer socket.setCork(false)
+		// The headers are written by themselves, which would cost a packet.
+		socket.SetCork(true)
+		defer socket.SetCork(false)
 	}
 	reader := &sharedReader{body: body}
 	reader.Reset(body)

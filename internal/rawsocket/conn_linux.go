@@ -54,6 +54,35 @@ func (c *Conn) writeBytes(data []byte, mayWait bool) (size int, err error) {
 	return size, c.describeError("write", err, errno)
 }
 
+// SendFile sends the bytes of file from start to end. It leaves the file's offset alone, so
+// connections can share file.
+func (c *Conn) SendFile(file *os.File, start, end int64) (int64, error) {
+	offset := start
+	var errno syscall.Errno
+	err := c.raw.Write(func(descriptor uintptr) (isDone bool) {
+		for errno = 0; offset < end && (errno == 0 || errno == syscall.EINTR); {
+			var size uintptr
+			size, _, errno = syscall.RawSyscall6(syscall.SYS_SENDFILE, descriptor, file.Fd(), uintptr(unsafe.Pointer(&offset)), uintptr(end-offset), 0, 0)
+			if size == 0 {
+				errno = syscall.ENODATA
+			}
+		}
+		return errno != syscall.EAGAIN
+	})
+	return offset - start, c.describeError("sendfile", err, errno)
+}
+
+// SetCork holds back or releases partial packets. The next write reports a closed socket.
+func (c *Conn) SetCork(isCorked bool) {
+	var value int32
+	if isCorked {
+		value = 1
+	}
+	_ = c.raw.Control(func(descriptor uintptr) {
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, syscall.IPPROTO_TCP, syscall.TCP_CORK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	})
+}
+
 // describeError returns the error that *net.TCPConn would. pollErr is nil or a *net.OpError.
 func (c *Conn) describeError(operation string, pollErr error, errno syscall.Errno) error {
 	if failure, isFailure := pollErr.(*net.OpError); isFailure { //nolint:errorlint // It is not wrapped.
