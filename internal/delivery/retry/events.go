@@ -10,7 +10,7 @@ import (
 // unless a running server has moved the viewer, which is not urgent.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && !dialing.isPoll {
-		dialing.overdueAt = now + p.getPathAllowance()/2
+		dialing.overdueAt = now + max(p.getPathAllowance()/2, dialing.redirectTime)
 	}
 }
 
@@ -53,6 +53,7 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 		p.RecordFailure(now, id)
 		return
 	}
+	redirected.redirectTime = min(now-redirected.startedAt, p.silenceTimeout)
 	p.beginRequest(now, redirected, target)
 }
 
@@ -90,7 +91,7 @@ func (p *Policy[Node]) judgeResponseTime(now time.Duration, answered *attempt[No
 	if now-answered.progressAt >= p.silenceTimeout {
 		p.suspectOverload(now)
 	} else if answered.node != p.node && now-answered.startedAt < timeouts.ResumeAllowance {
-		p.overloadEndsAt = now
+		p.overloadEndsAt, p.attempts[0].isConfirmed = now, false
 	}
 }
 

@@ -66,6 +66,7 @@ type attempt[Node comparable] struct {
 	redirectCount uint8
 	startedAt     time.Duration
 	progressAt    time.Duration // The start, or the last byte from the node's process.
+	redirectTime  time.Duration // The duration of the last redirect, below which no timeout falls.
 	overdueAt     time.Duration
 	bodyDeadline  time.Duration
 }
@@ -139,7 +140,7 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 	if len(inFlight) > 0 {
 		newest := inFlight[len(inFlight)-1]
 		step.HasTimeout, step.TimedOutNode = true, newest.node
-		if newest.isConfirmed || !p.attempts[0].isConfirmed {
+		if newest.isConfirmed || newest.redirectCount > 0 || !p.attempts[0].isConfirmed {
 			p.attempts[0] = newest
 		} else if p.attemptCount >= retryBudget || slices.Index(p.candidates.standbys, step.Node) > 0 {
 			p.suspectOverload(now) // This attempt leaves the region, so a further one could tell no more.
@@ -232,7 +233,7 @@ func (p *Policy[Node]) getResponseTimeout(sent *attempt[Node]) time.Duration {
 	if sent.mayBeHeld {
 		return p.silenceTimeout
 	}
-	return p.getPathAllowance()
+	return max(p.getPathAllowance(), sent.redirectTime)
 }
 
 func (p *Policy[Node]) getPathAllowance() time.Duration {

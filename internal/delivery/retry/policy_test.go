@@ -163,6 +163,25 @@ func TestSuspectedOverloadSuspendsTimeouts(t *testing.T) {
 	}
 }
 
+func TestAnswerOfDistantStandbyEndsSuspicionOfOverload(t *testing.T) {
+	const thirdAt, responseTime = timeouts.SilenceTimeout + timeouts.PathAllowance, 450 * millisecond
+	reachStandby := func() (*testPolicy, AttemptID) {
+		p, _ := newServedPolicy(t)
+		p.expectAttempt("near", timeouts.SilenceTimeout)
+		id := p.expectAttempt("far", thirdAt)
+		p.now += responseTime
+		return p, id
+	}
+	p, id := reachStandby()
+	p.RecordRedirect(p.now, id, "farther")
+	p.RecordDial(p.now, id)
+	p.expectInFlight(id, p.expectAttempt("entry", p.now+responseTime))
+
+	p, id = reachStandby()
+	p.RecordRefusal(p.now, id, 0, false)
+	p.expectInFlight(p.expectAttempt("entry", p.now+time.Second), p.waitForAttempt().Attempt)
+}
+
 func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
 	p, poll := newServedPolicy(t)
 	p.RecordRedirect(0, poll, "distant")
