@@ -79,6 +79,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: isFirst, HasLostBody: p.hasLostBody, IsBehind: newest.Number > after+1,
 		Newest: selection.Candidate{SavedAt: newest.SavedAt, Size: len(newest.Body)}, Estimate: p.progress.estimate,
+		IsNewPath: p.progress.history.GetHighestNumber() == 0,
 	}
 	var successor *segment.Segment
 	if state.IsBehind && !isFirst {
@@ -86,9 +87,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	}
 	if successor != nil {
 		state.Successor = selection.Candidate{SavedAt: successor.SavedAt, Size: len(successor.Body)}
-		if state.QueueDelay = p.service.options.Scheduler.GetBacklog(); !p.hasSlot {
-			state.QueueDelay += timeouts.PathAllowance // A new connection is in slow start.
-		}
+		state.QueueDelay = p.service.options.Scheduler.GetBacklog()
 	}
 	state.Now = time.Now()
 	body := plannedBody{Choice: selection.ChooseSegment(state), isFirst: isFirst}

@@ -32,8 +32,10 @@ type State struct {
 	IsBehind          bool
 	Successor, Newest Candidate
 	Estimate          Estimate
-	// QueueDelay is how long Successor would wait for the server's link and for slow start.
+	// QueueDelay is how long Successor would wait for the server's link.
 	QueueDelay time.Duration
+	// IsNewPath is true if this server has sent the viewer no body yet, so Estimate is from another path.
+	IsNewPath bool
 }
 
 // Action is the response to a live request.
@@ -69,9 +71,9 @@ func ChooseSegment(state State) Choice {
 	if state.HasLostBody && !isAdequate {
 		return Choice{Action: Refuse}
 	}
-	newestTime := state.Estimate.PredictTransferTime(state.Newest.Size)
+	newestTime := state.predictTransferTime(state.Newest)
 	if state.IsBehind && !state.IsFirst {
-		finishBy, successorTime := state.Successor.getDeadline(), state.Estimate.PredictTransferTime(state.Successor.Size)
+		finishBy, successorTime := state.Successor.getDeadline(), state.predictTransferTime(state.Successor)
 		if isAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
 			finishBy = timing.GetEarlier(finishBy, state.Newest.SavedAt.Add(timeouts.FreshnessBound-newestTime))
 		}
@@ -102,6 +104,14 @@ func ChooseSegment(state State) Choice {
 		return Choice{Action: Refuse}
 	}
 	return Choice{Action: Wait, Deadline: deadline}
+}
+
+func (s State) predictTransferTime(sent Candidate) time.Duration {
+	transferTime := s.Estimate.PredictTransferTime(sent.Size)
+	if s.IsNewPath { // Slow start to a distant region takes this long on any link.
+		return max(transferTime, timeouts.ResumeAllowance)
+	}
+	return transferTime
 }
 
 func computeLatestStart(deadline time.Time, transferTime time.Duration) time.Time {

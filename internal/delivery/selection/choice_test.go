@@ -16,7 +16,7 @@ func TestChooseSegment(t *testing.T) {
 	// Times are in seconds. A successorAge of 0 means that the newest is the successor.
 	for name, testCase := range map[string]struct {
 		transferTime, successorAge, newestAge, proofAge, queueDelay float64
-		isFirst, hasLostBody                                        bool
+		isFirst, hasLostBody, isNewPath                             bool
 		expected                                                    Action
 		expectedTimeout                                             float64
 	}{
@@ -25,6 +25,7 @@ func TestChooseSegment(t *testing.T) {
 		"successor too old":                   {transferTime: 1, successorAge: 3.7, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
 		"successor behind a queue":            {transferTime: 1, successorAge: 2, newestAge: 1, queueDelay: 3, expected: SendNewest, expectedTimeout: 4},
 		"slow successor passes a queue":       {transferTime: 1.8, successorAge: 2, newestAge: 1, queueDelay: 1.5, expected: SendSuccessor, expectedTimeout: 3},
+		"successor in slow start":             {transferTime: 0.1, successorAge: 4, newestAge: 2, isNewPath: true, expected: SendNewest, expectedTimeout: 3},
 		"successor leaves no time":            {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendNewest, expectedTimeout: 3},
 		"adequate link that asks late":        {transferTime: 2, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
 		"unmeasured link that asks late":      {successorAge: 11, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
@@ -40,7 +41,7 @@ func TestChooseSegment(t *testing.T) {
 	} {
 		state := State{
 			Now: now, CurrentAt: now.Add(-toDuration(testCase.proofAge)), QueueDelay: toDuration(testCase.queueDelay),
-			IsFirst: testCase.isFirst, HasLostBody: testCase.hasLostBody, IsBehind: testCase.successorAge > 0,
+			IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, HasLostBody: testCase.hasLostBody, IsBehind: testCase.successorAge > 0,
 			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize},
 			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize},
 		}
