@@ -44,6 +44,8 @@ With `selection` and `timeouts` it now has 28, of which 11 are independent.
   The kernel now measures whenever the report is empty.
 - **A marker waited for spare capacity with its body**, 6.0 to 7.1 s after the save in 15 of 282,000 exchanges. It now has the skipped segment's deadline.
 - **The whole egress backlog, added to a slow transfer,** skipped segments that would have arrived at 3.7 to 4.0 s. The queue is ordered by latest start, so the larger of the two counts.
+- **An estimate from the previous server says nothing about slow start on a distant path.** Redirected viewers got a successor with 0.5 s left, and were reset. A new server now allows 1 s.
+- **A paused server announced its overdue resets when it woke,** and viewers that had long resumed were refused. A server that has the viewer's slot now ignores the notice.
 
 ## Evidence
 

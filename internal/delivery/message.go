@@ -46,7 +46,9 @@ func (h slotMessageHandler) HandleMessage(from cluster.NodeID, header, _ []byte)
 			}
 		})
 	case *deliverypb.SlotMessage_BodyReset:
-		service.recordReset(message.ViewerId, kind.BodyReset.JoinKey)
+		if _, hasResumed := service.slots.slots.Load(message.ViewerId); !hasResumed {
+			service.recordReset(message.ViewerId, kind.BodyReset.JoinKey)
+		}
 	case *deliverypb.SlotMessage_Relocated:
 		if server := cluster.NodeID(kind.Relocated.Server); server != service.options.Self.ID {
 			service.relocateViewer(message.ViewerId, server)

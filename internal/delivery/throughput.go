@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // loadProgress updates the slot's throughput estimate with report, which is the client's, and copies
@@ -16,9 +17,7 @@ func (p *poll) loadProgress(report api.TransferReport) {
 	p.hasReport = report.Size > 0
 	p.progress = p.slot.updateProgress(func(progress *viewerProgress) {
 		switch {
-		case isSaturated: // The time of a body now measures this server.
-			progress.estimate = selection.Estimate{}
-		case p.hasReport:
+		case p.hasReport && !isSaturated: // Otherwise the time of a body measures this server.
 			progress.estimate = selection.Estimate(report)
 		case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused:
 			progress.estimate = selection.Estimate{Time: claims.TransferTime, Size: claims.TransferBytes}
@@ -53,6 +52,10 @@ type bodyObserver struct {
 }
 
 func (o *bodyObserver) RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool) {
+	// A time beyond every deadline includes a pause of this process.
+	if transferTime > timeouts.FreshnessBound || o.service.options.IsSaturated() {
+		return
+	}
 	estimate := selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}
 	o.slot.updateProgress(func(progress *viewerProgress) { progress.estimate = estimate })
 	if isReset && !estimate.IsAdequate(o.size) {

@@ -108,3 +108,27 @@ func TestMarkerDoesNotWaitForSpareCapacityBeyondItsDeadline(t *testing.T) {
 		_, _ = io.Copy(io.Discard, response.Body)
 	})
 }
+
+func TestResetAtAFormerServerDoesNotRefuseAViewerThatHasResumed(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.expectStatus(replaceServer(f.joinViewers("a", 1)[0], "b"), http.StatusNoContent).next
+		for viewerID := range f.servers["b"].slots.slots.Range {
+			f.servers["a"].announceReset(viewerID.(uint64), 0)
+		}
+		time.Sleep(time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(link, 2, "")
+		f.expectSlowLink(replaceServer(link, "c"))
+	})
+}
+
+func TestSlowEstimateOutlastsTheStartOfAShortage(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.reportTransferTime(7 * time.Second)
+		link = f.expectStatus(link, http.StatusNoContent).next
+		f.servers["a"].isSaturated.Store(true)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSlowLink(link)
+	})
+}
