@@ -69,6 +69,9 @@ func TestFailureOfTheViewersServer(t *testing.T) {
 		{"slow link and headers after 4 s", newScript(newSlowWatchScript, 5, 9.1), expectOne(ClauseResumeLate)},
 		{"refusal while the body is still open", withFault(7, 20, false, newWatchScript(12, first, setHost(otherServer, newResponse(10, 503)),
 			modifyExchange(truncateBody(4, newDelivery(7, 2)), func(e *Exchange) { e.FinishedAt = getTime(11.5) }), newResume(11.5))), nil},
+		{"refusal while a first body is still open", withFault(7, 20, false, newSlowWatchScript(12, setHost(otherServer, newResponse(10, 503)),
+			modifyExchange(truncateBody(4, newDelivery(7, 2)), func(e *Exchange) { e.FinishedAt = getTime(11.5) }),
+			setHost(otherServer, newDelivery(11.5, 5)))), nil},
 		{"server that is only cut off", addFault(7, 20, Fault{Kind: FaultNetwork, Hosts: []string{testServer}},
 			newWatchScript(10.9, first, truncateBody(4, newDelivery(7, 2)), newResume(10.9))), expectOne(ClauseLate)},
 	})

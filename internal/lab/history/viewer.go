@@ -267,6 +267,11 @@ func (v *Viewer) recordFailure(exchange *Exchange) {
 	session := &v.session
 	session.resetAt, session.isServerFailure = time.Time{}, exchange.Host == session.server || exchange.LastByteAt.After(exchange.HeadersAt)
 	if exchange.Number != 0 {
+		if refusedAt := session.releasedAt; !session.isServed && refusedAt.After(exchange.HeadersAt) { // During this first body.
+			session.concurrentRefusal = &Exchange{
+				Timing: Timing{HeadersAt: refusedAt, FinishedAt: refusedAt}, Host: session.peer, Status: http.StatusServiceUnavailable,
+			}
+		}
 		v.recordBody(exchange)
 		session.server, session.servedAt = exchange.Host, exchange.SentAt
 		session.lastByteAt, session.resetAt, session.markerFailedAt = exchange.LastByteAt, exchange.FinishedAt, time.Time{}
