@@ -82,8 +82,10 @@ func (r *Replica) startRelay(location cluster.StreamLocation, origin, failedSour
 	if r.IsDraining() {
 		return
 	}
+	// The source of an ended broadcast may never hear of the next.
+	isNewBroadcast := r.proof.Ended && location.Epoch > r.location.Epoch
 	r.learnLocation(location, now)
-	if u := &r.upstream; !r.isOrigin && (u.source == "" || slices.Contains(u.ancestors, failedSource)) {
+	if u := &r.upstream; !r.isOrigin && (u.source == "" || isNewBroadcast || slices.Contains(u.ancestors, failedSource)) {
 		u.listedSources, u.isRelay = []cluster.NodeID{origin}, true
 		r.selectSource(now)
 	}

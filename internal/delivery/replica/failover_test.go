@@ -237,8 +237,14 @@ func TestSegmentWithWrongDigestIsDiscarded(t *testing.T) {
 // TestRandomCommandsAndFaultsConverge checks that no proof is ever false, and that every replica
 // is fresh and has exactly one subscription once the faults end.
 func TestRandomCommandsAndFaultsConverge(t *testing.T) {
-	for seed := range uint64(12) {
-		runClusterTest(t, func(t *testing.T, c *testCluster) {
+	for seed := range uint64(24) {
+		regions := make(map[cluster.NodeID]string)
+		if seed >= 12 {
+			for index, id := range listServerIDs() {
+				regions[id] = []string{"west", "north", "west", "east"}[min(index, 3)]
+			}
+		}
+		runRegionalClusterTest(t, regions, func(t *testing.T, c *testCluster) {
 			t.Logf("seed %d", seed)
 			random, ids := rand.New(rand.NewPCG(seed, 0)), listServerIDs()
 			drawServer := func() cluster.NodeID { return ids[random.IntN(len(ids))] }

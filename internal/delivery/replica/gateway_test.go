@@ -131,3 +131,36 @@ func TestPredecessorsArriveOnceWithTheFirstSegment(t *testing.T) {
 		assertEqual(t, "segments sent on two hops", int(c.chargedBytes.Load())/saved[0].Size, 2*(1+predecessorCount))
 	})
 }
+
+func TestEndedGatewayRelaysANewBroadcastFromItsNewOrigin(t *testing.T) {
+	regions := map[cluster.NodeID]string{"owner": "west", "backup": "west", "a": "north", "b": "north"}
+	servers := listServerIDs()[4:]
+	for _, id := range servers {
+		regions[id] = "east"
+	}
+	runRegionalClusterTest(t, regions, func(t *testing.T, c *testCluster) {
+		gateways := placement.ListGateways(c.fabric.Roster, "a", "east")
+		c.startReplica(gateways[0], "owner")
+		c.updateState(func() { c.location.Live = false })
+		time.Sleep(2*segmentDuration - proofInterval/2)
+		c.startEpoch("a", "b")
+		time.Sleep(proofInterval / 2)
+
+		other := servers[slices.IndexFunc(servers, func(id cluster.NodeID) bool { return !slices.Contains(gateways, id) })]
+		r := c.startReplica(other, gateways[0], "a", "b")
+		time.Sleep(2 * roundTrip)
+		saved, held := c.listSaved(), r.GetSnapshot().Segments
+		assertEqual(t, "newest segment", held[len(held)-1].Number, saved[len(saved)-1].Number)
+	})
+}
+
+func TestLostSubscriptionIsRenewedWithoutAnotherCandidate(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.killServer("backup")
+		c.startReplica("a", "owner")
+		time.Sleep(time.Second)
+		c.hubs["owner"].updateReplica(testStream, func(r *Replica) { r.removeSubscriber("a") })
+		time.Sleep(failureRetention + time.Second)
+		c.assertSource("a", "owner")
+	})
+}

@@ -196,6 +196,8 @@ func (r *Replica) checkUpstream(now time.Time) {
 		r.selectSource(now)
 	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension():
 		r.failSource(u.source, reasonStalled, now)
+	case now.Sub(u.heardAt) > failureRetention:
+		r.failSource(u.source, reasonSilent, now) // No candidate answers, and the source may have lost the subscription.
 	case now.Sub(u.subscribedAt) > failureRetention:
 		u.timeoutCount, u.failedAt = 0, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/replica/replicapb"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// A warm-up repeats a segment warmUpSegmentCount times, or until placement.MaxWarmUpBytes. The congestion window
 	// then holds the three segments of an HLS join.
 	warmUpSegmentCount = 4
+	// maxWarmUpLinkTime limits the warm-up of a small server to about its bandwidth-delay product.
+	maxWarmUpLinkTime = timeouts.PathAllowance / 2
 	// keepAliveInterval is well below the time after which an idle peer session ends.
 	keepAliveInterval = time.Minute
 )
@@ -43,8 +46,10 @@ func (h *Hub) warmGateways(now time.Time) {
 		return
 	}
 	w.roundAt = now
-	byteCount := min(warmUpSegmentCount*len(sample.Body), placement.MaxWarmUpBytes)
-	for _, gateway := range w.listGateways(h.options.Roster.GetRoster(), h.options.Self) {
+	roster := h.options.Roster.GetRoster()
+	self, _ := roster.GetMember(h.options.Self)
+	byteCount := min(warmUpSegmentCount*len(sample.Body), placement.MaxWarmUpBytes, int(float64(self.CapacityBps)/8*maxWarmUpLinkTime.Seconds()))
+	for _, gateway := range w.listGateways(roster, h.options.Self) {
 		link := h.getLink(gateway)
 		if now.Sub(link.keptAliveAt) >= keepAliveInterval {
 			link.keptAliveAt = now
