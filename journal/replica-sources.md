@@ -87,3 +87,45 @@ repeats one segment on a connection that has carried none. The two were measured
 
 The unchanged `pause-10s.yaml` at scale 0.0075 then had a p99 of 3.3, 4.1, 3.3 and 4.3 s for its four servers, and no refusal (one run, longest 4.5 s). The viewers
 over 4 s waited for the first save of a new owner, whose publisher had to open a connection to another region.
+
+## A silent source of a starting replica
+
+The directory notices a paused server after 0.7 s, and until then names it as a source. In `raid-server-paused` the slowest 1% of
+joins waited 2 s for their headers at healthy entry servers: 1.25 s for the silence timeout, and then for another source.
+
+| Option | Verdict |
+|---|---|
+| A short timeout | Not built. A slow source, a slow subscriber or a wrong distance would each start another copy |
+| Two subscriptions at once | Not built. It doubles the first copies exactly when servers are slow |
+| **Probe early, and move only to a server that answers** | A needless probe costs one small message |
+
+If the silent server was the region's only replica, no fallback has the stream, and each subscriber would open a cold connection to the origin.
+So the second [gateway](first-copy.md) answers probes without a replica, and relays one copy for all of them.
+
+| Raid join, seed 1, one run each | p99 before | After | p99.9 before | After |
+|---|---|---|---|---|
+| Simulated, full scale | 866 ms | 218 | 1,454 | 342 |
+| Measured: 24 servers of 3.5 Gbit/s, 4,000 viewers and a raid of 1,500 | 2,208 | 429 | 2,410 | 490 |
+
+Probes and relays were measured together. What remains in the measured row is the 200 ms of the viewers that enter at the paused server.
+
+**Wrong guess:** that any reply during a silence is evidence. Late replies to the probes for one source made a replica leave the
+next one too. A reply now counts only if a probe was sent during the current silence.
+
+## Slow is not dead
+
+With every node at a third of its CPU time for 8 s, replicas left sources that were merely late. Running replicas now also need a probe's
+reply to leave a silent source, and each control message says whether its sender is saturated, which extends the timeouts by 1.25 s. Measured together on
+the same 24 servers with about 500 replicas, one run each:
+
+| | `silent` | `outdated` | Other changes | `stale-replica` refusals | Deliveries in the shortage |
+|---|---|---|---|---|---|
+| Before 6cc2b8a, with 34% of the CPU time | 91 | 69 | 14 | 217 | 40% |
+| After, with 36% | 1 | 22 | 2 | 20 | 49% |
+
+The `outdated` changes remain on purpose: at a proof age near 3 s, with a candidate that is 1 s fresher, the alternative is to give up the
+viewers. The cost is that a source that fails while saturated is replaced after 2.5 s instead of 1.25 s.
+
+**Larger batches gained nothing.** Sending routine proofs on a 100 ms grid instead of within 10 ms gave 1,462 against 1,480 µs of server CPU
+for each delivery, with 1,090 replicas and 4,000 viewers (one run each), and would add up to 100 ms of proof age at each hop. In a profile of the paused raid, with scaled segments,
+the replicas' message handlers and ticks together took 3% of the servers' CPU time.
