@@ -85,3 +85,35 @@ At commit e36a481 with that repair, alternating, and with the router's change re
 
 The repair removed the runs above 500 ms. The router's change gains nothing measurable over 10 s, and 45 to 91 ms
 over 3 s. Factor 102 was chosen as the peer's best setting before the repair, and 110 and 150 were not run again.
+
+## With TLS, and the peer's viewers out of step
+
+The advantage above came from the peer's viewers, who all asked at the instant of a new segment. Stock players do not.
+Measured around d65e9dc with TLS, an initial window of 32, entry lists and factor 102, on 8 cores of a busy machine. Each row
+is **one run**, with 1.5 to 6.3% of late packets, so small differences mean nothing.
+
+| Loss | Peer's poll delay | Seed | Bitlark p50, p90, p99 | HAProxy | Lag p99: Bitlark, HAProxy |
+|---|---|---|---|---|---|
+| 0 | 0 to 2 s | 1 | 241, 272, 328 | 227, 233, **242** | 1,164, 2,130 |
+| 0 | 0 to 1 s | 2 | 248, 310, **350** | 228, 296, 747 | 1,549, 1,342 |
+| 0.1% | 0 to 2 s | 1 | 258, 448, 836 | 231, 324, 1,211 | 1,720, 2,757 |
+| 1% | 0 to 2 s | 1 | 1,058, 1,946, 2,870 | 820, 1,824, 2,504 | 4,774, 6,618 |
+
+With stock polling the peer has no bursts and **joins faster than Bitlark**, at a second more of lag. At about the same
+lag, Bitlark's p99 is half of the peer's. At 1% loss TCP decides both.
+
+Bitlark's tail is redirects. Of 480 traced joins, 55 were redirected, with a median of 318 ms. 19 of them came in a raid's
+first 2 s, before all servers hosted the stream; among 160 joins those alone decide the p99. The others came later, presumably from
+full entry servers: the test bed's entry list then predated the background load. It is now fetched just before the raid.
+
+The guess that first segments compete with live traffic was wrong. Joins that their entry server served, after the raid's
+first 2 s, from three alternating runs (two for the last row):
+
+| Variant | p50 | p90 | Lag p50 |
+|---|---|---|---|
+| Unchanged; the fastest join takes 231 | 243 | 256 | 538 to 621 |
+| A first segment's debit decays over 70 ms | 246 | 270 | 522 to 645 |
+| Bursts paced at 70% instead of 86% | 239 | 263 | 703 to 774 |
+| Copies on an unshaped second link, as the peer has | 241 | 254 | 528, 549 |
+
+Neither change was kept. Copies matter only in the first 2 s, where the second link took p90 from 301 to 245 ms.
