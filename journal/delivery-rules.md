@@ -11,7 +11,7 @@ Commit 1924d69 inferred a viewer's link from the time between its requests, and 
 | One viewer at 0.95 times the bitrate, and a publisher that stalls | [Every viewer 58 s behind](prompt-saves.md) |
 
 The package had 60 numeric constants, 54 of them independent, and every delivery took one global lock several times.
-With `selection` and `timeouts` it now has 28, of which 11 are independent.
+With `selection` and `timeouts` it now has 31, of which 11 are independent.
 
 ## What was removed
 

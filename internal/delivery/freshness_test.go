@@ -104,7 +104,7 @@ func (v *shapedViewer) watchStream(ctx context.Context) {
 			if v.kind == tokenKeepingClient || v.kind == measuringClient {
 				url = regexp.MustCompile(`after=\d+`).ReplaceAllString(link, fmt.Sprint("after=", v.lastNumber))
 			}
-			if v.kind != measuringClient { // The hops keep a former server from forwarding the viewer.
+			if v.kind == plainClient || v.kind == tokenKeepingClient { // The hops keep a former server from forwarding the viewer.
 				url = strings.Replace(replaceServer(url, map[string]string{"a": "b", "b": "c", "c": "a"}[request.Host]), "?", "?hops=3&", 1)
 			}
 		}
