@@ -28,3 +28,9 @@ func SplitTokenAndSignature(request *http.Request) (token, signature string) {
 	token, signature, _ = strings.Cut(request.PathValue("token"), signatureSeparator)
 	return token, signature
 }
+
+// TrimSignature returns the token of a result of JoinTokenAndSignature.
+func TrimSignature(joined string) string {
+	token, _, _ := strings.Cut(joined, signatureSeparator)
+	return token
+}

@@ -70,8 +70,8 @@ func (b Backup) checkContents(now time.Time) error {
 }
 
 // RestoreBackup starts a new generation. It replaces all stream records with the republished ones, and
-// adds the keys of backup for the streams that have none. Unless etcd is fenced, it refuses while a node
-// holds its lease, and deletes all members.
+// adds the keys of backup for the streams that have neither a key nor a takedown. Unless etcd is fenced,
+// it refuses while a node holds its lease, and deletes all members.
 //
 // The number floor is now in microseconds, and no stream uses a million numbers a second. So the
 // floor is above every earlier number without knowledge of any: also for streams that backup
@@ -101,7 +101,8 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return Generation{}, err
 	}
 	for stream, digest := range backup.KeyDigests {
-		writes = append(writes, newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest))))
+		addKey := newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest)))
+		writes = append(writes, newConditionalWrite(takedownPrefix+stream, 0, addKey))
 	}
 	writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
 		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpPut(generationKey, encodeValue(generation)),

@@ -3,10 +3,12 @@ package metadata_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/peer/peertest"
 )
 
 func TestNoEpochFollowsATakedownWithoutANewKey(t *testing.T) {
@@ -28,4 +30,28 @@ func TestNoEpochFollowsATakedownWithoutANewKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	swapRecord(t, client, record)
+}
+
+func TestRestoreOmitsTheKeyOfATakedown(t *testing.T) {
+	t.Parallel()
+	options := metadatatest.StartEtcd(t, 1).NewOptions(t, newMember("a"))
+	client, clientErr := metadata.NewClient(options)
+	maintenance, err := metadata.NewMaintenance(options)
+	if err := errors.Join(clientErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer maintenance.Close()
+	stopClient := peertest.StartService(t, client.Run)
+	if err := errors.Join(client.WaitForRegistration(t.Context()), client.TakeDownStream(t.Context(), "removed", ownership.BuildTakedownRecord)); err != nil {
+		t.Fatal(err)
+	}
+	client.RevokeLeaseOnExit()
+	stopClient()
+	backup := metadata.Backup{Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"removed": make([]byte, 32), "kept": make([]byte, 32)}}
+	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), backup); err != nil {
+		t.Fatal(err)
+	}
+	if restored, err := maintenance.CreateBackup(t.Context(), time.Now()); len(restored.KeyDigests) != 1 || restored.KeyDigests["kept"] == nil {
+		t.Errorf("keys = %v, %v; expected only that of stream kept", restored.KeyDigests, err)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/hlsplayer"
 	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/signature"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -156,8 +157,8 @@ func TestAnnouncedRaidKeepsSlots(t *testing.T) {
 
 func TestAnnouncedRaidWithUnavailableTargetsAndFailedNodes(t *testing.T) {
 	t.Parallel()
-	secretPath := filepath.Join(t.TempDir(), "secret")
-	if err := os.WriteFile(secretPath, []byte(strings.Repeat("s", 64)), 0o600); err != nil {
+	secret, secretPath := []byte(strings.Repeat("s", 64)), filepath.Join(t.TempDir(), "secret")
+	if err := os.WriteFile(secretPath, secret, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	flags := []string{"--private-streams=private", "--playback-secret-file=" + secretPath}
@@ -188,6 +189,17 @@ func TestAnnouncedRaidWithUnavailableTargetsAndFailedNodes(t *testing.T) {
 			t.Errorf("viewer skipped %d segments and retried after %v, expected only the private target's 403", skippedCount, retries)
 		}
 	}
+
+	t.Log("An HLS viewer with a signature switches into a private stream and out of it.")
+	playlistURL := openMediaPlaylist(t, c.DirectoryURLs[0]+"/hls/source/index.m3u8")
+	waitForStatus(t, http.StatusForbidden, http.MethodGet, buildSwitchURL(playlistURL, "private"), "", "")
+	signed := signature.CreateSignature(secret, "private", time.Now().Add(time.Hour))
+	playlistURL = openMediaPlaylist(t, buildSwitchURL(playlistURL, "private")+"&hops=1&signature="+signed)
+	playlistURL = openMediaPlaylist(t, buildSwitchURL(playlistURL, "target")+"&hops=1")
+	if actual, expected := sumServerMetric(t, c, "bitlark_delivery_viewers"), len(followers)+1; actual != expected {
+		t.Errorf("%d slots, expected %d", actual, expected)
+	}
+	waitForStatus(t, http.StatusNoContent, http.MethodDelete, playlistURL, "", "")
 
 	t.Log("The end of the source ends the countdown.")
 	announceRaid(t, c, "source", "target", api.MaxRaidDelay)

@@ -42,7 +42,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 	if signature := query.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		path.signature = signature
 	}
-	viewer := delivery.SessionRequest{Stream: stream, Token: query.Get(api.QueryToken), Region: path.region, Hops: parseHops(query)}
+	viewer := delivery.SessionRequest{Stream: stream, Token: api.TrimSignature(query.Get(api.QueryToken)), Region: path.region, Hops: parseHops(query)}
 	isRewind := request.Pattern == api.RouteHLSRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
@@ -93,6 +93,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 
 // PrepareJoin fetches what an entry request for the stream of source would otherwise wait for.
 func (s *Service) PrepareJoin(ctx context.Context, source *replica.Replica) {
+	source.PrefetchPredecessors()
 	if snapshot := source.GetSnapshot(); len(snapshot.Segments) > 0 {
 		s.catalog.listSegments(ctx, snapshot.Location.Stream, fetchInitialSegments(ctx, source.FetchSegment, snapshot), selection{maxCount: initialSegmentCount})
 	}
