@@ -16,7 +16,7 @@ handshake can: it costs a running node under a millisecond, and a paused node ne
 
 ## Decision
 
-`internal/delivery/retry` is a state machine with three states, which the client and the simulator share.
+`internal/delivery/retry` is a state machine with four states, which the client and the simulator share.
 [docs/go-client.md](../docs/go-client.md#retry-policy) has its rules.
 
 **The promise is weaker, deliberately.** After its server fails, the viewer keeps the 6 s only on a link of at least twice the bitrate,
@@ -48,6 +48,41 @@ Commit 1924d69 has each of them, and e02d5a8 removes them.
 - **Without TLS nothing shows that a node runs** before its response, so a plain join or resume is overdue after 400 ms. A first copy
   from another continent can take longer, and then costs a second request.
 - **The abandoned body's measurement was stored after the next request had started.** Each read stores it now.
+
+- **Earlier refusals had spent the budget when a body was lost,** so a slow viewer backed off for up to 3.7 s with 1 s left. Headers now restore it.
+- **The repeat after a lost body restarted the 2.9 s** at a server that had paused. It now has the short timeouts of a resume.
+- **200 ms was too short after a distant standby's redirect.** The next attempt replaced that resume: 18 late segments, and a resume p99 of 12.6 s
+  in a paused region. No timeout is now below the duration of the redirect: 0, and 5.4 s.
+
+## A shortage
+
+Measured with `raid-after-shortage` at scale 0.005, with its counts and capacities at about 60%: 7,600 TLS viewers and six servers on 8 cores.
+Each figure is one run. In all of them the load generator fell 54 to 506 ms behind at p99, so the lab marks them invalid.
+
+| Policy | New connections for each viewer | Deliveries | Deliveries recover in | Skipped segments |
+|---|---|---|---|---|
+| The third attempt keeps the open connection (3c1e350) | 4.23 | 10% | 4 s | 16,194 |
+| **Also suspends timeouts for 5 to 10 s** (3eb62fa) | 1.90, 1.91 | 12%, 16% | 2 s, 1 s | 7,767, 4,689 |
+| Suspends them after the first standby (not committed: call `suspectOverload` when a poll is overdue) | 1.03 | 13% | 1 s | 6,989 |
+
+**One connection for each viewer and the 4 s bound cannot both hold.** After 3.1 s of silence from its server and its standby, a viewer cannot tell
+a starved cluster from a paused region. The bound needs the second standby then. The last row gains no deliveries, so the bound stays.
+
+In a milder shortage (24 servers, 4,000 viewers, about 88% of the deliveries) a third attempt that always replaced the older opened
+0.16 connections for each viewer, and one that kept the open connection 0.05.
+
+The suspension has a price: a server that pauses during it is noticed only when it ends.
+
+## Faults
+
+Measured at 179a5f2 with 24 servers, 4,000 viewers and a raid of 1,500 over TLS, one run each.
+
+| Fault | Raid join p99; p99.9 | Time until the viewer leaves the silent nodes | Resume p99 |
+|---|---|---|---|
+| A server and a directory node pause | 425; 489 ms | 200 ms | 2.9 s |
+| One of three regions pauses | 2,162; 2,611 ms | 400 ms | 5.4 s |
+
+In the second case the slowest joins then spend about 840 ms on handshakes and redirects in distant regions, and 820 ms on the body.
 
 ## Announced raids
 
