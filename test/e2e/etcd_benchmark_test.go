@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -68,7 +69,7 @@ func listEmbeddedMembers(role cluster.Role, region string, count int) (members [
 		id := fmt.Sprintf("%s-%s-%d", role, region, index)
 		members = append(members, cluster.Member{
 			ID: cluster.NodeID(id), Role: role, Region: region, BootID: cluster.BootID(cluster.ComputeRendezvousScore("boot", cluster.NodeID(id))),
-			PeerAddress: id, PublicURL: "https://" + id + ".example.com", CapacityBps: 25e9,
+			PeerAddress: id + ":7070", PublicURL: "https://" + id + ".example.com", CapacityBps: 25e9,
 		})
 	}
 	return members
@@ -182,8 +183,8 @@ func (o *takeoverObserver) SetStream(record metadata.StreamRecord) {
 	}
 }
 
-// BenchmarkRegionLoss stops 156 servers with 15,600 holder roles, and ends once 42 directory nodes know of
-// all takeovers. The pause of etcd stands for an election. Run it with -benchtime 1x.
+// BenchmarkRegionLoss stops 156 servers with 15,600 holder roles, and ends once the directory nodes know of
+// all takeovers. Those are the share of one of five etcd members. The pause of etcd stands for an election. Run it with -benchtime 1x.
 func BenchmarkRegionLoss(b *testing.B) {
 	for _, pause := range []time.Duration{0, 1500 * time.Millisecond} {
 		b.Run(fmt.Sprint("etcd-pause=", pause), func(b *testing.B) { measureRegionLoss(startEmbeddedFleet(b), pause) })
@@ -191,13 +192,13 @@ func BenchmarkRegionLoss(b *testing.B) {
 }
 
 func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
-	const streamCount, lostCount, survivorCount, directoryCount = 15_600, 156, 312, 42
+	const streamCount, lostCount, survivorCount, directoryCount = 15_600, 156, 312, 9
 	ctx := f.b.Context()
 	lostContext, loseRegion := context.WithCancel(ctx)
 	defer loseRegion()
 	contexts := map[string]context.Context{"lost": lostContext, "surviving": ctx}
 	members := append(listEmbeddedMembers(cluster.RoleServer, "lost", lostCount), listEmbeddedMembers(cluster.RoleServer, "surviving", survivorCount)...)
-	fabric := peertest.NewFabric(members...)
+	fabric := peertest.NewFabric(slices.Clone(members)...)
 	var clients []*metadata.Client
 	var services []*ingest.Service
 	for _, member := range members {
@@ -207,7 +208,7 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 	f.waitForRosters(clients, members)
 
 	var uploads errgroup.Group
-	uploads.SetLimit(16)
+	uploads.SetLimit(128)
 	for index := range streamCount { // With two regions, each stream has one holder in each.
 		uploads.Go(func() error {
 			stream, server := fmt.Sprint("stream-", index), index*len(members)/streamCount
