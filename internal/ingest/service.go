@@ -67,6 +67,8 @@ type Options struct {
 	Origin   ownership.Origin
 	Egress   Egress
 	Locator  Locator
+	// GetQueueDelay returns how long events currently wait for a processor.
+	GetQueueDelay func() time.Duration
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams     []ownership.HeldStream
 	MaxSegmentBytes int
@@ -165,7 +167,10 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	for timing.SleepFor(ctx, ownership.TickInterval) {
-		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleTick(now) })
+		s.useNode(func(node *ownership.Node, now time.Time) {
+			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
+			node.HandleTick(now)
+		})
 	}
 
 	s.mu.Lock()

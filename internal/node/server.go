@@ -94,7 +94,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		HeldStreams: heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
+		GetQueueDelay: cpuMonitor.GetQueueDelay,
+		HeldStreams:   heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err

@@ -34,6 +34,13 @@ type Monitor struct {
 	delayedIntervals uint64 // One bit for each probe interval, the newest lowest. Owned by Run.
 	warningLog       rate.Sometimes
 	isSaturated      atomic.Bool
+	probe            atomic.Pointer[probe] // Nil before Run.
+}
+
+// probe is the outstanding probe.
+type probe struct {
+	dueAt         time.Time
+	previousDelay time.Duration
 }
 
 // NewMonitor returns a Monitor that logs saturation. hasQueue reports whether work is
@@ -45,6 +52,14 @@ func NewMonitor(logger *slog.Logger, hasQueue func() bool) *Monitor {
 // IsSaturated reports whether goroutines have had to wait for a core for most of the last segment duration.
 func (m *Monitor) IsSaturated() bool { return m.isSaturated.Load() }
 
+// GetQueueDelay returns the delay of the last probe, or that of the outstanding one if it is longer.
+func (m *Monitor) GetQueueDelay() time.Duration {
+	if current := m.probe.Load(); current != nil {
+		return max(current.previousDelay, time.Since(current.dueAt))
+	}
+	return 0
+}
+
 // Run returns nil within one probe of the end of ctx.
 func (m *Monitor) Run(ctx context.Context) error {
 	reader, writer, err := os.Pipe()
@@ -53,13 +68,16 @@ func (m *Monitor) Run(ctx context.Context) error {
 	}
 	defer reader.Close()
 	defer writer.Close()
+	var delay time.Duration
 	for signal := make([]byte, 1); ctx.Err() == nil; {
-		startedAt := time.Now()
+		dueAt := time.Now().Add(probeInterval)
+		m.probe.Store(&probe{dueAt, delay})
 		time.AfterFunc(probeInterval, func() { _, _ = writer.Write([]byte{0}) }) // An empty pipe takes one byte.
 		if _, err := reader.Read(signal); err != nil {
 			return fmt.Errorf("read a CPU probe: %w", err)
 		}
-		m.recordProbe(time.Since(startedAt) - probeInterval)
+		delay = time.Since(dueAt)
+		m.recordProbe(delay)
 	}
 	return nil
 }

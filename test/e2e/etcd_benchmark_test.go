@@ -152,7 +152,8 @@ func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, cl
 	options, metrics := fabric.NewOptions(self.ID), prometheus.NewRegistry()
 	network := peer.NewNetwork(options)
 	service, err := ingest.New(ingest.Options{
-		Self: self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
+		GetQueueDelay: func() time.Duration { return 0 },
+		Self:          self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
 		MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: options.Logger, Metrics: metrics,
 	})

@@ -76,6 +76,30 @@ func TestOverloadStartsNoTakeoverStorm(t *testing.T) {
 	})
 }
 
+func TestCPUShortageStartsNoTakeover(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, _ *server) {
+		sim.queueDelay = 2 * time.Second
+		sim.runFor(30 * time.Second)
+		sim.queueDelay = 0
+		sim.runFor(10 * time.Second)
+		sim.expectFailoverCount(0)
+	})
+}
+
+func TestFailedOwnerIsReplacedDuringACPUShortage(t *testing.T) {
+	for isKilled, timeout := range map[bool]time.Duration{true: 3 * time.Second, false: leaseTTL + 3*time.Second} {
+		runScenarios(t, func(sim *simulation, owner, backup *server) {
+			sim.queueDelay, owner.pausedUntil = 400*time.Millisecond, sim.now.Add(20*time.Second)
+			if isKilled {
+				backup.scheduleCall(sim.maxDelay, func(node *ownership.Node) { node.HandleDisconnect(sim.now, owner.member.ID, true) })
+			}
+			if !sim.runUntil(timeout, func() bool { return sim.record.Owner.ID == backup.member.ID }) {
+				sim.reportViolation("record = %+v after %v, expected the backup to own the stream", sim.record, timeout)
+			}
+		})
+	}
+}
+
 func TestSlowLinksStartNoTakeoverStorm(t *testing.T) {
 	runScenarios(t, func(sim *simulation, _, _ *server) {
 		sim.maxDelay = 800 * time.Millisecond

@@ -187,7 +187,8 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 // hasPartnerFailed reports whether the partner of a holder must be replaced.
 func (s *stream) hasPartnerFailed() bool {
 	now := s.node.now
-	return s.partnerRestarted || s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID, s.silentSince)
+	isOverdue := s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID, s.silentSince)
+	return s.partnerRestarted || (isOverdue && !s.mayPartnerBeSlow())
 }
 
 func (s *stream) isAppendOverdue() bool {

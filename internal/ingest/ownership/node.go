@@ -47,7 +47,8 @@ type Node struct {
 	// suspendedTotal is the last argument of HandleResume.
 	suspendedTotal time.Duration
 	// stall is the longest recent time during which this process did not run.
-	stall decayingMax
+	stall    decayingMax
+	shortage shortage
 	// The most recent series of failovers that this server has completed.
 	firstFailoverAt, lastFailoverAt time.Time
 
@@ -108,7 +109,9 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 // HandleTick runs the timers.
 func (n *Node) HandleTick(now time.Time) {
 	n.beginEvent(now)
-	n.disk.checkWrites(now)
+	if !n.lacksCPU() { // The result of a write may be in the queue too.
+		n.disk.checkWrites(now)
+	}
 	for _, s := range n.streams {
 		s.advanceState()
 	}

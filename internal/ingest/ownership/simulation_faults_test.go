@@ -20,6 +20,8 @@ type faults struct {
 	lossProbability   float64
 	// A message takes up to maxDelay, and with probability lossProbability/4 up to 15 s.
 	maxDelay time.Duration
+	// queueDelay is the wait of each message for a processor of its receiver.
+	queueDelay time.Duration
 	// minDowntime applies to holders that crash during a save.
 	minDowntime time.Duration
 	// isLossUnlimited allows any number of disks to lose data. Saved segments may then be lost,

@@ -92,6 +92,7 @@ func (s *server) startProcess() {
 
 func (s *server) runTick(node *ownership.Node) {
 	s.renewLease()
+	node.ObserveQueueDelay(s.sim.now, s.sim.queueDelay)
 	node.HandleTick(s.sim.now)
 	s.scheduleCall(ownership.TickInterval+s.sim.drawDuration(time.Millisecond), s.runTick)
 }
@@ -156,7 +157,7 @@ func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 	}
 	isFromOwner := s.node != nil && s.node.GetRecord(streamName).Epoch == message.GetAssignment().GetSegment().GetEpoch()
 	for isSent := false; !isSent || sim.drawChance(sim.lossProbability); isSent = true {
-		sim.scheduleEvent(sim.drawDelay(), func() {
+		sim.scheduleEvent(sim.drawDelay()+sim.queueDelay, func() {
 			target.scheduleCall(0, func(node *ownership.Node) {
 				if assigned := message.GetAssignment(); assigned != nil {
 					target.assignments = append(target.assignments, observedAssignment{ingestpb.DecodeSegment(assigned.Segment), sim.now, isFromOwner})

@@ -1,0 +1,28 @@
+package ownership
+
+import "time"
+
+// shortage detects that events have waited for more than a tick throughout stallThreshold.
+type shortage struct {
+	shortQueueAt time.Time
+	endsAt       time.Time
+}
+
+// ObserveQueueDelay reports how long events currently wait for a processor in this process.
+func (n *Node) ObserveQueueDelay(now time.Time, delay time.Duration) {
+	if delay <= TickInterval {
+		n.shortage.shortQueueAt = now
+	} else if now.Sub(n.shortage.shortQueueAt) > stallThreshold {
+		n.shortage.endsAt = now.Add(confirmationLifetime) // Partners empty their queues at different times.
+	}
+}
+
+func (n *Node) lacksCPU() bool { return n.now.Before(n.shortage.endsAt) }
+
+// mayPartnerBeSlow reports whether a timeout says nothing about the partner. While this server lacks
+// CPU time, the answer may be in its own queue, and a takeover would add a repair to its load. Only a
+// closed connection or an expired lease counts then. See journal/slow-partners.md.
+func (s *stream) mayPartnerBeSlow() bool {
+	n, partner := s.node, s.getPartner()
+	return n.lacksCPU() && !n.openPeer(partner.ID).disconnected && isRunning(n.membership.GetRoster(), partner)
+}
