@@ -10,9 +10,9 @@ import (
 // FormatVersion is the version of the values that this release writes to etcd.
 const FormatVersion = 1
 
-type envelope struct {
-	Version int             `json:"version"`
-	Value   json.RawMessage `json:"value"`
+type envelope[T any] struct {
+	Version int `json:"version"`
+	Value   T   `json:"value"`
 }
 
 func encodeValue(value any) string {
@@ -24,18 +24,15 @@ func encodeValue(value any) string {
 }
 
 func decodeValue[T any](key, encoded []byte) (T, error) {
-	var value T
-	var wrapper envelope
-	if err := json.Unmarshal(encoded, &wrapper); err != nil {
-		return value, fmt.Errorf("decode etcd key %q: %w", key, err)
+	var wrapper envelope[T]
+	err := json.Unmarshal(encoded, &wrapper)
+	if wrapper.Version != FormatVersion && (err == nil || wrapper.Version != 0) {
+		return *new(T), fmt.Errorf("etcd key %q has format version %d, expected %d", key, wrapper.Version, FormatVersion)
 	}
-	if wrapper.Version != FormatVersion {
-		return value, fmt.Errorf("etcd key %q has format version %d, expected %d", key, wrapper.Version, FormatVersion)
+	if err != nil {
+		return *new(T), fmt.Errorf("decode etcd key %q: %w", key, err)
 	}
-	if err := json.Unmarshal(wrapper.Value, &value); err != nil {
-		return value, fmt.Errorf("decode etcd key %q: %w", key, err)
-	}
-	return value, nil
+	return wrapper.Value, nil
 }
 
 // decodeRead returns the value of a read of one key, or the zero value if the key is absent.
