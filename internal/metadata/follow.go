@@ -21,6 +21,15 @@ type prefixObserver interface {
 	applyEvents(events []*clientv3.Event)
 }
 
+// getWatchPause returns how long the watch of observer stays closed after each message. etcd then sends
+// the events of that time in one message.
+func getWatchPause(observer prefixObserver) time.Duration {
+	if batching, isBatching := observer.(interface{ getWatchPause() time.Duration }); isBatching {
+		return batching.getWatchPause()
+	}
+	return 0
+}
+
 // followPrefix lists and then watches prefix until ctx ends. It resumes on another member when
 // the preferred one changes, and lists again if its revision has been compacted. barrier, if not
 // nil, learns each revision that observer has seen.
@@ -46,7 +55,7 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			revision = 0
 		}
 		c.logger.Debug("etcd watch restarts", "prefix", prefix, "error", err)
-		if !timing.SleepFor(ctx, retryDelay) {
+		if !timing.SleepFor(ctx, max(retryDelay, getWatchPause(observer))) {
 			return
 		}
 	}
@@ -112,6 +121,9 @@ func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revisi
 			case len(response.Events) > 0:
 				observer.applyEvents(response.Events)
 				revision = response.Events[len(response.Events)-1].Kv.ModRevision
+				if getWatchPause(observer) > 0 {
+					return revision, nil
+				}
 			}
 		}
 	}

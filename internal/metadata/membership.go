@@ -23,6 +23,9 @@ const (
 	// rosterDelayPerMember spaces roster rebuilds, so a fleet that starts at once spends a
 	// bounded share of each node's CPU on them: 0.6 s between rebuilds at 1,200 members.
 	rosterDelayPerMember = 500 * time.Microsecond
+	// From minBatchedMemberCount members, the watch pauses for the same time. etcd then sends at most one
+	// batch in each rosterDelayPerMember to the whole fleet, instead of a message for each pair of nodes.
+	minBatchedMemberCount = 100
 )
 
 // ErrMemberLive indicates that a node is running, or has stopped within the lease TTL.
@@ -141,6 +144,15 @@ func (f *memberFollower) applyEvents(events []*clientv3.Event) {
 		f.applyEntry(event.Kv, event.Type == clientv3.EventTypePut)
 	}
 	notify.SendSignal(f.changed)
+}
+
+func (f *memberFollower) getWatchPause() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.members) < minBatchedMemberCount {
+		return 0
+	}
+	return time.Duration(len(f.members)) * rosterDelayPerMember
 }
 
 func (f *memberFollower) applyEntry(entry *mvccpb.KeyValue, present bool) {
