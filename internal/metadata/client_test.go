@@ -193,3 +193,17 @@ func TestEtcdRejectsAnotherSecret(t *testing.T) {
 		t.Fatal("GetStream with another secret succeeded, expected an error")
 	}
 }
+
+func TestBarrierPassesWhileAnotherWatchWaitsForItsFirstRevision(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	client := etcd.StartClient(t, newMember("a"))
+	set := watchRecords(t, client)
+	checkObserved(t, client, set, "s", false)
+	etcd.StartClient(t, newMember("b"))
+	etcd.StopMember[0]() // The watch of the members resumes after the last revision, and that of the streams before it.
+	for startedAt := time.Now(); time.Since(startedAt) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+		_, _ = client.GetStream(t.Context(), "s") // It moves the watches to another member.
+	}
+	checkObserved(t, client, set, "s", false)
+}

@@ -92,7 +92,12 @@ func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revisi
 		}
 		cancel()
 	}()
-	responses := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithProgressNotify())
+	watcher := client.Watcher
+	if barrier != nil { // etcd reports no progress on a gRPC stream while any of its watches starts at a future revision.
+		watcher = clientv3.NewWatcher(client)
+		defer watcher.Close()
+	}
+	responses := watcher.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithProgressNotify())
 	var progressRetry <-chan time.Time
 	for {
 		var progressNeeded <-chan struct{}
@@ -100,7 +105,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revisi
 			progressNeeded = barrier.progressNeeded
 			if !barrier.advanceRevision(revision) && progressRetry == nil {
 				// etcd drops a progress request while the watch is catching up, so it is repeated.
-				if err := client.RequestProgress(ctx); err != nil {
+				if err := watcher.RequestProgress(ctx); err != nil {
 					return revision, err
 				}
 				progressRetry = time.After(progressRetryDelay)
