@@ -14,17 +14,22 @@ type HostingRule string
 const (
 	// HostOnSurge hosts while the stream's audience grows faster than its turnover explains.
 	HostOnSurge HostingRule = "surge"
-	// HostOnJoinRate hosts while the stream has many joins, whether or not its audience grows.
+	// HostOnJoinRate hosts while the stream has many joins, whether or not its audience grows. It spares
+	// channel surfers redirects, and is off because it then copies 12% more. Choose it if copies are free.
 	HostOnJoinRate HostingRule = "join-rate"
-	// HostBelowTarget hosts while the stream has fewer replicas than its replica target.
+	// HostBelowTarget hosts while the stream has fewer replicas than its replica target. It moves
+	// almost no viewer after a raid, and is off because it redirects 5% to 76% of one. Choose it if
+	// viewers must keep their server.
 	HostBelowTarget HostingRule = "replica-target"
 )
 
 const (
 	// surgeDecay is the share of a surge's moving sums that survives one PlanInterval. They cover 2 s.
 	surgeDecay = 0.9
-	// minSurgeViewerCount is the least growth that counts as a surge, in a region of any size.
-	minSurgeViewerCount = 6
+	// baseSurgeViewerCount is the growth that a surge needs besides Settings.SurgeViewersPerServer.
+	baseSurgeViewerCount = 5
+	// missWindowShare is the share of the moving sums' duration that the two miss counts cover.
+	missWindowShare = 2 * (1 - surgeDecay)
 	// surgeDeviationCount is the number of standard deviations by which a surge exceeds the random
 	// changes of a steady audience.
 	surgeDeviationCount = 4
@@ -55,7 +60,9 @@ func (d *surgeDetector) closeInterval(rule HostingRule) (isIdle bool) {
 	missCount := d.missCount.Swap(0)
 	d.previousMissCount.Store(missCount)
 	// For Poisson arrivals and departures, the variance of growthSum is about the mean of departureSum.
-	growth := float64(d.growthSum) - surgeDeviationCount*math.Sqrt(float64(max(d.departureSum, 0)))
+	// The misses that only replace departures are no growth either.
+	turnover := float64(max(d.departureSum, 0))
+	growth := float64(d.growthSum) - surgeDeviationCount*math.Sqrt(turnover) - missWindowShare*turnover
 	if rule == HostOnJoinRate {
 		growth = float64(d.growthSum + d.departureSum)
 	}
@@ -72,19 +79,20 @@ func (d *surgeDetector) isSurging(settings *Settings, topology *topology) bool {
 	// Each server asks one directory node, so this node sees that share of the misses.
 	askedCount := min(len(topology.directories), len(topology.servers))
 	growth := int(d.confirmedGrowth.Load()) + askedCount*max(int(d.missCount.Load()+d.previousMissCount.Load())-1, 0)
-	return float64(growth) >= max(settings.SurgeViewersPerServer*float64(len(topology.servers)), minSurgeViewerCount)
+	return float64(growth) >= baseSurgeViewerCount+settings.SurgeViewersPerServer*float64(len(topology.servers))
 }
 
 // isHostedByRule reports whether the entry server should serve the viewer although a replica
 // elsewhere could.
 func (l *lookup) isHostedByRule() bool {
+	if l.Kind == ViewerDisplaced { // Its silence timeout has left no time for another connection.
+		return true
+	}
 	entry := l.topology.serversByID[l.EntryServer]
 	if entry == nil { // The directory nodes of its own region do not answer.
 		return l.listRegions()[0].getOffer(l.now) == nil
 	}
-	if l.Kind != ViewerDisplaced {
-		l.stream.demand.surge.missCount.Add(1)
-	}
+	l.stream.demand.surge.missCount.Add(1)
 	replicas := l.stream.listServingReplicas()
 	if slices.ContainsFunc(replicas, func(replica *replicaState) bool { return replica.server == entry }) {
 		return true // Its replica is starting.

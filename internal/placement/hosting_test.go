@@ -113,6 +113,18 @@ func TestEntryServerHostsRatherThanSpillForLackOfReports(t *testing.T) {
 	}
 }
 
+func TestStandbyServerHostsAResumeUntilTheStreamIsPacked(t *testing.T) {
+	f := newFixture(t, 8, DefaultSettings())
+	f.joinViewers(1, 1)
+	for index, standby := range f.servers {
+		f.joinViewer(RouteRequest{Kind: ViewerDisplaced, ViewerID: uint64(index + 1), EntryServer: standby.id, ExcludedServer: "lost"})
+		f.advanceTime(time.Second)
+	}
+	f.checkReplicaCount(8, 8)
+	f.advanceTime(time.Minute)
+	f.checkReplicaCount(1, 1)
+}
+
 func TestSpilledViewerReturnsOnlyToAmpleRoom(t *testing.T) {
 	f := newFixture(t, 2, DefaultSettings())
 	f.joinViewers(1, 1)

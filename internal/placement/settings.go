@@ -21,7 +21,7 @@ type Settings struct {
 	// HostingRule decides between hosting and redirecting at an entry server.
 	HostingRule HostingRule
 	// SurgeViewersPerServer is the growth of an audience within about 2 s, for each server of the
-	// region, from which entry servers host the stream.
+	// region and beyond 5 viewers, from which entry servers host the stream.
 	SurgeViewersPerServer float64
 	// SmallStreamReserve is the share of each server's capacity that streams with several replicas
 	// leave to small streams while another region has capacity.
@@ -56,7 +56,7 @@ func DefaultSettings() Settings {
 		RedirectsPerReplica:    10,
 		MaxSpeculativeReplicas: 48,
 		HostingRule:            HostOnSurge,
-		SurgeViewersPerServer:  0.5,
+		SurgeViewersPerServer:  0.2,
 		SmallStreamReserve:     0.01,
 		Prefetch:               true,
 		MaxFanOut:              8,
