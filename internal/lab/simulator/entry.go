@@ -38,8 +38,8 @@ func (r *region) fetchEntryList(time.Duration) {
 	}
 }
 
-// drawCandidates returns the nodes that a viewer of r tries, in order. As in bitlark-lab run, the
-// initial audience enters at directory nodes: at servers its ramp would be a raid on every stream.
+// drawCandidates returns the nodes that a viewer of r tries, in order. The initial audience
+// enters at directory nodes: at servers its ramp would be a raid on every stream.
 func (r *region) drawCandidates(arrivedAt time.Duration) []*node {
 	var entries []*node
 	if arrivedAt >= -r.simulation.options.Settle && len(r.entryLists) > 0 {
