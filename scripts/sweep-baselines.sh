@@ -10,6 +10,7 @@ go build -o "$output_directory/bitlark-lab" ./cmd/bitlark-lab
 
 # Each line is a policy and the value of each of its settings.
 list_configurations() {
+  printf '%s\n' {score,bounded-load,dispersion,holder-first,pull-through}' delivery_delay='{0s,500ms,1s,2s} 'score entry_list=true'
   printf 'score %s\n' \
     'holder_bonus='{0,2,5,10,50}';poll_interval='{5s,1s}';max_load=0.9;sources=regional' \
     'holder_bonus='{5,50}';poll_interval=5s;max_load=1;sources='{regional,origin}
