@@ -52,19 +52,24 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	activeKey, retiredKey := activePrefix+record.Stream, retiredPrefix+record.Stream
 	record.Writer = c.getWriter()
 	encoded := encodeValue(record)
-	writes := []clientv3.Op{clientv3.OpPut(activeKey, encoded), clientv3.OpDelete(retiredKey)}
+	nextKey := activeKey
 	if record.Retired {
-		writes = []clientv3.Op{clientv3.OpPut(retiredKey, encoded), clientv3.OpDelete(activeKey)}
+		nextKey = retiredKey
 	}
 	// A record is under at most one of its two keys, and an absent key has revision 0.
-	compareRevisions := func(presentKey, absentKey string) []clientv3.Cmp {
-		return []clientv3.Cmp{
-			clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision),
-			clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0),
+	buildSwap := func(presentKey, absentKey string, otherwise ...clientv3.Op) clientv3.Op {
+		conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision)}
+		if record.Revision == 0 {
+			conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
 		}
+		writes := []clientv3.Op{clientv3.OpPut(nextKey, encoded)}
+		if nextKey != presentKey {
+			writes = append(writes, clientv3.OpDelete(presentKey))
+		}
+		return clientv3.OpTxn(conditions, writes, otherwise)
 	}
-	swapRetired := clientv3.OpTxn(compareRevisions(retiredKey, activeKey), writes, buildStreamReads(record.Stream))
-	result, err := c.swaps.commitOperations(ctx, activeKey, clientv3.OpTxn(compareRevisions(activeKey, retiredKey), writes, []clientv3.Op{swapRetired}))
+	swap := buildSwap(activeKey, retiredKey, buildSwap(retiredKey, activeKey, buildStreamReads(record.Stream)...))
+	result, err := c.swaps.commitOperations(ctx, activeKey, swap)
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
