@@ -121,3 +121,31 @@ a directory node or a target for spill, so an overloaded etcd removed the health
 | **Ignore expiries while the node's own renewals are late** | Chosen. It needs no threshold on the fleet, and a node that was cut off keeps its own region's members |
 
 It is tested against a real etcd, but has not been measured in an overload at scale.
+
+## A region's loss and a fleet's start, measured
+
+`BenchmarkRegionLoss` and `BenchmarkFleetStart` run the real clients and ingest services in one process, against one etcd member in another. Both share 8 cores,
+without network delay, so the times show CPU work and not a fleet's latency. Each pair of rows was run alternately.
+
+| 15,600 takeovers | Until all directory nodes know, s | etcd's CPU, s | Key reads, thousands |
+|---|---|---|---|
+| A swap compares and writes both keys of a record | 4.7, 4.2, 5.2 | 8.8, 7.8, 10.0 | 130, 125, 139 |
+| **Only the key that has the record** | 4.5, 3.6, 3.5 | 8.4, 6.2, 6.2 | 111, 103, 105 |
+
+I had suspected the read that each waiting stream repeats after 500 ms. In one run, a 1.5 s pause of etcd raised the key reads only from 125,000 to 148,000, because
+a stream has one read in flight. Those reads are the viewers' proofs, so they stay.
+
+| 600 nodes start within 5 s | Until all rosters are complete, s | etcd's CPU, s | Messages, thousands |
+|---|---|---|---|
+| A continuous watch | 11.8, 12.7, 12.4 | 20, 22, 21 | 187, 188, 188 |
+| **The watch closes for 0.5 ms for each member after a message** | 9.1, 8.0, 6.5 | 18, 15, 12 | 86, 78, 52 |
+
+1,200 nodes took 28 and 31 s with the pause, and had not finished after 60 s without it. The gain is smaller than I had calculated, and the work is still quadratic:
+etcd sends 41, 175 and 860 MB for 300, 600 and 1,200 nodes, because every node lists every other. Only a relay through the directory nodes would make it linear. That
+was not built, because a server would then need a directory node to start, or a second path without one.
+
+Decoding a value in one pass instead of two took the 600-node start from 11.7 to 7.4 s in a single pair of runs, but later runs with it took 12 s (the first row above), so
+that gain is not established.
+
+The benchmark also found a bug of commit 1924d69. etcd drops a progress request while any watch of the same gRPC stream starts at a future revision. After the watches
+had moved to another member of a quiet etcd, directory nodes therefore could not confirm that a stream was offline, and answered 503. The stream watch now has its own gRPC stream.
