@@ -1,9 +1,11 @@
 package testcluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -20,6 +22,20 @@ func (c *Cluster) SignalNode(id string, signal syscall.Signal) {
 		c.t.Fatalf("node %q has never been started", id)
 	}
 	c.checkError(syscall.Kill(pid, signal))
+	if signal == syscall.SIGSTOP { // On a busy machine, threads handle further requests after kill has returned.
+		testwait.WaitUntil(c.t, stopTimeout, func() error { return checkStopped(pid) })
+	}
+}
+
+// checkStopped fails if /proc shows a thread of process pid that is not stopped.
+func checkStopped(pid int) error {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, path := range paths {
+		if stat, err := os.ReadFile(path); err == nil && !bytes.Contains(stat, []byte(") T ")) {
+			return fmt.Errorf("%s = %.40q, expected state T", path, stat)
+		}
+	}
+	return err
 }
 
 // KillNode sends SIGKILL to node id and waits for its exit.
