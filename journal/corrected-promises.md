@@ -48,3 +48,34 @@ of adversary. The Go client is that of `d4127df`. Lag is the median from the enc
 For the excuses, a bug was planted in a copy of that release: a server answers 503 for 3 s after it loses a directory node. `bitlark-lab run` had six servers,
 200 viewers and `{at: 4s, type: kill, target: {role: directory, region: 0}, restart_after: 8s}`. The old checker printed "0 dropped" and exited 0, with 64 excused.
 The new one printed 64 `overload/dropped` and exited 1.
+
+## The rebuilt delivery at `fb57063`
+
+Measured once each on 8-core virtual machines, over HTTPS with entry at servers. At `--scale 0.0075`, `kill` and `partition-region` saturated all 8 cores and
+collapsed, so the first ten rows have that scale's nine servers with **a third** of the capacity, streams and viewers. The other rows have their usual loads.
+
+| Workload | Violations | Excused | Cause |
+|---|---|---|---|
+| `kill` | 0 | 4,704 | |
+| `partition-server` | 0 | 4,070 | |
+| `wipe-both-holders` | 0 | 1,841 | |
+| `directories-down` | 0 | 0 | |
+| `etcd-down` | 0 | 0 | |
+| `overload-slow-viewers` | 0 | 0 | |
+| `pause-10s` | 3 | 4,112 | 503 `slow-link` for a fast viewer, just after its former server's pause ended |
+| `pause-30s` | 2 | 4,438 | The same |
+| `partition-region` | 7 | 1,652 | A distant server reset a first body that slow start could not deliver in time |
+| `restart-all` | 7,613 | 7,440 | Invalid: the resumes saturated the machine |
+| `dense` | 23 | 2,506 | 15 drops, not traced. 8 `resume-late`, of which the samples show the last checker error below |
+| `random`, seeds 21, 22 and 23 | 1, 0, 10 | 2,956, 4,642, 3,555 | Seed 21 as `pause-10s`. Seed 23's drops are not traced |
+| `blackbox local --seed 1 --duration 4m` | 50 | 313 | All freshness, 44 of them on links below the bitrate. It ran on 16 shared cores |
+| `--seed 2 --duration 8m --upload-stall 12s`, all adversaries | 79 | 487 | All freshness |
+
+`d022196` and `5989159` address the two causes in the pause and partition rows. These runs were not repeated on them. No run violated promise 1 or 2.
+
+Real runs showed four errors in the lab's new checker, all about a viewer's two concurrent attempts or its departure:
+
+- A standby's refusal was charged before the open body had ended, when the time of its last byte was unknown.
+- A body that completed while the viewer left was recorded twice, and after the first fix not at all.
+- A second attempt that the client cancelled was counted as a drop.
+- A refusal during a silent first body was forgotten. `a0d3544` fixes it.
