@@ -93,7 +93,7 @@ func TestResponsesEqualThoseOfStandardServer(t *testing.T) {
 func TestRequestsAreReadAsByStandardServer(t *testing.T) {
 	echoRequest := func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
-		fmt.Fprint(writer, request.Method, request.URL, request.Host, request.Header, body, err, request.RemoteAddr != "")
+		fmt.Fprint(writer, request.Method, request.URL, request.Host, request.Header, string(body), err, request.RemoteAddr != "")
 	}
 	for name, input := range map[string]string{
 		"simple":        simpleRequest,
