@@ -71,11 +71,14 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	session.transport = record.WrapTransport(connection)
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
 	options := client.ViewerOptions{
-		EntryList: w.entryLists[schedule.Region].drawList(), DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index),
+		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index),
 		Stream: stream.Name, Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
 	}
-	if options.EntryList == nil && w.plan.Access.EntersAtServers() && schedule.JoinAt >= 0 {
-		w.meter.recordMissingEntryList()
+	// The initial viewers join at directory nodes. At servers, their ramp would be a raid on every stream.
+	if w.plan.Access.EntersAtServers() && schedule.Origin != workload.OriginInitial {
+		if options.EntryList = w.entryLists[schedule.Region].drawList(); options.EntryList == nil {
+			w.meter.recordMissingEntryList()
+		}
 	}
 	var err error
 	if session.viewer, err = hlsplayer.NewViewer(options, w.plan.Access.IsHLSViewer(schedule.Index)); err != nil {
