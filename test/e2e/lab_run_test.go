@@ -147,6 +147,17 @@ func TestLabRunsEveryLoadEventOnTwoHosts(t *testing.T) {
 	}
 }
 
+func TestLabViewersFollowAnnouncedRaidOnTheirConnections(t *testing.T) {
+	run := newLabRun(t, 5*time.Second, "", "at: 3s, type: raid, from: {rank: 1}, to: {rank: 3}, viewers: 10, over: 1s, notice: 3s")
+	outcome := run.runWorkload()
+	joins := outcome.Report.RaidJoin
+	checkAllServed(t, "raid join", joins)
+	// A switch that cancels its request has a mean handshake of at least 20 ms, and no wait for the notice.
+	if stages := outcome.Details.RaidJoins.MeanStages; joins.Count != 10 || stages["handshake"] >= 10 || stages["wait"] < 10 {
+		t.Errorf("%d raid joins have stages %v, expected 10 that wait for the notice and make no handshake", joins.Count, stages)
+	}
+}
+
 func TestLabChildrenDieWithTheirParent(t *testing.T) {
 	run := newLabRun(t, time.Minute, "")
 	countProcesses := func() (count int) {

@@ -72,7 +72,12 @@ func (w *worker) announceRaid(ctx context.Context, event workload.Event) {
 	urls := w.directories.GetURLs(source.HomeRegion, event.FromStream)
 	at := max(event.At-event.Notice, w.plan.Timeline.ViewerRampStart)
 	for attempt := 0; w.clock.SleepUntil(ctx, at); attempt++ {
-		err := w.sendAnnouncement(ctx, transport, fmt.Sprintf("%s/v1/admin/streams/%s/raid", urls[attempt%len(urls)], source.Name), event)
+		url := urls[attempt%len(urls)]
+		// The first request opens the connection, whose handshake would otherwise postpone the switch.
+		_, err := client.FetchEntryList(ctx, client.EntryListOptions{URLs: []string{url}, Transport: transport})
+		if err == nil {
+			err = w.sendAnnouncement(ctx, transport, fmt.Sprintf("%s/v1/admin/streams/%s/raid", url, source.Name), event)
+		}
 		if err == nil {
 			return
 		}
@@ -87,7 +92,7 @@ func (w *worker) announceRaid(ctx context.Context, event workload.Event) {
 func (w *worker) sendAnnouncement(ctx context.Context, transport http.RoundTripper, url string, event workload.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, siteRequestTimeout)
 	defer cancel()
-	body := fmt.Sprintf(`{"to": %q, "delay_seconds": %.0f}`, w.scenario.Streams[event.Stream].Name, max(event.At-w.clock.GetElapsed(), 0).Seconds())
+	body := fmt.Sprintf(`{"to": %q, "delay_seconds": %.3f}`, w.scenario.Streams[event.Stream].Name, max(event.At-w.clock.GetElapsed(), 0).Seconds())
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 	if err != nil {
 		return err

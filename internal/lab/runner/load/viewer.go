@@ -32,7 +32,7 @@ type viewerSession struct {
 	// transport records each exchange in the history.
 	transport http.RoundTripper
 	hasLeft   atomic.Bool
-	// isBatched is false during a join, a move or a resume, whose times must be exact.
+	// isBatched is false during a join, a move or a resume, and before an announced switch, whose times must be exact.
 	isBatched atomic.Bool
 	// trace is nil unless a join is in progress.
 	trace atomic.Pointer[joinTrace]
@@ -40,6 +40,10 @@ type viewerSession struct {
 	countMutex sync.Mutex
 
 	stream int
+	// switches are the scheduled switches that have not begun.
+	switches []workload.Switch
+	// announcedRaid is the event of switches[0] if the client follows it by itself, or nil.
+	announcedRaid *workload.Event
 	// join is the arrival or switch in progress while isJoining is true.
 	join      report.Join
 	isJoining bool
@@ -59,7 +63,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 		rateBps = stream.BitrateBps / 2
 	}
 	w.meter.audienceSize.Add(1)
-	session := &viewerSession{worker: w, schedule: schedule, displacingEvent: workload.None}
+	session := &viewerSession{worker: w, schedule: schedule, switches: schedule.Switches, displacingEvent: workload.None}
 	dial := w.newDialer(schedule.Region, rateBps)
 	connection := wire.NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
 		w.meter.recordConnection(w.clock.GetElapsed())
@@ -70,8 +74,12 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	defer record.Close()
 	session.transport = record.WrapTransport(connection)
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
+	isHLS := w.plan.Access.IsHLSViewer(schedule.Index)
+	if !isHLS {
+		session.announcedRaid = findAnnouncedRaid(w.scenario, schedule)
+	}
 	options := client.ViewerOptions{
-		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index),
+		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index), FollowRaids: session.announcedRaid != nil,
 		Stream: stream.Name, Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
 	}
 	// The initial viewers join at directory nodes. At servers, their ramp would be a raid on every stream.
@@ -81,7 +89,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 		}
 	}
 	var err error
-	if session.viewer, err = hlsplayer.NewViewer(options, w.plan.Access.IsHLSViewer(schedule.Index)); err != nil {
+	if session.viewer, err = hlsplayer.NewViewer(options, isHLS); err != nil {
 		w.meter.recordError("create viewer", err)
 		return
 	}
@@ -116,24 +124,26 @@ func (s *viewerSession) isLeavingEarly() bool {
 // watchStreams receives segments until the viewer leaves or its broadcast ends. A viewer neither
 // leaves nor switches before its first segment, so a slow join is never dropped from the figures.
 func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer) {
-	w, switches := s.worker, s.schedule.Switches
+	w := s.worker
 	for !s.hasLeft.Load() && ctx.Err() == nil {
 		nextContext, cancel := ctx, func() {}
-		if len(switches) > 0 && !s.isJoining {
-			nextContext, cancel = context.WithDeadline(ctx, w.clock.ConvertToTime(switches[0].At))
+		if len(s.switches) > 0 && !s.isJoining && s.announcedRaid == nil {
+			nextContext, cancel = context.WithDeadline(ctx, w.clock.ConvertToTime(s.switches[0].At))
 		}
 		delivery, err := s.viewer.ReceiveSegment(nextContext)
 		cancel()
 		switch {
+		case err == nil && delivery.Stream != w.scenario.Streams[s.stream].Name:
+			// The raid's target has rejected the viewer, so its join stays incomplete.
 		case err == nil:
-			if s.isJoining && len(switches) == 0 && s.schedule.LeaveAt != workload.Never {
+			if s.isJoining && len(s.switches) == 0 && s.schedule.LeaveAt != workload.Never {
 				leaveTimer.Reset(s.schedule.LeaveAt - w.clock.GetElapsed())
 			}
 			s.observeDelivery(delivery)
 		case ctx.Err() != nil:
-		case errors.Is(err, context.DeadlineExceeded) && len(switches) > 0:
-			s.beginJoin(switches[0].At, switches[0].Stream, true)
-			switches = switches[1:]
+		case errors.Is(err, context.DeadlineExceeded) && len(s.switches) > 0:
+			s.beginJoin(s.switches[0].At, s.switches[0].Stream, true)
+			s.switches = s.switches[1:]
 			_ = s.viewer.SwitchStream(w.scenario.Streams[s.stream].Name) // The name is valid and the viewer is open.
 		case errors.Is(err, client.ErrBroadcastEnded) || errors.Is(err, client.ErrStreamOffline):
 			if w.clock.GetElapsed() >= w.scenario.Streams[s.stream].EndAt {
@@ -156,6 +166,7 @@ func (s *viewerSession) beginJoin(at time.Duration, stream int, isRaid bool) {
 
 // RoundTrip counts the redirects and refusals that the client handles by itself.
 func (s *viewerSession) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	s.detectRaidSwitch(request)
 	if trace := s.trace.Load(); trace != nil {
 		response, err = trace.traceRoundTrip(s.transport, request)
 	} else {
@@ -223,13 +234,16 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 		w.meter.recordResume(s.displacingEvent, now)
 	}
 	s.isJoining, s.isMoving, s.displacingEvent = false, false, workload.None
-	s.isBatched.Store(true)
+	s.isBatched.Store(s.announcedRaid == nil)
 }
 
 // recordIncomplete counts a join or a resume that never completed as infinite. A resume that the
 // viewer's own departure or the end of the run cut short within the 6 s bound is not counted.
 func (s *viewerSession) recordIncomplete() {
 	w := s.worker
+	if raid := s.announcedRaid; raid != nil && !s.isJoining {
+		s.beginJoin(raid.At, raid.Stream, true)
+	}
 	if s.isJoining {
 		s.join.Latency = workload.Never
 		w.meter.recordJoin(s.join, result.JoinStages{}, "", w.scenario.Streams[s.stream].GetSegmentBytes())
