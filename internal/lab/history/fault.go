@@ -37,7 +37,7 @@ type Fault struct {
 	// Hosts holds the public host:port of each failing node.
 	Hosts []string `json:"hosts,omitzero"`
 	// Streams has a key for each touched stream. Its value lists the hosts whose replicas of that
-	// stream did not depend on a failing node.
+	// stream did not depend on a failing node. It is empty only if a holder may be failing.
 	Streams map[string][]string `json:"streams,omitzero"`
 }
 
@@ -63,14 +63,17 @@ func (f *Fault) excusesFinding(key findingKey) bool {
 	isDirect := f.Kind == FaultOutage || slices.Contains(f.Hosts, key.Scope.Server) || slices.Contains(f.Hosts, key.Scope.Peer)
 	independentHosts, isStreamTouched := f.Streams[key.Scope.Stream]
 	isUpstream := isStreamTouched && !slices.Contains(independentHosts, key.Scope.Server)
+	isHolderTouched := isStreamTouched && len(independentHosts) == 0
 	excusesLateness := f.Kind == FaultOutage || f.Kind == FaultShortage
 	switch key.Clause {
-	case ClauseSkipped, ClauseSaveDelayed:
+	case ClauseSkipped:
 		return isDirect || isUpstream
+	case ClauseSaveDelayed:
+		return isDirect || isHolderTouched
 	case ClauseDropped:
 		return isDirect || isUpstream && key.IsStaleRefusal
 	case ClauseUploadDropped:
-		return f.Kind != FaultShortage && (isDirect || isUpstream)
+		return f.Kind != FaultShortage && (isDirect || isHolderTouched)
 	case ClauseLate, ClauseResumeLate, ClauseFetchUnanswered:
 		return excusesLateness && (isDirect || isUpstream && key.Scope.Server == "")
 	default:

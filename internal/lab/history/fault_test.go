@@ -73,6 +73,8 @@ func TestIsolationPromise(t *testing.T) {
 		{"delayed save", newSaveScript("first", 6.1), expectOne(ClauseSaveDelayed)},
 		{"start of a broadcast", newSaveScript("second", 6.1), nil},
 		{"fault of another stream", withFault(3, 9, false, newSaveScript("first", 6.1)), expectOne(ClauseSaveDelayed)},
+		{"fault of a replica that is no holder", addFault(3, 9, Fault{Kind: FaultStop, Streams: map[string][]string{testStream: {testServer}}},
+			newSaveScript("first", 6.1)), expectOne(ClauseSaveDelayed)},
 		{"fault of this stream", addFault(3, 9, Fault{Kind: FaultStop, Streams: map[string][]string{testStream: nil}}, newSaveScript("first", 6.1)), nil},
 	})
 }

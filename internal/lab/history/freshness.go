@@ -23,6 +23,10 @@ type waitKey struct {
 	HasSlowLink  bool
 	// ExceedsResumeBound is true if no headers followed the last byte within resumeBound.
 	ExceedsResumeBound bool
+	// IsResponse is true for the instant of a 200 or 204, which must be current also after a pause.
+	IsResponse bool
+	// NextServer is the host of the incomplete body that followed Scope.Server's last response, if any.
+	NextServer string
 }
 
 // wait is the longest wait of a waitKey, with the times that only the whole stream's history gives.
@@ -52,19 +56,37 @@ func (v *Viewer) observeWaiting(at time.Time) {
 	session := &v.session
 	isReleased := !session.releasedAt.IsZero() && at.Sub(session.releasedAt) <= FreshnessBound
 	if session.isServed && !isReleased {
-		v.observeNewest(at.Add(-session.idleTime))
+		v.observeNewest(v.buildWaitKey(), at.Add(-session.idleTime))
+		if session.unfinishedWait != nil {
+			key := *session.unfinishedWait
+			key.Scope.Peer = key.NextServer
+			v.observeNewest(key, at.Add(-session.idleTime))
+		}
+	}
+}
+
+// observeResponse notes that a server presented coveredNumber as current at the instant at.
+func (v *Viewer) observeResponse(at time.Time) {
+	v.observeNewest(waitKey{Scope: v.session.getScope(), CoveredNumber: v.session.coveredNumber, HasSlowLink: v.info.SlowLink, IsResponse: true}, at)
+}
+
+func (v *Viewer) buildWaitKey() waitKey {
+	session := &v.session
+	return waitKey{
+		Scope: session.getScope(), CoveredNumber: session.coveredNumber, ReceivedNumber: session.receivedNumber,
+		ServedSecond: session.servedAt.Unix(), HasSlowLink: v.info.SlowLink, ExceedsResumeBound: session.silence > resumeBound,
 	}
 }
 
 // observeNewest keeps an ordinary wait as one instant of its segment. Any other wait keeps its
 // circumstances, because a fault may change its deadline.
-func (v *Viewer) observeNewest(at time.Time) {
+func (v *Viewer) observeNewest(key waitKey, at time.Time) {
 	state, session := v.recorder.state, &v.session
-	if session.coveredNumber == 0 {
+	if key.CoveredNumber == 0 {
 		return
 	}
 	stream, until := state.ensureStream(session.stream), newInstant(at)
-	record := stream.segments[session.coveredNumber]
+	record := stream.segments[key.CoveredNumber]
 	isLong := session.hasFailed || session.silence > resumeBound || record == nil || until.measureSince(record.availableAt) > FreshnessBound
 	if !isLong && !v.info.SlowLink {
 		if until > record.newestUntil {
@@ -76,10 +98,7 @@ func (v *Viewer) observeNewest(at time.Time) {
 	if isLong {
 		witness.Exchanges = v.trace.listExchanges()
 	}
-	stream.mergeWait(waitKey{
-		Scope: session.getScope(), CoveredNumber: session.coveredNumber, ReceivedNumber: session.receivedNumber,
-		ServedSecond: session.servedAt.Unix(), HasSlowLink: v.info.SlowLink, ExceedsResumeBound: session.silence > resumeBound,
-	}, witness)
+	stream.mergeWait(key, witness)
 }
 
 // findNextAvailable returns the number above position that was available first, or zeros.
@@ -135,8 +154,10 @@ func (a *aggregates) validateWaits(options CheckOptions) {
 		violation.Number = w.NextNumber
 		failedAt := options.findServerFailure(w.Key.Scope.Server, time.Unix(w.Key.ServedSecond, 0), violation.At)
 		isOutstandingOld := w.OutstandingAt != 0 && failedAt.measureSince(w.OutstandingAt) > maxOutstandingAge-options.ClockError
-		hasResumeBound := failedAt != 0 && (w.Key.HasSlowLink || isOutstandingOld)
+		hasResumeBound := failedAt != 0 && !w.Key.IsResponse && (w.Key.HasSlowLink || isOutstandingOld)
 		switch {
+		case options.findServerFailure(w.Key.NextServer, time.Unix(w.Key.ServedSecond, 0), violation.At) != 0:
+			// The wait at NextServer has its own key.
 		case hasResumeBound && w.Key.ExceedsResumeBound:
 			violation.Clause = ClauseResumeLate
 			a.reportFinding(findingKey{Scope: w.Key.Scope}, violation,

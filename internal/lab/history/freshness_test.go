@@ -29,6 +29,10 @@ func newExactScript(exchanges ...Exchange) func(*scenario) {
 func TestOnlyRealOutcomesSatisfyFreshness(t *testing.T) {
 	first, late := newDelivery(2.2, 1), expectOne(ClauseLate)
 	lostMarker := truncateBody(8.5, newSkip(13, 2, 4))
+	alternating := []Exchange{
+		first, truncateBody(4, newDelivery(9, 2)), setHost(otherServer, truncateBody(9.1, newSkip(13, 2, 4))),
+		setHost("server:3", setHeadersTime(13.1, newSkip(15.9, 2, 6))),
+	}
 	runScenarios(t, []scenarioTest{
 		{"redirect to the same server", newSlowWatchScript(11, first, newResponse(9, 307), newSkip(11, 2, 5)), late},
 		{"redirect back through a directory", newSlowWatchScript(11, first, newResponse(9, 307),
@@ -49,6 +53,15 @@ func TestOnlyRealOutcomesSatisfyFreshness(t *testing.T) {
 		{"the same on an adequate link", newWatchScript(20, first, truncateBody(4, newDelivery(9, 2)), newRefusal(11, api.ProblemSlowLink)),
 			map[Clause]int{ClauseLate: 1, ClauseDropped: 1}},
 		{"late reset", newSlowWatchScript(20, first, truncateBody(4, newDelivery(10.1, 2)), newRefusal(11, api.ProblemSlowLink)), late},
+		{"late segment after a redirect and a 204", newSlowWatchScript(10.9, first, newResponse(5, 307),
+			setHost(otherServer, newResponse(5.1, 204)), setHost(otherServer, setHeadersTime(5.2, newDelivery(10.9, 2)))), late},
+		{"repeated redirects to a silent server", newSlowWatchScript(18, first, newResponse(9, 307), setHost(otherServer, newResponse(12, 0)),
+			newResponse(13, 307), setHost(otherServer, newResponse(16, 0)), newSkip(18, 2, 9)), late},
+		{"incomplete bodies of two running servers", newSlowWatchScript(15.9, alternating...), late},
+		{"the first of them fails", withFault(8.9, 20, false, newSlowWatchScript(15.9, alternating...)), nil},
+		{"the second of them fails", addFault(12.9, 20, Fault{Kind: FaultStop, Hosts: []string{otherServer}}, newSlowWatchScript(15.9, alternating...)), nil},
+		{"stale segment after a pause", withFault(3, 12, false, newSlowWatchScript(12.1,
+			modifyExchange(newDelivery(12.1, 1), func(e *Exchange) { e.SentAt = getTime(11) }))), late},
 		{"client that does not ask", newExactScript(first, newSkip(12.2, 2, 6)), nil},
 		{"client that does not ask is refused", newExactScript(first, newRefusal(7.7, api.ProblemSlowLink)), expectOne(ClauseDropped)},
 		{"client that does not ask gets a stale segment", newExactScript(first, newDelivery(12.2, 2)), late},

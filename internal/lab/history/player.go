@@ -40,8 +40,7 @@ func (v *Viewer) recordPlayerExchange(exchange *Exchange) {
 				"playlist ends with number %d, and the previous one with number %d", exchange.Number, session.position)
 		}
 		session.position, session.receivedNumber, session.coveredNumber = exchange.Number, exchange.Number, exchange.Number
-		session.servedAt = exchange.FinishedAt // A playlist is current when it is sent, also after a pause.
-		v.observeNewest(exchange.FinishedAt)
+		v.observeResponse(exchange.FinishedAt)
 	case KindPlayerSegment:
 		state.Totals.DeliveryCount++
 		state.mergeSegment(session.stream, exchange.Number,

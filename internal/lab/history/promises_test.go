@@ -145,7 +145,7 @@ func TestFreshnessPromise(t *testing.T) {
 		{"redirect loop", newFaultyScript(16, newResponse(9, 307), setHost(otherServer, newResponse(12, 307)), setHost(testDirectory, newResponse(16, 307))), late},
 		{"refusal on time", newFaultyScript(19, newResponse(9, 503), newResponse(18, 307), newSkip(18.5, 2, 9)), nil},
 		{"refusal late", newFaultyScript(19, newResponse(10.1, 503)), late},
-		{"stale segment after a refusal", newFaultyScript(13, newResponse(9, 503), newDelivery(12.5, 2)), late},
+		{"stale segment after a refusal", newFaultyScript(12.5, newResponse(9, 503), newDelivery(12.5, 2)), late},
 		{"resumed on time after a crash", newFaultyScript(10, newResponse(6, 0), setHost(testDirectory, newResponse(7, 307)), newDelivery(7.5, 2)), nil},
 		{"resumed late after a crash", newFaultyScript(11, newResponse(8, 0), setHost(testDirectory, newResponse(9, 307)), newSkip(10.5, 2, 5)), late},
 		{"silence in an outage", withFault(5, 30, true, newWatchScript(30, first)), nil},

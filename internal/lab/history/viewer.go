@@ -78,6 +78,9 @@ type interruption struct {
 	isServerFailure bool
 	// concurrentRefusal is another node's refusal while the request to the server was open.
 	concurrentRefusal *Exchange
+	// unfinishedWait is the wait that another server answered with an incomplete body. That body
+	// counts as a first body only if the former server has failed, which is known only at the merge.
+	unfinishedWait *waitKey
 	// resetAt is the end of an incomplete body, until the next outcome.
 	resetAt time.Time
 	// markerFailedAt is the end of an incomplete body that had a gap marker.
@@ -205,8 +208,8 @@ func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 		v.observeWaiting(exchange.FinishedAt)
 		v.markServed(exchange)
 	case http.StatusTemporaryRedirect:
-		// Another node's redirect after a failure does not restart the 6 s.
-		if isOwnServer && session.isServed {
+		// Neither another node's redirect after a failure nor a repeated redirect restarts the 6 s.
+		if isOwnServer && session.isServed && !session.isRedirected {
 			v.observeWaiting(exchange.FinishedAt)
 			session.releasedAt, session.lastByteAt = exchange.FinishedAt, exchange.FinishedAt
 			session.hasLeftServer, session.isRedirected, session.peer = true, true, ""
@@ -251,14 +254,18 @@ func (v *Viewer) recordBody(exchange *Exchange) {
 		v.observeWaiting(exchange.HeadersAt)
 		session.coveredNumber, session.receivedNumber = max(session.position, exchange.Number), exchange.Number-1
 		session.isServed, session.isRedirected, session.releasedAt, session.silence = true, false, time.Time{}, 0
-		session.server, session.servedAt, session.idleTime = exchange.Host, exchange.SentAt, 0
+		session.server, session.servedAt, session.idleTime, session.unfinishedWait = exchange.Host, exchange.SentAt, 0, nil
 		return
-	case hasMarker && exchange.Gap.Last > session.coveredNumber:
+	case hasMarker && (exchange.Gap.Last > session.coveredNumber || session.unfinishedWait != nil):
 		v.observeWaiting(exchange.HeadersAt)
-		session.coveredNumber, session.silence = exchange.Gap.Last, 0
+		session.coveredNumber, session.silence, session.unfinishedWait = max(session.coveredNumber, exchange.Gap.Last), 0, nil
 	}
 	if exchange.Status == http.StatusOK || exchange.Host != session.server {
 		v.observeWaiting(exchange.FinishedAt)
+		if exchange.Status != http.StatusOK && session.unfinishedWait == nil {
+			session.unfinishedWait = new(v.buildWaitKey())
+			session.unfinishedWait.NextServer, session.unfinishedWait.ExceedsResumeBound = exchange.Host, false
+		}
 		session.coveredNumber = max(session.coveredNumber, exchange.Number)
 	}
 }
@@ -288,8 +295,9 @@ func (v *Viewer) markServed(exchange *Exchange) {
 	session := &v.session
 	session.isServed, session.interruption, v.answeredAt = true, interruption{}, exchange.HeadersAt
 	session.server, session.servedAt = exchange.Host, exchange.SentAt
-	session.lastByteAt, session.silence = exchange.FinishedAt, 0
-	v.observeNewest(exchange.FinishedAt)
+	session.lastByteAt, session.silence, session.releasedAt = exchange.FinishedAt, 0, time.Time{}
+	v.observeResponse(exchange.HeadersAt)
+	v.observeNewest(v.buildWaitKey(), exchange.FinishedAt)
 }
 
 func (v *Viewer) markAdmitted(exchange *Exchange) {

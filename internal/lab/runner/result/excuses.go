@@ -36,6 +36,9 @@ func (p Placement) listIndependentServers(isFailing map[string]bool) (servers []
 			servers = append(servers, server)
 		}
 	}
+	if len(servers) == 0 { // An empty list would mean that a holder is failing.
+		return []string{p.Owner}, len(p.Sources) > 0
+	}
 	slices.Sort(servers)
 	return servers, len(servers) < len(p.Sources)
 }
