@@ -113,7 +113,7 @@ func (f *freshnessValidator) validateBody(index int) {
 		f.checkLag(e, e.HeadersAt)
 		f.position = max(f.position, e.Number-1)
 	}
-	if e.Error == "" || f.isResuming && !f.isOwnServer(e) {
+	if e.Error == "" || f.isResuming && !f.isOwnServer(e) && !e.UsesGoClient {
 		f.checkLag(e, e.FinishedAt)
 		f.position, f.isResuming = e.Number, f.isInterruptedByFault(e)
 	}
@@ -126,10 +126,12 @@ func (f *freshnessValidator) checkResponseAge(e *history.Exchange, number uint64
 		"freshness/stale-response", e, "number %d is not current: a newer one is %v old", number, lag)
 }
 
-// findNextOutcome returns the first response after exchanges[index] that is not another node's redirect, or nil.
+// findNextOutcome returns the first response after exchanges[index] that is neither a 204, another node's
+// redirect nor a redirect that leads back, or nil.
 func (f *freshnessValidator) findNextOutcome(index int) *history.Exchange {
-	for _, e := range f.exchanges[index+1:] {
-		if e.Status != 0 && (e.Status != http.StatusTemporaryRedirect || e.Node == f.exchanges[index].Node) {
+	for offset, e := range f.exchanges[index+1:] {
+		isIgnoredRedirect := e.Status == http.StatusTemporaryRedirect && (e.Node != f.exchanges[index].Node || f.leadsBack(index+1+offset))
+		if e.Status != 0 && e.Status != http.StatusNoContent && !isIgnoredRedirect {
 			return e
 		}
 	}

@@ -18,7 +18,7 @@ func (v *validator) validateIsolation() {
 	for _, e := range v.Exchanges {
 		if e.Kind == history.KindPublishCall {
 			calls[streamDigest{e.Stream, e.Digest}] = e
-		} else if e.Kind == history.KindUpload && e.HasStatus(http.StatusCreated) {
+		} else if e.Kind == history.KindUpload && carriesSegment(e) {
 			v.validateSaveTime(e)
 		}
 	}
@@ -56,13 +56,16 @@ func (v *validator) validateIsolation() {
 	}
 }
 
+// validateSaveTime measures from the first attempt of the upload, so that a retry hides no delay.
 func (v *validator) validateSaveTime(e *history.Exchange) {
 	previous := v.findSegment(e.Stream, e.Number-1)
 	if !strings.HasPrefix(e.Client, "publish-") || previous == nil || previous.upload == nil || previous.upload.Broadcast != e.Broadcast {
 		return
 	}
-	saveTime := e.FinishedAt - e.StartedAt
-	isForwarderFailing := v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) || !e.AtServer && v.hasFault(e.StartedAt, e.FinishedAt)
-	v.checkExcusable(saveTime <= maxSaveTime, isForwarderFailing || v.hasUpstreamFault(e.Stream, "", e.StartedAt, e.FinishedAt),
+	first := v.uploads[streamDigest{e.Stream, e.Digest}]
+	saveTime := e.FinishedAt - first.StartedAt
+	isForwarderFailing := v.isNodeFailing(first.Node, first.StartedAt, e.FinishedAt) || v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) ||
+		(!first.AtServer || !e.AtServer) && v.hasFault(first.StartedAt, e.FinishedAt)
+	v.checkExcusable(saveTime <= maxSaveTime, isForwarderFailing || v.hasUpstreamFault(e.Stream, "", first.StartedAt, e.FinishedAt),
 		"isolation/save-delayed", e, "acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
 }

@@ -42,7 +42,8 @@ func (v *validator) validateSkips(exchanges []*history.Exchange) {
 		delivered := v.findSegment(e.Stream, e.Number)
 		previousIndex, replayedUntil = index, max(startAt, delivered.availableAt)+computeTransferTime(delivered, e)
 		if e.LinkRatio > 0 && e.LinkRatio < 1 { // Such a link never regains the time of its headers and retransmissions.
-			replayedUntil = max(replayedUntil, e.FinishedAt)
+			serverDelay := max(0, e.HeadersAt-max(e.StartedAt, delivered.availableAt)-roundTripAllowance)
+			replayedUntil = max(replayedUntil, e.FinishedAt-serverDelay)
 		}
 	}
 }

@@ -110,6 +110,25 @@ func listPlantedViolations() []plantedViolation {
 			call := f.addCall(0, 1, 0.5, 0.9)
 			call.Client, call.Stream = "control-encoder", f.ControlStream
 		}},
+		{"freshness/late", func(f *fixture) { // The resumed body of number 2 does not complete.
+			f.addBody(1, "", 2.1, 2.2)
+			f.addReset(2, "", 4, 5)
+			f.addReset(2, "", 5.1, 9)
+			f.Exchanges[len(f.Exchanges)-1].Node = "server-2"
+			f.addBody(2, "", 9.1, 11.9).Node = "server-2"
+			f.setLink(2, true)
+			f.addFault(history.ScopeServer, "server-1", 5, 20)
+		}},
+		{"freshness/late", func(f *fixture) { f.addLostMarker(); f.addResponse(204, "", 13.05); f.addBody(6, "2-5", 13.1, 16) }},
+		{"freshness/late", func(f *fixture) { f.addLostMarker(); f.addResponse(307, "", 13.05); f.addBody(6, "2-5", 13.1, 16) }},
+		{"order/skipped", func(f *fixture) { // The server withholds number 2 for 2.4 s.
+			f.addBody(1, "", 2.1, 4.3)
+			f.addBody(2, "", 6.7, 8.9)
+			f.addBody(4, "3-3", 8.9, 11.1)
+			f.setLink(0.9, false)
+		}},
+		{"isolation/save-delayed", func(f *fixture) { f.addUpload("publish-3", 503, 3, 4.5) }},
+		{"isolation/save-delayed", func(f *fixture) { f.addUpload("publish-3", 0, 3, 4.5).Error, f.uploads[3].Status = "timeout", 200 }},
 		{"takedown/served", func(f *fixture) { f.addTakedown(34) }},
 		{"one-content/conflict", func(f *fixture) { f.addTakedown(39); f.fetches[20].Digest = "digest-4" }},
 		{"freshness/late", func(f *fixture) {
