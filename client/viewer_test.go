@@ -171,12 +171,15 @@ func TestViewerLimitsItsRequestRate(t *testing.T) {
 				for ctx.Err() == nil {
 					_, _ = viewer.ReceiveSegment(ctx)
 				}
-				limit := 130
-				if name == "redirect loop" {
+				minCount, limit := 30, 130
+				switch name {
+				case "redirect loop":
 					limit *= 11
+				case "refused connection", "bad gateway":
+					minCount = int(time.Minute / maxRetryBackoff)
 				}
-				if requestCount := len(transport.requests); requestCount < 15 || requestCount > limit {
-					t.Errorf("%d requests in a minute, expected 15 to %d", requestCount, limit)
+				if requestCount := len(transport.requests); requestCount < minCount || requestCount > limit {
+					t.Errorf("%d requests in a minute, expected %d to %d", requestCount, minCount, limit)
 				}
 			})
 		})

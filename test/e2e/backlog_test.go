@@ -76,9 +76,19 @@ func TestBacklogOnFullServersIsDeliveredOrMarked(t *testing.T) {
 	for index, viewer := range c.viewers {
 		joinRetryCounts[index] = len(viewer.Retries.listEvents())
 	}
-	c.waitForViewers(c.publishSegments(backlogCount))
+	// At the declared bitrate, these segments of 1 s arrive within 3 s of their saves. The fourth is
+	// owed too, but a full server can skip it: see the known violations in docs/promises.md.
+	const owedCount = 3
+	lastNumber := c.publishSegments(backlogCount)
+	lastOwedNumber := lastNumber - backlogCount + owedCount
+	c.waitForViewers(lastNumber)
 	for index, viewer := range c.viewers {
 		viewer.checkDeliveries(t, &testBroadcast{Stream: backlogStream})
+		for _, delivery := range viewer.listEvents() {
+			if delivery.Gap != (client.Gap{}) && delivery.Gap.First <= lastOwedNumber {
+				t.Errorf("viewer %d has gap %v, expected every segment up to %d", index, delivery.Gap, lastOwedNumber)
+			}
+		}
 		if retries := viewer.Retries.listEvents()[joinRetryCounts[index]:]; len(retries) > 0 {
 			t.Errorf("viewer %d retried after %v, expected no refusal or failure", index, retries)
 		}

@@ -79,8 +79,13 @@ func TestRegionMapProxiesAndLimits(t *testing.T) {
 		}
 	}
 	for address, expected := range map[string]int{"203.0.113.9": http.StatusServiceUnavailable, "127.0.0.1": http.StatusOK} {
+		slotCounts := map[string]int{}
 		for range 4 { // The address gets two slots on each server.
-			joinThroughProxy(t, server.URL, address)
+			response := joinThroughProxy(t, server.URL, address)
+			id := response.Header.Get("Bitlark-Server")
+			if slotCounts[id]++; response.StatusCode != http.StatusOK || expected != http.StatusOK && slotCounts[id] > 2 {
+				t.Errorf("join from %s = %d with slot counts %v, expected 200 within the limit of 2", address, response.StatusCode, slotCounts)
+			}
 		}
 		if actual := joinThroughProxy(t, server.URL, address).StatusCode; actual != expected {
 			t.Errorf("fifth join from %s = %d, expected %d", address, actual, expected)

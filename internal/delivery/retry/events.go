@@ -81,7 +81,7 @@ func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	}
 	p.judgeResponseTime(now, winner)
 	winner.progressAt, winner.overdueAt = now, now+p.silenceTimeout
-	p.node, p.notBefore = winner.node, now
+	p.node, p.notBefore, p.returnAttemptCount = winner.node, now, 0
 	p.attempts = [2]attempt[Node]{*winner}
 }
 
@@ -121,8 +121,11 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	p.refusalCount++
 	isRepeated := p.state == stateServed || ((isGeneral || now < p.overloadEndsAt) && p.refusalCount < maxRefusalCount)
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
-	if !isRepeated {
+	if p.returnAttemptCount = 0; !isRepeated {
+		p.returnAttemptCount = p.attemptCount + 1
 		p.state, p.refusalCount, p.notBefore = stateSearching, 0, max(p.notBefore, now+p.backoff)
+	} else if len(p.listAttempts()) > 0 { // Advance searches while an attempt is in flight.
+		p.returnAttemptCount = p.attemptCount
 	}
 }
 

@@ -103,6 +103,9 @@ type Policy[Node comparable] struct {
 	overloadEndsAt time.Duration
 	refusalCount   int
 	notBefore      time.Duration
+	// returnAttemptCount, unless 0, is the attemptCount at which the viewer returns to the node that
+	// refused it, because no other node has answered.
+	returnAttemptCount int
 }
 
 // NewPolicy returns the Policy of a viewer that joins at candidates, which must not be empty. See
@@ -130,7 +133,7 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 	}
 	step.Node, step.IsPoll = p.node, p.state == stateServed
 	if p.state == stateSearching {
-		step.Node = p.candidates.selectNext(p.node, p.attempts[0].node, p.attempts[1].node)
+		step.Node = p.selectCandidate()
 		if awaitedUntil := p.getAwaitedTime(step.Node, 0); now < awaitedUntil {
 			p.notBefore = awaitedUntil
 			return step
@@ -152,6 +155,18 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 	p.beginRequest(now, started, step.Node)
 	step.Attempt, started.isConfirmed = started.id, step.IsPoll
 	return step
+}
+
+// selectCandidate avoids Policy.node only within the budget, because it may be the only running node.
+func (p *Policy[Node]) selectCandidate() Node {
+	switch {
+	case p.returnAttemptCount > 0 && p.attemptCount == p.returnAttemptCount:
+		return p.node
+	case p.attemptCount <= retryBudget || p.attemptCount+1 == p.returnAttemptCount:
+		return p.candidates.selectNext(p.node, p.attempts[0].node, p.attempts[1].node)
+	default:
+		return p.candidates.selectNext(p.attempts[0].node, p.attempts[1].node)
+	}
 }
 
 // GetWakeTime returns when Advance is due if no event occurs. It can be in the past.
@@ -182,7 +197,7 @@ func (p *Policy[Node]) EndSession(now time.Duration) {
 	clear(p.attempts[:])
 	var none Node
 	p.state, p.node, p.notBefore = stateSearching, none, now+timeouts.ResumeAllowance
-	p.candidates = rotation[Node]{entries: p.candidates.entries}
+	p.candidates, p.returnAttemptCount = rotation[Node]{entries: p.candidates.entries}, 0
 	p.setAttemptCount(0)
 }
 
