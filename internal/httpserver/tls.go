@@ -10,6 +10,10 @@ import (
 const (
 	// maxRecordSize is the payload limit of one TLS record.
 	maxRecordSize = 16 << 10
+	// A client can read only whole records, so a full one is 3 s of silence at 40 kbit/s, and no
+	// measurement of the link. A connection's first initialByteCount bytes use initialRecordSize.
+	initialRecordSize = maxRecordSize / 4
+	initialByteCount  = 8 * maxRecordSize
 	// batchSize is the plaintext that one system call sends (journal/tls-write-path.md).
 	batchSize = 256 << 10
 	// batchCapacity adds room for record headers and authentication tags.
@@ -23,7 +27,7 @@ func (s *server) completeTLSConfig() *tls.Config {
 	config := s.TLSConfig.Clone()
 	// HTTP/2 would split a segment into frames that are written one by one.
 	config.NextProtos = []string{"http/1.1"}
-	// A player needs the whole segment, so small first records gain nothing.
+	// That sizing counts records, so a few responses without a body would end it.
 	config.DynamicRecordSizingDisabled = true
 	// crypto/tls calls this once it has read the ClientHello, before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -61,19 +65,21 @@ type tlsConn struct {
 	*tls.Conn
 	transport *batchingConn
 	writer    io.Writer
+	// sentByteCount counts plaintext.
+	sentByteCount int64
 }
 
 func (c *tlsConn) Write(plaintext []byte) (int, error) { return c.writer.Write(plaintext) }
 
 func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
-	if len(plaintext) <= maxRecordSize {
-		return c.Conn.Write(plaintext)
+	if len(plaintext) <= initialRecordSize {
+		return c.writeRecords(plaintext)
 	}
 	buffer := batchBuffers.Get().(*[]byte)
 	defer batchBuffers.Put(buffer)
 	for offset := 0; offset < len(plaintext); offset += batchSize {
 		c.transport.beginBatch((*buffer)[:0])
-		_, encryptErr := c.Conn.Write(plaintext[offset:min(offset+batchSize, len(plaintext))])
+		_, encryptErr := c.writeRecords(plaintext[offset:min(offset+batchSize, len(plaintext))])
 		if err := c.transport.flushBatch(); err != nil {
 			// Records are lost, so the connection cannot continue.
 			_ = c.transport.Close()
@@ -84,6 +90,18 @@ func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
 		}
 	}
 	return len(plaintext), nil
+}
+
+func (c *tlsConn) writeRecords(plaintext []byte) (offset int, err error) {
+	for offset < len(plaintext) && err == nil {
+		length := len(plaintext) - offset
+		if c.sentByteCount < initialByteCount {
+			length = min(length, initialRecordSize)
+		}
+		length, err = c.Conn.Write(plaintext[offset : offset+length])
+		offset, c.sentByteCount = offset+length, c.sentByteCount+int64(length)
+	}
+	return offset, err
 }
 
 // batchingConn is the ciphertext side of a connection.

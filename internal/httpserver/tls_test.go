@@ -43,3 +43,27 @@ func TestTLSBodiesArriveIntact(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstBodyOfAConnectionHasSmallRecords(t *testing.T) {
+	server, _ := startContentServer(t, "https")
+	buffer := make([]byte, batchSize)
+	// Responses without a body do not end the small records.
+	for range 20 {
+		server.fetchBody(t, "/0")
+	}
+	for _, expected := range []int{initialRecordSize, maxRecordSize} {
+		response, _ := server.fetchBody(t, "/0")
+		response.Request.URL.Path = "/100000"
+		response, err := server.client.Do(response.Request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		maxLength := 0 // One read returns at most one record.
+		for length := 0; err == nil; maxLength = max(maxLength, length) {
+			length, err = response.Body.Read(buffer)
+		}
+		if response.Body.Close(); maxLength != expected {
+			t.Errorf("the longest read has %d bytes, expected %d", maxLength, expected)
+		}
+	}
+}
