@@ -164,7 +164,7 @@ func TestViewersOnShapedLinksMeetEveryDeadline(t *testing.T) {
 				f.saveSegmentOfSize(shapedStream, shapedBitrateBps, segmentDuration, shapedSegmentSize)
 				network, slowsDownAt := f.startNetwork(), time.Now().Add(31*time.Second)
 				var viewers sync.WaitGroup
-				for index, ratios := range [][2]float64{{.15, .15}, {.3, .3}, {.38, .38}, {.5, .5}, {.7, .7}, {.85, .85}, {.95, .95}, {1.02, 1.02}, {1.2, 1.2}, {16, 16}, {16, .2}} {
+				for index, ratios := range [][2]float64{{.15, .15}, {.3, .3}, {.38, .38}, {.5, .5}, {.7, .7}, {.85, .85}, {.95, .95}, {1.02, 1.02}, {1.2, 1.2}, {16, 16}, {16, .2}, {.1, .1}} {
 					for kind := range clientKindCount {
 						viewer := &shapedViewer{f: f, kind: kind, isAdequate: ratios[1] > 1, mustNotSkip: ratios[1] > 10, trace: []string{fmt.Sprint("link ", ratios)}}
 						viewer.transport = network.newTransport(byte(index*int(clientKindCount)+int(kind)), func() int64 {

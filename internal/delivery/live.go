@@ -33,15 +33,13 @@ type poll struct {
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
-	api.SetPlaybackHeaders(header)
-	header["Cache-Control"] = s.noStoreValue
+	s.setLiveHeaders(header)
 	query, err := parseLiveQuery(request)
 	if err == nil {
 		err = s.serveLive(writer, request, &query)
 	}
 	if redirect, isRedirect := errors.AsType[*Redirect](err); isRedirect {
-		query.Token, query.Hops = redirect.Token, redirect.Hops
-		query.followsStale = query.followsStale || redirect.Reason == api.RedirectReasonStale
+		query.Token, query.Hops, query.FollowsStale = redirect.Token, redirect.Hops, redirect.FollowsStale
 		if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
 			query.Region = s.options.Self.Region
 		}
@@ -72,7 +70,30 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 	}
 	defer p.Close()
 	p.loadProgress(api.ParseTransferReport(reportValue))
-	body, err := p.waitForNext(request.Context())
+	if err := p.checkLostBody(); err != nil { // This refusal is due, so no redirect may precede it.
+		return err
+	}
+	if redirect := p.completeMove(); redirect != nil {
+		return redirect
+	}
+	for {
+		if err := p.sendNext(request.Context(), writer, query); !errors.Is(err, egress.ErrExpired) {
+			return err
+		}
+		clear(writer.Header())
+		s.setLiveHeaders(writer.Header())
+	}
+}
+
+func (s *Service) setLiveHeaders(header http.Header) {
+	api.SetPlaybackHeaders(header)
+	header["Cache-Control"] = s.noStoreValue
+}
+
+// sendNext returns an error only if it has sent nothing.
+func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter, query *liveQuery) error {
+	s := p.service
+	body, err := p.waitForNext(ctx)
 	if notice := p.GetRaidNotice(); notice.SetHeaders(writer.Header(), err != nil && p.audience.replica.GetSnapshot().Ended) {
 		p.slot.updateProgress(func(progress *viewerProgress) { progress.dueRaid = notice })
 	}
@@ -91,21 +112,28 @@ func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, q
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	p.sendBody(request.Context(), writer, body)
-	return nil
+	if err := p.sendBody(ctx, writer, body); errors.Is(err, egress.ErrExpired) {
+		return err
+	}
+	return nil // The response has begun.
 }
 
-func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, body plannedBody) {
+func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, body plannedBody) error {
 	header, sent := writer.Header(), body.segment
 	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: body.LatestStart, FlushAt: p.getHoldDeadline(), IsGranted: body.isGranted}
 	if body.isFirst {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(body.LatestStart, transfer.FlushAt)
 	}
+	if !p.service.options.IsSaturated() { // In a shortage, a second choice would be as late.
+		transfer.ExpiresAt = body.Deadline
+	}
 	hasGap := p.after > 0 && sent.Number > p.after+1
 	if hasGap {
 		header[api.HeaderGap] = []string{strconv.FormatUint(p.after+1, 10) + "-" + strconv.FormatUint(sent.Number-1, 10)}
-		transfer.FlushAt = p.receivedAt // The marker has an earlier deadline than the body.
 		p.service.metrics.gaps.Inc()
+	}
+	if hasGap || p.isResume() { // These headers have an earlier deadline than the body.
+		transfer.FlushAt = p.receivedAt
 	}
 	// A switch may have been redirected or answered with 204, so its token may name this stream already.
 	if followsSwitch := p.after == 0 && p.request.Token != ""; hasGap || sent.Discontinuity || followsSwitch {
@@ -117,7 +145,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, body pl
 		p.startDeadline(ctx, header, body, startAt)
 		return chunkDeadline
 	}
-	_ = p.sendSegment(ctx, writer, sent, transfer) // The response has begun.
+	return p.sendSegment(ctx, writer, sent, transfer)
 }
 
 // commitResponse directly precedes the headers, so a request that is cancelled in the egress queue
@@ -138,7 +166,7 @@ func (p *poll) startDeadline(ctx context.Context, header http.Header, body plann
 	header[api.HeaderBodyTimeout] = []string{strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)}
 	var observer httpserver.BodyObserver
 	if !p.hasReport {
-		observer = &bodyObserver{service: p.service, slot: p.slot, size: size, joinKey: p.joinKey}
+		observer = &bodyObserver{service: p.service, slot: p.slot, size: size, joinKey: p.joinKey, region: p.request.Region}
 	}
 	httpserver.WatchBody(ctx, size, deadline, observer)
 	if !body.isFirst {

@@ -77,7 +77,7 @@ func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
 func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, isFirst bool) plannedBody {
 	newest := getNewest(proven.Snapshot)
 	state := selection.State{
-		CurrentAt: proven.currentAt, IsFirst: isFirst, HasLostBody: p.hasLostBody, IsBehind: newest.Number > after+1,
+		CurrentAt: proven.currentAt, IsFirst: isFirst, IsBehind: newest.Number > after+1,
 		Newest: selection.Candidate{SavedAt: newest.SavedAt, Size: len(newest.Body)}, Estimate: p.progress.estimate,
 		IsNewPath: p.progress.history.GetHighestNumber() == 0,
 	}

@@ -37,7 +37,7 @@ func parseLiveQuery(request *http.Request) (query liveQuery, err error) {
 			return liveQuery{}, err
 		}
 	}
-	query.followsStale = query.followsStale && query.Hops > 0
+	query.FollowsStale = query.FollowsStale && query.Hops > 0
 	return query, nil
 }
 
@@ -52,7 +52,7 @@ func (q *liveQuery) setParameter(name, value string) (err error) {
 		hops, err = parseCount(name, value, 8)
 		q.Hops = int(hops)
 	case api.QueryStale:
-		q.followsStale = true
+		q.FollowsStale = true
 	case api.QueryRegion:
 		if q.Region = value; len(value) > api.MaxNameLength {
 			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)
@@ -94,7 +94,7 @@ func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
 	if q.signature != "" {
 		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
 	}
-	if q.Hops > 0 && q.followsStale {
+	if q.Hops > 0 && q.FollowsStale {
 		appendParameter(api.QueryStale, "1")
 	}
 	if q.Hops > 0 {

@@ -22,9 +22,10 @@ const maxRetryJitter = 3 * time.Second
 type Redirect struct {
 	// Target is a server, or a directory node of another region.
 	Target cluster.Member
-	// Token and Hops belong in the request to Target. Token is "" for a new viewer.
-	Token string
-	Hops  int
+	// Token, Hops and FollowsStale belong in the request to Target. Token is "" for a new viewer.
+	Token        string
+	Hops         int
+	FollowsStale bool
 	// Moved is true if Target already has the viewer's slot.
 	Moved bool
 	// Reason is the value of api.HeaderRedirectReason.
@@ -51,7 +52,7 @@ func (s *Session) newRefusal(reason cause) *api.Problem {
 	case causeStale:
 		problemType, detail = api.ProblemStaleReplica, "cannot prove that it has the newest segment of stream "+s.request.Stream
 	}
-	if s.request.followsStale && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
+	if s.request.FollowsStale && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
 		problemType, detail = api.ProblemStaleReplica, detail+", and the viewer's own server has no recent freshness proof"
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, problemType, "server %s %s", s.service.options.Self.ID, detail)
@@ -116,6 +117,7 @@ func (s *Service) routeViewer(ctx context.Context, request placement.RouteReques
 func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {
 	s.service.metrics.redirects.WithLabelValues(reason).Inc()
 	redirect := &Redirect{Target: target, Token: s.request.Token, Hops: s.request.Hops + 1, Reason: reason}
+	redirect.FollowsStale = s.request.FollowsStale || reason == api.RedirectReasonStale
 	if s.hasSlot { // The token of a slot in use may have expired.
 		redirect.Token = s.signTokenFor(s.service.options.Self.ID)
 	}

@@ -13,9 +13,9 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
-// maxResetNoticeRate bounds the resets a second that a server announces. More than that are the
-// result of a shortage, which the messages would add to.
-const maxResetNoticeRate = 10
+// resetNoticeCount is the least number of servers that learn of a reset. The smaller a region is,
+// the more often it sends a viewer to another one.
+const resetNoticeCount = 32
 
 // computeJoinKey identifies the joins of one stream from one address. It returns 0 for loopback,
 // which is the address of every client behind a local proxy.
@@ -26,26 +26,28 @@ func computeJoinKey(address netip.Addr, stream string) uint64 {
 	return xxh3.Hash(append(address.AsSlice(), stream...))
 }
 
-// announceReset makes the region's servers refuse the viewer's next request. A client may take a
-// reset for the failure of its server, and would then go from server to server and never learn the cause.
-func (s *Service) announceReset(viewerID, joinKey uint64) {
+// announceReset makes the servers that are nearest to the viewer's region, including all of that region,
+// refuse its next request. A client may take a reset for the failure of its server, and would then go
+// from server to server and never learn the cause.
+func (s *Service) announceReset(viewerID, joinKey uint64, region string) {
 	s.recordReset(viewerID, joinKey)
-	if !s.resetNotices.Allow() {
-		return
-	}
 	message := &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_BodyReset{BodyReset: &deliverypb.BodyReset{JoinKey: joinKey}}}
 	self, roster := &s.options.Self, s.options.Roster.GetRoster()
-	regionSize := len(roster.ListMembers(cluster.RoleServer, self.Region))
-	for _, other := range SelectStandbys(roster, self.Region, token.Claims{ViewerID: viewerID, Server: self.ID}, regionSize) {
+	if _, isKnown := roster.GetCoordinates(region); !isKnown {
+		region = self.Region
+	}
+	serverCount := max(len(roster.ListMembers(cluster.RoleServer, region)), resetNoticeCount)
+	for _, other := range SelectStandbys(roster, region, token.Claims{ViewerID: viewerID, Server: self.ID}, serverCount) {
 		s.sendMessage(other.ID, message)
 	}
 }
 
-// recordReset remembers a reset for as long as a resume takes.
+// recordReset remembers a reset for as long as a resume may take.
 func (s *Service) recordReset(viewerID, joinKey uint64) {
+	resetAt := time.Now()
 	for _, key := range []uint64{viewerID, cmp.Or(joinKey, viewerID)} {
-		s.resetViewers.Store(key, nil)
-		time.AfterFunc(timeouts.HeaderDeadline, func() { s.resetViewers.Delete(key) })
+		s.resetViewers.Store(key, resetAt)
+		time.AfterFunc(timeouts.FreshnessBound, func() { s.resetViewers.CompareAndDelete(key, resetAt) })
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
@@ -66,9 +65,8 @@ type Service struct {
 	slots        *slotTable
 	messenger    *peer.Messenger
 	reservations chan moveRequest
-	// resetViewers is the set of the keys of recordReset.
+	// resetViewers maps the keys of recordReset to the time of their latest reset.
 	resetViewers sync.Map
-	resetNotices *rate.Limiter
 	metrics      *metrics
 	// noStoreValue and serverValue are read-only header values that all responses share.
 	noStoreValue, serverValue []string
@@ -83,7 +81,6 @@ func New(options Options) *Service {
 		reservations: make(chan moveRequest, maxPendingReservations),
 		noStoreValue: []string{"no-store"},
 		serverValue:  []string{string(options.Self.ID)},
-		resetNotices: rate.NewLimiter(maxResetNoticeRate, maxResetNoticeRate),
 	}
 	service.slots = newSlotTable(&service.options)
 	service.messenger = peer.NewMessenger(options.Network, slotProtocol, slotMessageHandler{service})

@@ -24,8 +24,8 @@ type SessionRequest struct {
 	Region string
 	// Hops is the Hops of the Redirect that led here, or 0.
 	Hops int
-	// followsStale is true if the first of those redirects came from a stale replica.
-	followsStale bool
+	// FollowsStale is true if the first of those redirects came from a stale replica.
+	FollowsStale bool
 }
 
 // Session is one request of an admitted viewer. It is not safe for concurrent use, but a slot
@@ -47,6 +47,10 @@ func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest)
 	session := s.newSession(request)
 	if err := session.openSlot(httpRequest); err != nil {
 		return nil, err
+	}
+	if redirect := session.completeMove(); redirect != nil {
+		session.Close()
+		return nil, redirect
 	}
 	return &session, nil
 }
@@ -83,10 +87,6 @@ func (s *Session) openSlot(httpRequest *http.Request) error {
 			arrived.address = s.viewer.address
 			slots.addresses.AddUsage(arrived.address, 1, arrived.bitrateBps)
 		})
-	}
-	if redirect := s.completeMove(); redirect != nil {
-		s.Close()
-		return redirect
 	}
 	return nil
 }

@@ -27,6 +27,17 @@ func (p *poll) loadProgress(report api.TransferReport) {
 	claims.TransferTime, claims.TransferBytes = p.progress.estimate.Time, p.progress.estimate.Size
 }
 
+// checkLostBody refuses the request that follows a lost body on an inadequate link.
+func (p *poll) checkLostBody() error {
+	if !p.hasLostBody {
+		return nil
+	}
+	if newest := getNewest(p.audience.replica.GetSnapshot()); newest != nil && !p.progress.estimate.IsAdequate(len(newest.Body)) {
+		return p.refuseSlowLink(newest)
+	}
+	return nil
+}
+
 // refuseSlowLink discards the throughput estimate, so that the viewer's retry measures its link again.
 func (p *poll) refuseSlowLink(newest *segment.Segment) error {
 	if p.request.Token != "" {
@@ -49,6 +60,7 @@ type bodyObserver struct {
 	slot    *slot
 	size    int
 	joinKey uint64
+	region  string
 }
 
 func (o *bodyObserver) RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool) {
@@ -59,6 +71,6 @@ func (o *bodyObserver) RecordTransfer(receivedBytes int, transferTime time.Durat
 	estimate := selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}
 	o.slot.updateProgress(func(progress *viewerProgress) { progress.estimate = estimate })
 	if isReset && !estimate.IsAdequate(o.size) {
-		o.service.announceReset(o.slot.viewerID, o.joinKey)
+		o.service.announceReset(o.slot.viewerID, o.joinKey, o.region)
 	}
 }

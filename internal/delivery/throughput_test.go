@@ -113,7 +113,7 @@ func TestResetAtAFormerServerDoesNotRefuseAViewerThatHasResumed(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.expectStatus(replaceServer(f.joinViewers("a", 1)[0], "b"), http.StatusNoContent).next
 		for viewerID := range f.servers["b"].slots.slots.Range {
-			f.servers["a"].announceReset(viewerID.(uint64), 0)
+			f.servers["a"].announceReset(viewerID.(uint64), 0, "")
 		}
 		time.Sleep(time.Second)
 		f.saveSegment(testStream, testBitrateBps)
@@ -130,5 +130,44 @@ func TestSlowEstimateOutlastsTheStartOfAShortage(t *testing.T) {
 		f.servers["a"].isSaturated.Store(true)
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSlowLink(link)
+	})
+}
+
+func TestRefusalAfterALostBodyPrecedesAnyRedirect(t *testing.T) {
+	for transferTime, expected := range map[time.Duration]int{time.Second: http.StatusTemporaryRedirect, 3 * time.Second: http.StatusServiceUnavailable} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.saveSegment(testStream, testBitrateBps)
+			f.expectSegment(link, 2, "")
+			f.setRouteTarget("b")
+			f.servers["a"].isCutOff.Store(true)
+			time.Sleep(5 * time.Second)
+			f.reportTransferTime(transferTime)
+			f.expectStatus(link, expected)
+		})
+	}
+}
+
+func TestEveryResetIsAnnouncedForTheTimeOfAResume(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		links := f.joinViewers("a", 30)
+		for viewerID := range f.servers["a"].slots.slots.Range {
+			f.servers["a"].announceReset(viewerID.(uint64), 0, "unknown-region")
+		}
+		time.Sleep(4 * time.Second)
+		for _, link := range links {
+			f.expectSlowLink(replaceServer(link, "b"))
+		}
+	})
+}
+
+func TestHeadersOfAResumeDoNotWaitForTheLink(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.saveSegment(testStream, testBitrateBps)
+		f.servers["b"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
+		if resumed := f.expectSegment(replaceServer(link, "b"), 2, ""); !resumed.Flushed {
+			t.Errorf("the headers waited %v with the body, expected them at once", resumed.elapsed)
+		}
 	})
 }

@@ -21,6 +21,9 @@ const (
 	windowWriteTimeout = 60 * time.Second
 )
 
+// ErrExpired means that nothing was sent, because Transfer.ExpiresAt had passed.
+var ErrExpired = errors.New("the transfer expired before its headers were sent")
+
 // Transfer describes how a response body is scheduled.
 type Transfer struct {
 	Class Class
@@ -29,6 +32,9 @@ type Transfer struct {
 	// FlushAt, unless zero, is when the headers are sent if the body still waits.
 	// The client then never waits more than maxSilence for a byte.
 	FlushAt time.Time
+	// ExpiresAt, unless zero, is the last instant at which the headers may be sent. It is later than
+	// Deadline, so only a process that was paused misses it.
+	ExpiresAt time.Time
 	// IsGranted is true if AcquireGrant has already granted the whole body.
 	IsGranted bool
 	// PrepareHeaders, unless nil, is called once, just before the headers are sent, with the
@@ -54,16 +60,21 @@ func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, c
 func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) error {
 	controller := http.NewResponseController(writer)
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	prepareHeaders := func(latestStart time.Time) {
-		if transfer.PrepareHeaders != nil {
+	prepareHeaders := func(latestStart time.Time) (maySend bool) {
+		if !transfer.ExpiresAt.IsZero() && time.Until(transfer.ExpiresAt) < 0 {
+			return false
+		}
+		if transfer.ExpiresAt = (time.Time{}); transfer.PrepareHeaders != nil {
 			transfer.Deadline, transfer.PrepareHeaders = transfer.PrepareHeaders(latestStart), nil
 		}
+		return true
 	}
 	var flush func()
 	if !transfer.FlushAt.IsZero() {
 		flush = func() {
-			prepareHeaders(timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence)))
-			_ = controller.Flush() // The write of the body reports a failure.
+			if prepareHeaders(timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence))) {
+				_ = controller.Flush() // The write of the body reports a failure.
+			}
 		}
 	}
 	chunk := s.cutChunk(body)
@@ -75,7 +86,9 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		return err
 	}
 	startedAt := time.Now()
-	prepareHeaders(startedAt)
+	if !prepareHeaders(startedAt) {
+		return ErrExpired
+	}
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {
 		writeDeadline = startedAt.Add(windowWriteTimeout)

@@ -151,3 +151,17 @@ func TestWaitingLiveBodiesStartInBatches(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiredTransferSendsNothingUnlessItHasBegun(t *testing.T) {
+	for flushDelay, expected := range map[time.Duration]error{0: nil, time.Second: ErrExpired, time.Minute: ErrExpired} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler, recorder, now := New(Options{CapacityBps: slowLinkBps}), httptest.NewRecorder(), time.Now()
+			scheduler.ChargeBytes(2_000_000)
+			transfer := Transfer{Class: ClassLive, Deadline: now.Add(time.Minute), FlushAt: now.Add(flushDelay), ExpiresAt: now.Add(time.Second / 2)}
+			err := scheduler.WriteTransfer(t.Context(), recorder, transfer, []byte("body"))
+			if hasSent := recorder.Flushed || recorder.Body.Len() > 0; !errors.Is(err, expected) || hasSent != (expected == nil) {
+				t.Errorf("flush after %v: error = %v and sent = %v, expected error %v", flushDelay, err, hasSent, expected)
+			}
+		})
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -42,7 +41,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 	if signature := query.Get(api.QuerySignature); len(signature) <= api.MaxSignatureLength {
 		path.signature = signature
 	}
-	viewer := delivery.SessionRequest{Stream: stream, Token: api.TrimSignature(query.Get(api.QueryToken)), Region: path.region, Hops: parseHops(query)}
+	viewer := newSessionRequest(stream, api.TrimSignature(query.Get(api.QueryToken)), path.region, query)
 	isRewind := request.Pattern == api.RouteHLSRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {

@@ -62,19 +62,23 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	return path, claims, nil
 }
 
-// parseHops returns 0 for a missing or malformed value.
-func parseHops(query url.Values) int {
+// newSessionRequest takes a missing or malformed hop count in query as 0.
+func newSessionRequest(stream, signedToken, region string, query url.Values) delivery.SessionRequest {
 	hops, _ := strconv.ParseUint(query.Get(api.QueryHops), 10, 8)
-	return int(hops)
+	return delivery.SessionRequest{Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale)}
 }
 
 // buildRedirectURL returns the URL of path at the target of redirect. It modifies query.
 func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query url.Values) string {
 	query.Del(api.QueryHops)
+	query.Del(api.QueryStale)
 	query.Del(api.QueryToken)
 	if !redirect.Moved {
 		// A player keeps the URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))
+		if redirect.FollowsStale {
+			query.Set(api.QueryStale, "1")
+		}
 	}
 	if redirect.Token != "" && (resource == resourceEntry || redirect.Target.Role == cluster.RoleDirectory) {
 		query.Set(api.QueryToken, redirect.Token) // An entry's path has none, and a directory node does not read the path.

@@ -98,7 +98,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		holdTime = playlistHoldTime
 	}
 	ctx := request.Context()
-	viewer := delivery.SessionRequest{Stream: path.stream, Token: path.token, Region: path.region, Hops: parseHops(request.URL.Query())}
+	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
 	return s.runSession(request, viewer, holdTime, func(session Session) error {
 		switch resource {
 		case resourcePlaylist:

@@ -25,8 +25,6 @@ type State struct {
 	CurrentAt time.Time
 	// IsFirst is true for a join, a switch and a return after a refusal.
 	IsFirst bool
-	// HasLostBody is true if the viewer's previous body did not arrive whole.
-	HasLostBody bool
 	// IsBehind is true if the viewer lacks a segment before Newest. Successor is the first of those,
 	// or the zero value if the server does not have it.
 	IsBehind          bool
@@ -68,9 +66,6 @@ type Choice struct {
 // newest. It never refuses a link that may be adequate.
 func ChooseSegment(state State) Choice {
 	isAdequate := state.Estimate.IsAdequate(state.Newest.Size)
-	if state.HasLostBody && !isAdequate {
-		return Choice{Action: Refuse}
-	}
 	newestTime := state.predictTransferTime(state.Newest)
 	if state.IsBehind && !state.IsFirst {
 		finishBy, successorTime := state.Successor.getDeadline(), state.predictTransferTime(state.Successor)

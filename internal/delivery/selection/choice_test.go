@@ -16,7 +16,7 @@ func TestChooseSegment(t *testing.T) {
 	// Times are in seconds. A successorAge of 0 means that the newest is the successor.
 	for name, testCase := range map[string]struct {
 		transferTime, successorAge, newestAge, proofAge, queueDelay float64
-		isFirst, hasLostBody, isNewPath                             bool
+		isFirst, isNewPath                                          bool
 		expected                                                    Action
 		expectedTimeout                                             float64
 	}{
@@ -36,12 +36,10 @@ func TestChooseSegment(t *testing.T) {
 		"slow link and an older segment":      {transferTime: 4, successorAge: 3.5, newestAge: 1.5, expected: Wait, expectedTimeout: 1.5},
 		"slow link whose marker is due":       {transferTime: 4, successorAge: 5, newestAge: 3, expected: Refuse},
 		"link that fits no segment":           {transferTime: 5.1, expected: Refuse},
-		"slow link after a reset":             {transferTime: 3, hasLostBody: true, expected: Refuse},
-		"adequate link after a reset":         {transferTime: 1, hasLostBody: true, expected: SendNewest, expectedTimeout: 5},
 	} {
 		state := State{
 			Now: now, CurrentAt: now.Add(-toDuration(testCase.proofAge)), QueueDelay: toDuration(testCase.queueDelay),
-			IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, HasLostBody: testCase.hasLostBody, IsBehind: testCase.successorAge > 0,
+			IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, IsBehind: testCase.successorAge > 0,
 			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize},
 			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize},
 		}

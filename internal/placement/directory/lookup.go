@@ -40,7 +40,7 @@ func (s *Service) handleHLSLookup(writer http.ResponseWriter, request *http.Requ
 	for {
 		location, err := s.resolveLookup(request)
 		problem, _ := errors.AsType[*api.Problem](err)
-		if problem == nil || problem.Type != api.ProblemNoCapacity || time.Until(deadline) < hlsRetryInterval ||
+		if problem == nil || (problem.Type != api.ProblemNoCapacity && problem.Type != api.ProblemStaleReplica) || time.Until(deadline) < hlsRetryInterval ||
 			!timing.SleepFor(request.Context(), hlsRetryInterval) {
 			s.writeLookup(writer, location, err)
 			return
@@ -84,7 +84,11 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
 	if !found {
 		timing.SleepFor(request.Context(), refusalDelay)
-		return "", api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
+		problemType := api.ProblemNoCapacity
+		if query.Has(api.QueryStale) && query.Has(api.QueryHops) { // The viewer still has its slot on a stale replica.
+			problemType = api.ProblemStaleReplica
+		}
+		return "", api.NewProblem(http.StatusServiceUnavailable, problemType,
 			"no server has capacity for a viewer of stream %q", route.Stream).WithRetryAfter(decision.RetryAfter)
 	}
 	rawQuery := request.URL.RawQuery

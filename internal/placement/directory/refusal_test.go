@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,17 @@ func TestViewerIsNotRedirectedBackToAServerThatHasJustFilled(t *testing.T) {
 		}
 		if target.Region != "west" {
 			t.Errorf("the second full server of east redirects to %q, expected a node of west", target.ID)
+		}
+	})
+}
+
+func TestRefusalAfterAStaleRedirectNamesTheFirstCause(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.setFreeRate(0)
+		for query, expected := range map[string]string{"?hops=1": "no-capacity", "?stale=1&hops=1": "stale-replica"} {
+			if actual := f.sendRequest(http.MethodGet, chessURL+query, "", "", http.StatusServiceUnavailable).Body.String(); !strings.Contains(actual, expected) {
+				t.Errorf("query %s is refused with %s, expected %s", query, actual, expected)
+			}
 		}
 	})
 }
