@@ -19,7 +19,7 @@ func runScenarios(t *testing.T, scenario func(sim *simulation, owner, backup *se
 		sim.runFor(5*time.Second + sim.drawDuration(time.Second))
 		scenario(sim, sim.findServer(sim.record.Owner.ID), sim.findServer(sim.record.Backup.ID))
 		sim.checkRecovery()
-		if sim.violation != nil {
+		if sim.hasReportedViolation() {
 			t.Fatalf("seed %d:\n%s", seed, strings.Join(sim.trace, "\n"))
 		}
 	}

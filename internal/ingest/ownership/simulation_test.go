@@ -177,14 +177,13 @@ func runSchedules(t *testing.T, run func(seed uint64) *simulation) map[ownership
 	var nextOffset atomic.Uint64
 	var mu sync.Mutex
 	reasonCounts, exposedCount := make(map[ownership.Reason]int), 0
-	isReported := regexp.MustCompile(*violationPattern).MatchString
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && !t.Failed(); offset = nextOffset.Add(1) - 1 {
 				sim := run(*firstSeed + offset)
 				mu.Lock()
-				if sim.violation != nil && isReported(sim.violation.Error()) && !t.Failed() {
+				if sim.hasReportedViolation() && !t.Failed() {
 					t.Errorf("%s\nreproduce with -seed=%d -schedules=1", strings.Join(sim.trace, "\n"), *firstSeed+offset)
 				}
 				exposedCount += len(sim.exposures)
@@ -213,4 +212,9 @@ func TestSeedDeterminesTheSchedule(t *testing.T) {
 			t.Fatalf("two runs of seed %d differ: %d and %d events", seed, first.sequence, second.sequence)
 		}
 	}
+}
+
+// hasReportedViolation applies the flag -violation, whose default matches every violation.
+func (sim *simulation) hasReportedViolation() bool {
+	return sim.violation != nil && regexp.MustCompile(*violationPattern).MatchString(sim.violation.Error())
 }
