@@ -46,3 +46,4 @@ Five of the lab's fault tests were run with its stricter checker, and pass. The 
 | `TestViewersOutliveTheSourceOfTheirReplica` | Only its setup changed |
 | `TestServerDistinguishesSlowStockViewerFromPausedOne` | Rightly deleted: it read slowly from a receive buffer |
 | The saturation monitor's thresholds, save pacing, deadline headers and link inference | They test mechanisms that were changed or removed. The deleted ones were judged by name only |
+| The `-violation` filter of the ownership scenarios (271c51a) | As strict: the default matches every violation, and each mutant must still show its own |
