@@ -25,10 +25,6 @@ const (
 	// firstShare and firstBurst bound the first segments that start without waiting.
 	firstShare = 0.75
 	firstBurst = 300 * time.Millisecond
-	// urgentSlack is the time before its deadline from which a live delivery precedes first
-	// segments. It covers one segment for every viewer of a full server (2 s), and the debt
-	// that a burst of first segments may have left.
-	urgentSlack = 2500 * time.Millisecond
 	// Window fetches and repair start without waiting, within the share of the link that live
 	// deliveries and copies do not need. They may save up that share for backgroundBurst.
 	minBackgroundShare = 0.01
@@ -193,10 +189,11 @@ func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 	return max(next, now), q.itemCount > 0
 }
 
-// hasPriorityFirst reports whether a first segment waits and no live delivery is urgent.
+// hasPriorityFirst reports whether a first segment waits and the link can start all waiting live
+// deliveries before the earliest of their deadlines.
 func (q *Queue[T]) hasPriorityFirst(now time.Duration) bool {
 	live := q.heaps[ClassLive]
-	return len(q.heaps[ClassFirst]) > 0 && (len(live) == 0 || live[0].Deadline-now > urgentSlack)
+	return len(q.heaps[ClassFirst]) > 0 && (len(live) == 0 || live[0].Deadline-now > max(q.linkReadyAt-now, 0)+q.computeLinkTime(q.waitingBytes[ClassLive]))
 }
 
 func (q *Queue[T]) hasBackground() bool {

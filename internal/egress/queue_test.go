@@ -196,3 +196,16 @@ func TestWaitingFetchExpiresBehindContinuations(t *testing.T) {
 		t.Errorf("grants at the fetch's deadline = %+v, expected only its expiry", grants)
 	}
 }
+
+func TestFirstSegmentWaitsOnlyIfLiveBacklogExceedsItsSlack(t *testing.T) {
+	// 1,000 live deliveries need 490 ms of the link.
+	for slack, expectedGrantCount := range map[time.Duration]int{time.Second: 1, 300 * time.Millisecond: 0} {
+		queue := NewQueue[string](capacityBps)
+		pushBatch(queue, 0, ClassLive, 1000, slack)
+		popAll(queue, 0)
+		pushBatch(queue, 0, ClassFirst, 1, 2*time.Second)
+		if grants := popAll(queue, 0); len(grants) != expectedGrantCount {
+			t.Errorf("slack %v: grants = %+v, expected %d", slack, grants, expectedGrantCount)
+		}
+	}
+}
