@@ -52,6 +52,8 @@ type Options struct {
 	GetRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
+	// YieldProcessor delays a request, whose response is due at deadline, while other work needs the CPU.
+	YieldProcessor func(ctx context.Context, deadline time.Time)
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/idle"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // maxConcurrentWakeups is how many requests for one stream may be runnable because of a new segment.
@@ -42,6 +43,7 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, ti
 	case <-timer.C:
 	case <-ctx.Done():
 	}
+	s.service.options.YieldProcessor(ctx, s.receivedAt.Add(timeouts.HeaderDeadline))
 	return ctx.Err()
 }
 

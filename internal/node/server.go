@@ -80,6 +80,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
+	s.delayConnection = cpuMonitor.DelayConnection
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
 		ChargeEgress: scheduler.ChargeBytes, IsSaturated: cpuMonitor.IsSaturated, Logger: s.Logger, Metrics: s.Metrics,
@@ -107,6 +108,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:       s.ingest.GetRepairBps,
 		IsSaturated:        cpuMonitor.IsSaturated,
+		YieldProcessor:     cpuMonitor.YieldProcessor,
 		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})

@@ -1,4 +1,4 @@
-// Package saturation detects that a process gets less CPU time than it needs.
+// Package saturation detects that a process gets less CPU time than it needs, and then defers viewers' requests.
 package saturation
 
 import (
@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -35,6 +36,7 @@ type Monitor struct {
 	warningLog       rate.Sometimes
 	isSaturated      atomic.Bool
 	probe            atomic.Pointer[probe] // Nil before Run.
+	backlog          backlog
 }
 
 // probe is the outstanding probe.
@@ -46,7 +48,10 @@ type probe struct {
 // NewMonitor returns a Monitor that logs saturation. hasQueue reports whether work is
 // waiting for a processor in a queue of the program's own.
 func NewMonitor(logger *slog.Logger, hasQueue func() bool) *Monitor {
-	return &Monitor{logger: logger, hasQueue: hasQueue, warningLog: rate.Sometimes{Interval: time.Minute}}
+	return &Monitor{
+		logger: logger, hasQueue: hasQueue, warningLog: rate.Sometimes{Interval: time.Minute},
+		backlog: backlog{enqueued: make(chan struct{}, 1)},
+	}
 }
 
 // IsSaturated reports whether goroutines have had to wait for a core for most of the last segment duration.
@@ -60,8 +65,37 @@ func (m *Monitor) GetQueueDelay() time.Duration {
 	return 0
 }
 
+// DelayConnection lets the requests that wait in YieldProcessor precede a new connection to a saturated
+// process. The delay is bounded, because the client may be a publisher or an operator.
+func (m *Monitor) DelayConnection() {
+	if m.IsSaturated() && m.backlog.length.Load() > 0 {
+		select {
+		case <-m.backlog.addRequest(time.Time{}):
+		case <-time.After(minCountedDelay):
+		}
+	}
+}
+
+// YieldProcessor returns at once unless the process has a CPU queue. It then returns when a processor
+// has no other work, or when ctx ends. deadline is when the caller's response is due.
+func (m *Monitor) YieldProcessor(ctx context.Context, deadline time.Time) {
+	if m.IsSaturated() || m.backlog.length.Load() > 0 || m.GetQueueDelay() >= minCountedDelay {
+		select {
+		case <-m.backlog.addRequest(deadline):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Run returns nil within one probe of the end of ctx.
 func (m *Monitor) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.backlog.releaseRequests(ctx) })
+	group.Go(func() error { return m.sendProbes(ctx) })
+	return group.Wait()
+}
+
+func (m *Monitor) sendProbes(ctx context.Context) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return fmt.Errorf("open the pipe for CPU probes: %w", err)
@@ -85,7 +119,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 func (m *Monitor) recordProbe(delay time.Duration) {
 	// One stall, however long, is no saturation.
 	intervalCount := min(1+int(max(delay, 0)/probeInterval), minDelayedCount/2)
-	if m.delayedIntervals <<= intervalCount; delay >= minCountedDelay || m.hasQueue() {
+	if m.delayedIntervals <<= intervalCount; delay >= minCountedDelay || m.backlog.length.Load() > releaseBatchSize || m.hasQueue() {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}
 	isSaturated := bits.OnesCount64(m.delayedIntervals&(1<<windowLength-1)) >= minDelayedCount
