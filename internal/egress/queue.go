@@ -25,6 +25,8 @@ const (
 	// firstShare and firstBurst bound the first segments that start without waiting.
 	firstShare = 0.75
 	firstBurst = 300 * time.Millisecond
+	// minFirstShare applies while live deliveries are urgent. The admission of new viewers leaves it free.
+	minFirstShare = 0.05
 	// Window fetches and repair start without waiting, within the share of the link that live
 	// deliveries and copies do not need. They may save up that share for backgroundBurst.
 	minBackgroundShare = 0.01
@@ -153,9 +155,9 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 			return q.grantItem(now, items[0], items[0].Count), true
 		}
 	}
-	if q.hasPriorityFirst(now) && q.firstReadyAt <= now {
+	if len(q.heaps[ClassFirst]) > 0 && q.firstReadyAt <= now {
 		item := q.heaps[ClassFirst][0]
-		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / firstShare)
+		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / q.getFirstShare(now))
 		count := countAffordable(now-q.firstReadyAt, cost, item.Count)
 		q.firstReadyAt += cost * time.Duration(count)
 		return q.grantItem(now, item, count), true
@@ -175,7 +177,7 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 // GetNextPopTime returns when Pop can next succeed, and false if the Queue is empty.
 func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 	next := q.linkReadyAt
-	if q.hasPriorityFirst(now) {
+	if len(q.heaps[ClassFirst]) > 0 {
 		next = min(next, q.firstReadyAt)
 	}
 	if q.hasBackground() {
@@ -189,11 +191,13 @@ func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 	return max(next, now), q.itemCount > 0
 }
 
-// hasPriorityFirst reports whether a first segment waits and the link can start all waiting live
-// deliveries before the earliest of their deadlines.
-func (q *Queue[T]) hasPriorityFirst(now time.Duration) bool {
-	live := q.heaps[ClassLive]
-	return len(q.heaps[ClassFirst]) > 0 && (len(live) == 0 || live[0].Deadline-now > max(q.linkReadyAt-now, 0)+q.computeLinkTime(q.waitingBytes[ClassLive]))
+// getFirstShare returns firstShare if the link can start all waiting live deliveries and a firstBurst before the
+// earliest of their deadlines, and otherwise minFirstShare.
+func (q *Queue[T]) getFirstShare(now time.Duration) float64 {
+	if live := q.heaps[ClassLive]; len(live) > 0 && live[0].Deadline < max(q.linkReadyAt, now)+q.computeLinkTime(q.waitingBytes[ClassLive])+firstBurst {
+		return minFirstShare
+	}
+	return firstShare
 }
 
 func (q *Queue[T]) hasBackground() bool {

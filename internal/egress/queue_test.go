@@ -197,15 +197,15 @@ func TestWaitingFetchExpiresBehindContinuations(t *testing.T) {
 	}
 }
 
-func TestFirstSegmentWaitsOnlyIfLiveBacklogExceedsItsSlack(t *testing.T) {
-	// 1,000 live deliveries need 490 ms of the link.
-	for slack, expectedGrantCount := range map[time.Duration]int{time.Second: 1, 300 * time.Millisecond: 0} {
+func TestFirstSegmentShareFollowsSlackOfLiveBacklog(t *testing.T) {
+	// 1,000 live deliveries need 490 ms of the link. firstBurst at minFirstShare covers 31 segments.
+	for slack, expectedCount := range map[time.Duration]int{time.Second: 100, 300 * time.Millisecond: 31} {
 		queue := NewQueue[string](capacityBps)
 		pushBatch(queue, 0, ClassLive, 1000, slack)
 		popAll(queue, 0)
-		pushBatch(queue, 0, ClassFirst, 1, 2*time.Second)
-		if grants := popAll(queue, 0); len(grants) != expectedGrantCount {
-			t.Errorf("slack %v: grants = %+v, expected %d", slack, grants, expectedGrantCount)
+		first := pushBatch(queue, 0, ClassFirst, 100, 2*time.Second)
+		if grants := popAll(queue, 0); len(grants) != 1 || grants[0].Item != first || grants[0].Count != expectedCount {
+			t.Errorf("slack %v: grants = %+v, expected %d first segments", slack, grants, expectedCount)
 		}
 	}
 }
