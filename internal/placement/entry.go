@@ -66,15 +66,26 @@ func collectEntryServers(roster *cluster.Roster, region string, listServers func
 
 func (p *regionPolicy) ListEntryServers(wallTime time.Time, region string) []EntryServer {
 	now := p.convertTime(wallTime)
-	var servers []*serverState
-	if region == p.self.Region && !p.degraded.Load() {
-		servers = p.topology.Load().servers
-	} else if offer := p.ensureRegion(region).getOffer(now); offer != nil {
-		servers = offer.servers
+	isHealthy := func(server *serverState) bool {
+		return server.isUsable(now, p.areReportsLate(now)) && !server.degraded.Load()
 	}
-	var entries []EntryServer
+	if region == p.self.Region && !p.isIsolated(now) {
+		servers := p.topology.Load().servers
+		if entries := selectEntryServers(servers, isHealthy); len(entries) > 0 {
+			return entries
+		}
+		// A list is used for 30 s, so it would send joins to a distant region long after a CPU shortage.
+		return selectEntryServers(servers, (*serverState).isConnected)
+	}
+	if offer := p.ensureRegion(region).getOffer(now); offer != nil {
+		return selectEntryServers(offer.servers, isHealthy)
+	}
+	return nil
+}
+
+func selectEntryServers(servers []*serverState, isEligible func(*serverState) bool) (entries []EntryServer) {
 	for _, server := range servers {
-		if server.isUsable(now, p.areReportsLate(now)) && !server.degraded.Load() && server.displacedFreeBps.Load() > 0 {
+		if isEligible(server) && server.displacedFreeBps.Load() > 0 {
 			entries = append(entries, NewEntryServer(server.id, server.newViewerFreeBps.Load(), server.capacityBps.Load()))
 		}
 	}
