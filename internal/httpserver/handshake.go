@@ -80,7 +80,7 @@ func (q *handshakeQueue) waitForAdmission(ctx context.Context, deadline time.Tim
 }
 
 // admitHandshakes runs until ctx ends.
-func (q *handshakeQueue) admitHandshakes(ctx context.Context, delayConnection func()) error {
+func (q *handshakeQueue) admitHandshakes(ctx context.Context, delayHandshake func()) error {
 	waiter, err := idle.NewWaiter()
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func (q *handshakeQueue) admitHandshakes(ctx context.Context, delayConnection fu
 		case <-q.enqueued:
 		}
 		for q.countWaiters() > 0 {
-			delayConnection()
+			delayHandshake()
 			if err := waiter.WaitForProcessor(); err != nil {
 				return fmt.Errorf("wait for an idle processor: %w", err)
 			}

@@ -40,9 +40,9 @@ type Options struct {
 	TLSConfig *tls.Config
 	// Connections must be unused. If it is nil, any idle connection may be replaced at the limit.
 	Connections *ConnectionTable
-	// DelayConnection, unless nil, is called before each accept and each step of a TLS handshake.
-	DelayConnection func()
-	Logger          *slog.Logger
+	// DelayHandshake, unless nil, is called before each step of a TLS handshake.
+	DelayHandshake func()
+	Logger         *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -72,8 +72,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 			return err
 		}
 	}
-	if s.DelayConnection == nil {
-		s.DelayConnection = func() {}
+	if s.DelayHandshake == nil {
+		s.DelayHandshake = func() {}
 	}
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
@@ -86,7 +86,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	// These loops outlast ctx, for the connections that are still finishing.
 	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
 	loops, loopContext := errgroup.WithContext(loopContext)
-	loops.Go(func() error { return s.handshakes.admitHandshakes(loopContext, s.DelayConnection) })
+	loops.Go(func() error { return s.handshakes.admitHandshakes(loopContext, s.DelayHandshake) })
 	loops.Go(func() error { s.disconnects.reportDisconnects(loopContext); return nil })
 	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -102,7 +102,6 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
 	for {
-		s.DelayConnection()
 		socket, err := listener.Accept()
 		if err != nil {
 			if errors.Is(err, net.ErrClosed) || !timing.SleepFor(ctx, acceptRetryDelay) {

@@ -33,8 +33,8 @@ type member struct {
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
-	// delayConnection is httpserver.Options.DelayConnection for the public listener.
-	delayConnection func()
+	// delayHandshake is httpserver.Options.DelayHandshake for the public listener.
+	delayHandshake func()
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }

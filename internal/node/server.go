@@ -80,7 +80,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
-	s.delayConnection = cpuMonitor.DelayConnection
+	s.delayHandshake = cpuMonitor.DelayHandshake
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
 		ChargeEgress: scheduler.ChargeBytes, IsSaturated: cpuMonitor.IsSaturated, Logger: s.Logger, Metrics: s.Metrics,

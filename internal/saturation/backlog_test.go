@@ -29,7 +29,7 @@ func TestTimelyRequestsPrecedeOverdueOnes(t *testing.T) {
 	}
 }
 
-func TestOnlyACPUQueueDelaysRequestsAndConnections(t *testing.T) {
+func TestOnlyACPUQueueDelaysRequestsAndHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for isSaturated, expected := range map[bool]time.Duration{false: 0, true: time.Second + minCountedDelay} {
 			monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return false })
@@ -38,7 +38,7 @@ func TestOnlyACPUQueueDelaysRequestsAndConnections(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			monitor.YieldProcessor(ctx, startedAt)
 			cancel()
-			if monitor.DelayConnection(); time.Since(startedAt) != expected {
+			if monitor.DelayHandshake(); time.Since(startedAt) != expected {
 				t.Errorf("delay with isSaturated %t = %v, expected %v", isSaturated, time.Since(startedAt), expected)
 			}
 		}

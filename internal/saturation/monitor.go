@@ -65,9 +65,9 @@ func (m *Monitor) GetQueueDelay() time.Duration {
 	return 0
 }
 
-// DelayConnection lets the requests that wait in YieldProcessor precede a new connection to a saturated
+// DelayHandshake lets the requests that wait in YieldProcessor precede a TLS handshake of a saturated
 // process. The delay is bounded, because the client may be a publisher or an operator.
-func (m *Monitor) DelayConnection() {
+func (m *Monitor) DelayHandshake() {
 	if m.IsSaturated() && m.backlog.length.Load() > 0 {
 		select {
 		case <-m.backlog.addRequest(time.Time{}):
