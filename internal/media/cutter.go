@@ -1,7 +1,6 @@
 package media
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -245,7 +244,7 @@ func (c *cutter) emitClosedSegment() error {
 
 func (c *cutter) finishInput() error {
 	if !c.timeline.hasFrame {
-		return errors.New("input reached EOF before the first audio or video frame of an MPEG-TS program")
+		return fmt.Errorf("input reached EOF before the first audio or video frame, expected MPEG-TS with packets of %d bytes (ffmpeg: -f mpegts)", packetSize)
 	}
 	if err := c.emitClosedSegment(); err != nil {
 		return err

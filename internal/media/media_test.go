@@ -84,6 +84,17 @@ func TestTimestampResetIsDiscontinuity(t *testing.T) {
 	}
 }
 
+func TestTrackChangeWithEarlierTimestampsKeepsDurations(t *testing.T) {
+	segments, err := cutSegments(slices.Concat(encodeMPEGTS(t, 4), encodeMPEGTS(t, 4, "-mpegts_start_pid", "300"), encodeMPEGTS(t, 4, "-vn")), 2*time.Second)
+	var total time.Duration
+	for _, segment := range segments {
+		total += segment.Duration
+	}
+	if err != nil || (total-12*time.Second).Abs() > 200*time.Millisecond {
+		t.Errorf("total duration = %v, %v; expected 12s", total, err)
+	}
+}
+
 func TestAudioWithoutVideoIsCut(t *testing.T) {
 	if segments, err := cutSegments(encodeMPEGTS(t, 5, "-vn"), 2*time.Second); err != nil || len(segments) != 3 {
 		t.Errorf("%d segments, %v; expected 3", len(segments), err)

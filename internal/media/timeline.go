@@ -49,7 +49,8 @@ func (t *timeline) addFrame(next frame, context frameContext) (decided cut, isDu
 	elapsed := convertTicks(position-t.startPosition, ClockRate)
 	switch {
 	case !t.hasFrame:
-	case intervalTicks < -context.reorderTicks || intervalTicks > context.maxGapTicks:
+	case intervalTicks < -context.reorderTicks || intervalTicks > context.maxGapTicks,
+		next.isKeyframe && context.hasNewTracks && position <= t.lastPosition:
 		decided, isDue = cut{duration: t.estimateDuration(), isDiscontinuity: true}, true
 	// The tolerance keeps a keyframe interval just below the target from doubling the duration.
 	case next.isKeyframe && (elapsed >= t.targetDuration*9/10 || context.hasNewTracks), elapsed >= maxKeyframeInterval:
