@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
-
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
@@ -40,16 +38,16 @@ func newListings() *listings {
 	return &listings{byIndex: make(map[uint64]listing), changed: make(chan struct{})}
 }
 
-// addPlaylist records those of segments, which must not be empty, whose uploads can be in progress.
-func (l *listings) addPlaylist(segments []*playlist.MediaSegment) {
+// addPlaylist records those of files, which must not be empty, whose uploads can be in progress.
+func (l *listings) addPlaylist(files []listedFile) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, listed := range segments[max(len(segments)-maxTicketCount, 0):] {
-		if index, hasIndex := parseFileIndex(listed.URI); hasIndex && listed.Duration >= media.MinSegmentDuration && listed.Duration <= media.MaxSegmentDuration {
-			l.byIndex[index], l.lastDuration = listing{duration: listed.Duration, listedAt: time.Now()}, listed.Duration
+	for _, listed := range files[max(len(files)-maxTicketCount, 0):] {
+		if index, hasIndex := parseFileIndex(listed.uri); hasIndex && listed.duration >= media.MinSegmentDuration && listed.duration <= media.MaxSegmentDuration {
+			l.byIndex[index], l.lastDuration = listing{duration: listed.duration, listedAt: time.Now()}, listed.duration
 		}
 	}
-	lastIndex, _ := parseFileIndex(segments[len(segments)-1].URI)
+	lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
 	maps.DeleteFunc(l.byIndex, func(index uint64, _ listing) bool {
 		return max(index, lastIndex)-min(index, lastIndex) > maxTicketCount
 	})

@@ -45,6 +45,7 @@ func TestDurationsAtVariableFrameRatesAndWithoutVideo(t *testing.T) {
 		{variableRate + " -an", true, "2.0 2.0 0.5"},
 		{variableRate, false, "0.5 2.0 2.0"},
 		{"-vf fps=0.5 -g 1 -an", true, "2.0 2.0 2.0"},
+		{"-g 60 -r 25 -an -hls_flags round_durations", true, "2.4 2.4 1.2"},
 		{"-vn", true, "2.0 2.0 2.0"},
 		{"-vn", false, "2.0 2.0 2.0"},
 	} {
@@ -66,6 +67,25 @@ func TestDurationsAtVariableFrameRatesAndWithoutVideo(t *testing.T) {
 			}
 			if actual := strings.Join(durations, " "); actual != testCase.expected || len(cluster.endedIDs) > 0 {
 				t.Errorf("%+v: durations = %s with %d restarts", testCase, actual, len(cluster.endedIDs))
+			}
+		})
+	}
+}
+
+func TestEndOfUnusualPlaylistsEndsTheBroadcast(t *testing.T) {
+	for _, testCase := range []struct{ index, targetDuration, duration string }{
+		{"20260101120000", "2", "2.000000"}, // -hls_start_number_source datetime
+		{"0", "0", "0.400000"},              // -hls_time 0.4
+		{"0", "2", "0"},                     // -hls_flags round_durations
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, name := &fakeCluster{}, "index"+testCase.index+".ts"
+			server := newTestServer(cluster)
+			server.putFile(name, "a")
+			status := server.putFile("index.m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:%s\n#EXT-X-MEDIA-SEQUENCE:%s\n#EXTINF:%s,\n%s\n#EXT-X-ENDLIST\n",
+				testCase.targetDuration, testCase.index, testCase.duration, name))
+			if status != 204 || len(cluster.endedIDs) != 1 {
+				t.Errorf("%+v: status = %d with %d ended broadcasts, expected 204 and 1", testCase, status, len(cluster.endedIDs))
 			}
 		})
 	}

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -186,17 +185,17 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	parsed, err := playlist.Unmarshal(body)
+	files, hasEnded, err := parsePlaylist(string(body))
 	if err != nil {
-		return api.NewInvalidRequest("the playlist is malformed: %.200s", err.Error())
+		return err
 	}
-	if listed, isMedia := parsed.(*playlist.Media); isMedia && len(listed.Segments) > 0 {
-		source.listings.addPlaylist(listed.Segments)
+	if len(files) > 0 {
+		source.listings.addPlaylist(files)
 		ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
 		defer cancel()
-		lastIndex, _ := parseFileIndex(listed.Segments[len(listed.Segments)-1].URI)
+		lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
 		source.losses.recordPlaylist(ctx, lastIndex)
-		if listed.Endlist {
+		if hasEnded {
 			if err := source.endBroadcast(ctx, request.PathValue("key"), lastIndex); err != nil {
 				return err
 			}
