@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/history"
@@ -28,8 +29,9 @@ const (
 
 // fetcher checks promise 1 by fetching acknowledged segments from the window.
 type fetcher struct {
-	worker *worker
-	ctx    context.Context
+	worker       *worker
+	ctx          context.Context
+	segmentCount atomic.Int64
 }
 
 // scheduleFetches fetches a sample of the segments at a random age. A segment of a stream that an
@@ -44,7 +46,7 @@ func (f *fetcher) scheduleFetches(stream int, number uint64) {
 			}
 		})
 	}
-	if isSelected || rand.N(fetchSampleRatio) == 0 {
+	if isSelected || f.segmentCount.Add(1)%fetchSampleRatio == 1 {
 		scheduleFetch(now + rand.N(min(maxFetchAge, w.scenario.Duration)))
 	}
 	if isSelected {
