@@ -74,6 +74,7 @@ type Service struct {
 	noStoreValue, serverValue []string
 	// runnableCount is the number of requests that a wakeupQueue has resumed and that have yet to run.
 	runnableCount atomic.Int32
+	timers        sync.Pool // Of stopped *time.Timer.
 }
 
 // New returns a Service. It expires and moves slots while Run is active.

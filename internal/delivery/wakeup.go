@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // maxConcurrentWakeups is how many requests for one stream may be runnable because of a new segment.
@@ -27,7 +28,12 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, ti
 		queue = &wakeupQueue{changed: changed, permits: make(chan struct{}, maxConcurrentWakeups)}
 		s.audience.wakeups.Store(queue) // After a race there are two queues, and both work.
 	}
-	timer := time.NewTimer(timeout)
+	timer, isPooled := s.service.timers.Get().(*time.Timer)
+	if !isPooled {
+		timer = timing.NewStoppedTimer()
+	}
+	defer s.service.timers.Put(timer)
+	timer.Reset(timeout)
 	defer timer.Stop()
 	select {
 	case queue.permits <- struct{}{}:

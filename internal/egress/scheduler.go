@@ -69,10 +69,15 @@ type Scheduler struct {
 type waiter = Item[wakeup]
 
 type wakeup struct {
-	outcome chan error // Has capacity 1.
+	outcome    chan error  // Has capacity 1.
+	flushTimer *time.Timer // Stopped while the waiter is pooled.
 	// isParked is true while the waiter does nothing but wait. Scheduler.mu guards it.
 	isParked  bool
 	isBatched bool
+}
+
+func newWaiter() any {
+	return &waiter{Value: wakeup{outcome: make(chan error, 1), flushTimer: timing.NewStoppedTimer()}}
 }
 
 // New returns a Scheduler with an idle link.
@@ -84,7 +89,7 @@ func New(options Options) *Scheduler {
 		origin:         time.Now(),
 		queue:          NewQueue[wakeup](options.CapacityBps),
 		windowRate:     decayingRate{maxBps: maxWindowShare * float64(options.CapacityBps)},
-		waiters:        sync.Pool{New: func() any { return &waiter{Value: wakeup{outcome: make(chan error, 1)}} }},
+		waiters:        sync.Pool{New: newWaiter},
 	}
 	scheduler.metrics = newMetrics(options.Metrics, scheduler.countWaiters)
 	return scheduler
@@ -152,10 +157,10 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	item.IsContinuation = transfer.isContinuation
 	item.Value.isBatched = transfer.Class == ClassLive && !transfer.isChunked
 	enqueuedAt, isWaiting := s.enqueueWaiter(item)
-	var flushTimer *time.Timer
+	flushTimer := item.Value.flushTimer
 	var flushTimeout <-chan time.Time
 	if isWaiting && flush != nil {
-		flushTimer = time.NewTimer(time.Until(transfer.FlushAt))
+		flushTimer.Reset(time.Until(transfer.FlushAt))
 		defer flushTimer.Stop()
 		flushTimeout = flushTimer.C
 	}

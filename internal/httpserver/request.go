@@ -23,6 +23,9 @@ type requestParser struct {
 
 var requestParsers = sync.Pool{New: func() any { return new(requestParser) }}
 
+// requestBuffers lets a request that waits for a segment hold no buffer.
+var requestBuffers = sync.Pool{New: func() any { return new([maxSimpleRequestBytes]byte) }}
+
 // parseSimpleRequest returns nil unless data is exactly one valid HTTP/1.1 request that has no body
 // and needs no special response. net/http handles every other input, errors included.
 func parseSimpleRequest(data []byte) *http.Request {
@@ -53,18 +56,15 @@ func parseSimpleRequest(data []byte) *http.Request {
 // serveRequests answers simple requests until c closes or net/http adopts it. Unlike net/http it
 // starts no goroutine for a request and keeps no write buffer (journal/delivery-cost.md).
 func (c *connection) serveRequests() {
-	buffer, remoteAddress := make([]byte, maxSimpleRequestBytes), c.RemoteAddr().String()
+	remoteAddress := c.RemoteAddr().String()
 	writer := &response{connection: c, header: make(http.Header)}
 	for c.unwatch != nil {
-		// An error that comes with bytes is returned again by the next read.
-		size, _ := c.Conn.Read(buffer)
-		if size == 0 || !c.server.Connections.setState(c, stateActive) {
+		request, isOpen := c.readRequest()
+		if !isOpen {
 			c.Close()
 			return
 		}
-		request := parseSimpleRequest(buffer[:size])
 		if request == nil {
-			c.unread = buffer[:size]
 			break
 		}
 		request.RemoteAddr = remoteAddress
@@ -77,6 +77,21 @@ func (c *connection) serveRequests() {
 	c.server.standard.adoptConnection(c)
 }
 
+// readRequest returns the next request if it is simple. Otherwise it leaves the bytes in c.unread.
+func (c *connection) readRequest() (request *http.Request, isOpen bool) {
+	buffer := requestBuffers.Get().(*[maxSimpleRequestBytes]byte)
+	defer requestBuffers.Put(buffer)
+	// An error that comes with bytes is returned again by the next read.
+	size, _ := c.Conn.Read(buffer[:])
+	if size == 0 || !c.server.Connections.setState(c, stateActive) {
+		return nil, false
+	}
+	if request = parseSimpleRequest(buffer[:size]); request == nil {
+		c.unread = bytes.Clone(buffer[:size])
+	}
+	return request, true
+}
+
 // serveRequest reports whether the connection can carry another request.
 func (c *connection) serveRequest(writer *response, request *http.Request) (isReusable bool) {
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -87,6 +102,7 @@ func (c *connection) serveRequest(writer *response, request *http.Request) (isRe
 		}
 	}()
 	writer.startResponse(request.Close)
-	c.callHandler(writer, request.WithContext(ctx))
+	*request = *request.WithContext(ctx) // The copy stays on the stack.
+	c.callHandler(writer, request)
 	return writer.finishResponse()
 }

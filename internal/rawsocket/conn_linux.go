@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -18,15 +19,56 @@ func transferBytes(number, descriptor uintptr, buffer []byte) (int, syscall.Errn
 	}
 }
 
-func (c *Conn) Read(buffer []byte) (size int, err error) {
+// transfer is one Read or Write. It is pooled with its callbacks, because closures that are passed
+// to a syscall.RawConn escape to the heap.
+type transfer struct {
+	buffer      []byte
+	mayWait     bool
+	size        int
+	errno       syscall.Errno
+	read, write func(descriptor uintptr) (isDone bool)
+}
+
+var transfers = sync.Pool{New: func() any {
+	t := new(transfer)
+	t.read, t.write = t.readOnce, t.writeRemainder
+	return t
+}}
+
+func startTransfer(buffer []byte, mayWait bool) *transfer {
+	t := transfers.Get().(*transfer)
+	t.buffer, t.mayWait, t.size, t.errno = buffer, mayWait, 0, 0
+	return t
+}
+
+// finishTransfer releases t.
+func (t *transfer) finishTransfer() (size int, errno syscall.Errno) {
+	size, errno, t.buffer = t.size, t.errno, nil
+	transfers.Put(t)
+	return size, errno
+}
+
+func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
+	t.size, t.errno = transferBytes(syscall.SYS_READ, descriptor, t.buffer)
+	return t.errno != syscall.EAGAIN
+}
+
+func (t *transfer) writeRemainder(descriptor uintptr) (isDone bool) {
+	for t.errno = 0; t.size < len(t.buffer) && t.errno == 0; {
+		var writtenSize int
+		writtenSize, t.errno = transferBytes(syscall.SYS_WRITE, descriptor, t.buffer[t.size:])
+		t.size += writtenSize
+	}
+	return t.errno != syscall.EAGAIN || !t.mayWait
+}
+
+func (c *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	var errno syscall.Errno
-	err = c.raw.Read(func(descriptor uintptr) (isDone bool) {
-		size, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
-		return errno != syscall.EAGAIN
-	})
+	started := startTransfer(buffer, true)
+	err := c.raw.Read(started.read)
+	size, errno := started.finishTransfer()
 	if err = c.describeError("read", err, errno); err == nil && size == 0 {
 		return 0, io.EOF
 	}
@@ -41,16 +83,10 @@ func (c *Conn) WriteAvailable(data []byte) int {
 	return size
 }
 
-func (c *Conn) writeBytes(data []byte, mayWait bool) (size int, err error) {
-	var errno syscall.Errno
-	err = c.raw.Write(func(descriptor uintptr) (isDone bool) {
-		for errno = 0; size < len(data) && errno == 0; {
-			var writtenSize int
-			writtenSize, errno = transferBytes(syscall.SYS_WRITE, descriptor, data[size:])
-			size += writtenSize
-		}
-		return errno != syscall.EAGAIN || !mayWait
-	})
+func (c *Conn) writeBytes(data []byte, mayWait bool) (int, error) {
+	started := startTransfer(data, mayWait)
+	err := c.raw.Write(started.write)
+	size, errno := started.finishTransfer()
 	return size, c.describeError("write", err, errno)
 }
 
