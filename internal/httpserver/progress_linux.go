@@ -1,8 +1,8 @@
 package httpserver
 
 import (
-	"cmp"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,14 +12,23 @@ func (s tcpSender) ReadSendProgress() (acknowledgedBytes uint64, pendingBytes in
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	var info *unix.TCPInfo
-	var infoErr, queueErr error
+	var info unix.TCPInfo
+	var queuedBytes int32
+	var errno unix.Errno
+	// Neither call blocks. Package rawsocket explains why they bypass the scheduler.
 	err = rawSocket.Control(func(descriptor uintptr) {
-		info, infoErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		pendingBytes, queueErr = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		infoSize := uint32(unix.SizeofTCPInfo)
+		_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&infoSize)), 0)
+		if errno == 0 {
+			_, _, errno = unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&queuedBytes)))
+		}
 	})
-	if err = cmp.Or(err, infoErr, queueErr); err != nil {
+	if errno != 0 {
+		err = errno
+	}
+	if err != nil {
 		return 0, 0, 0, err
 	}
-	return info.Bytes_acked, pendingBytes, time.Duration(info.Busy_time) * time.Microsecond, nil
+	return info.Bytes_acked, int(queuedBytes), time.Duration(info.Busy_time) * time.Microsecond, nil
 }
