@@ -71,7 +71,9 @@ func (s *sender) joinArrivals() (data []byte, chunkCount int) {
 func (s *sender) removeArrivals(chunkCount int, unwritten []byte) {
 	if len(unwritten) > 0 {
 		chunkCount--
-		s.chunks[chunkCount].data = unwritten
+		s.chunks[chunkCount].data = unwritten // It may be in the storage of the first chunk.
+	} else {
+		releaseChunks(s.chunks[:chunkCount])
 	}
 	for _, chunk := range s.chunks[:chunkCount] {
 		s.bufferedCharge -= chunk.charge
