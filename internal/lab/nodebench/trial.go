@@ -56,13 +56,6 @@ func (t *trial) runServer(ctx context.Context, kind string) error {
 	if kind == "bitlark" {
 		return t.runBitlark(ctx)
 	}
-	if kind == "two-wakeups" || kind == "one-wakeup" || kind == "loop" || kind == "coalesced-loop" { // Designs of command parking.
-		t.PathFormat = "/v1/streams/%s/live"
-		if err := t.startMeasured(ctx, []string{t.executable, kind, serverAddress}); err != nil {
-			return err
-		}
-		return t.applyLoad(ctx)
-	}
 	return t.runPeer(ctx, kind)
 }
 
