@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/url"
@@ -34,11 +33,11 @@ type BurstResult struct {
 	RecoverySeconds float64 `json:"recovery_seconds"`
 }
 
-// joinOnce gets one segment on a new connection, with the default key exchange.
+// joinOnce gets one segment on a new connection.
 func (r *run) joinOnce(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	connected, err := dialServer(ctx, r.spec, r.buffers, []tls.CurveID{tls.X25519MLKEM768})
+	connected, err := dialServer(ctx, r.spec, r.buffers)
 	if err != nil {
 		return err
 	}

@@ -35,8 +35,8 @@ func newBufferPool() *sync.Pool {
 	return &sync.Pool{New: func() any { return new([readBufferSize]byte) }}
 }
 
-// dialServer returns a connection that closes when ctx ends.
-func dialServer(ctx context.Context, spec *Spec, buffers *sync.Pool, keyExchanges []tls.CurveID) (*connection, error) {
+// dialServer returns a connection that closes when ctx ends. It offers the key exchanges that browsers do.
+func dialServer(ctx context.Context, spec *Spec, buffers *sync.Pool) (*connection, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", spec.Address)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func dialServer(ctx context.Context, spec *Spec, buffers *sync.Pool, keyExchange
 	context.AfterFunc(ctx, func() { tcpSocket.Close() })
 	if spec.TLS {
 		// The server is the benchmark's own, in a private network namespace.
-		secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, CurvePreferences: keyExchanges})
+		secured := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519}})
 		if err := secured.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
@@ -63,6 +63,16 @@ func (c *connection) sendRequest(target *url.URL) (*http.Response, error) {
 		return nil, err
 	}
 	return http.ReadResponse(c.reader, nil)
+}
+
+// sendFirstRequest ends the short timeout that servers have for a connection's first request.
+// Any status will do.
+func (c *connection) sendFirstRequest(address string) error {
+	response, err := c.sendRequest(&url.URL{Host: address, Path: "/lookup/none"})
+	if err == nil {
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	return err
 }
 
 // fetchText returns the small body of target, which must have expectedStatus.

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net/url"
 	"sync"
@@ -78,7 +77,10 @@ func (r *run) connectClients(ctx context.Context) ([]*client, error) {
 	dials.SetLimit(maxConcurrentDials)
 	for index := range clients {
 		dials.Go(func() error {
-			connected, err := dialServer(ctx, r.spec, r.buffers, []tls.CurveID{tls.X25519})
+			connected, err := dialServer(ctx, r.spec, r.buffers)
+			if err == nil && r.spec.TLS { // The handshakes of all clients can take over 10 s.
+				err = connected.sendFirstRequest(r.spec.Address)
+			}
 			streamIndex := index % r.spec.StreamCount
 			target := &url.URL{Host: r.spec.Address, Path: fmt.Sprintf(r.spec.PathFormat, FormatStreamName(streamIndex))}
 			clients[index] = &client{connection: connected, run: r, streamIndex: streamIndex, target: target}
