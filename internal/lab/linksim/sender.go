@@ -1,10 +1,20 @@
 package linksim
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // progressInterval limits a chunk to this much time at the path's rate, so that a receiver with
 // an idle timeout sees progress during a slow transfer.
 const progressInterval = 500 * time.Millisecond
+
+// chunk is delivered as a whole when its last byte arrives.
+type chunk struct {
+	data     []byte // Nil for the end of the stream.
+	charge   int64
+	arriveAt time.Duration
+}
 
 // sender is the sending half of a connection. Emulator.mu guards it.
 type sender struct {
@@ -46,7 +56,7 @@ func (s *sender) enqueueData(now time.Duration, data []byte) int {
 		} else {
 			next = s.scanChunk(data[length:])
 		}
-		s.enqueueChunk(now, newChunk(data[length:length+next.length], next.charge))
+		s.enqueueChunk(now, chunk{data: bytes.Clone(data[length : length+next.length]), charge: next.charge})
 		length += next.length
 	}
 	return length

@@ -71,9 +71,7 @@ func (s *sender) joinArrivals() (data []byte, chunkCount int) {
 func (s *sender) removeArrivals(chunkCount int, unwritten []byte) {
 	if len(unwritten) > 0 {
 		chunkCount--
-		s.chunks[chunkCount].data = unwritten // It may be in the storage of the first chunk.
-	} else {
-		releaseChunks(s.chunks[:chunkCount])
+		s.chunks[chunkCount].data = unwritten
 	}
 	for _, chunk := range s.chunks[:chunkCount] {
 		s.bufferedCharge -= chunk.charge
