@@ -14,6 +14,10 @@ import (
 	"bitlark.example/bitlark/internal/notify"
 )
 
+// oldestStartPeriod gives one start in so many to the oldest connection. Otherwise a short queue that
+// never empties would starve it.
+const oldestStartPeriod = 32
+
 // handshakeQueue admits a TLS handshake only when a processor is idle, so at most GOMAXPROCS run
 // at once and open connections come first. The newest is admitted first, because its client is the
 // least likely to give up (journal/handshake-admission.md).
@@ -21,11 +25,12 @@ type handshakeQueue struct {
 	enqueued                      chan struct{}
 	admittedCount, abandonedCount prometheus.Counter
 
-	mu sync.Mutex // Guards the lists below, which are oldest first.
+	mu sync.Mutex // Guards the fields below. The lists are oldest first.
 	// accepted has each *connection that has no goroutine yet. It costs little more than its socket.
 	accepted list.List
 	// waiters has a chan struct{} for each connection whose ClientHello has been read.
-	waiters list.List
+	waiters    list.List
+	startCount uint
 }
 
 func newHandshakeQueue(registerer prometheus.Registerer) *handshakeQueue {
@@ -99,19 +104,28 @@ func (q *handshakeQueue) admitHandshakes(ctx context.Context, delayHandshake fun
 				return fmt.Errorf("wait for an idle processor: %w", err)
 			}
 			q.closeAbandoned()
-			q.admitNewest()
+			q.admitNext()
 		}
 	}
 }
 
-func (q *handshakeQueue) admitNewest() {
+func (q *handshakeQueue) admitNext() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if newest := q.waiters.Back(); newest != nil {
 		close(q.waiters.Remove(newest).(chan struct{}))
-	} else if newest := q.accepted.Back(); newest != nil {
-		go q.accepted.Remove(newest).(*connection).startConnection()
+	} else if q.accepted.Len() > 0 {
+		go q.takeAccepted().startConnection()
 	}
+}
+
+// takeAccepted requires q.mu and an accepted connection.
+func (q *handshakeQueue) takeAccepted() *connection {
+	next := q.accepted.Back()
+	if q.startCount++; q.startCount%oldestStartPeriod == 0 {
+		next = q.accepted.Front()
+	}
+	return q.accepted.Remove(next).(*connection)
 }
 
 // closeAbandoned closes the oldest connections, while their peers have left or have waited too long.

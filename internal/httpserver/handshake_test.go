@@ -21,7 +21,7 @@ func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 		}
 		disconnect()
 		synctest.Wait()
-		queue.admitNewest()
+		queue.admitNext()
 		time.Sleep(readHeaderTimeout)
 		synctest.Wait()
 		for index, expected := range []error{context.DeadlineExceeded, nil, context.Canceled} {
@@ -33,6 +33,20 @@ func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 			t.Errorf("%d waiters remain", actual)
 		}
 	})
+}
+
+func TestSteadyArrivalsDoNotStarveTheOldestConnection(t *testing.T) {
+	queue, oldest := newHandshakeQueue(nil), new(connection)
+	queue.addConnection(oldest)
+	for startCount := 1; startCount <= oldestStartPeriod; startCount++ {
+		expected := new(connection)
+		if queue.addConnection(expected); startCount == oldestStartPeriod {
+			expected = oldest
+		}
+		if actual := queue.takeAccepted(); actual != expected {
+			t.Fatalf("start %d took the oldest connection: %v, expected %v", startCount, actual == oldest, expected == oldest)
+		}
+	}
 }
 
 func TestPlainRequestToTLSPortGetsTheCause(t *testing.T) {

@@ -51,7 +51,7 @@ func listScenarios() []scenario {
 	}
 	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
 	addScenario("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
-	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
+	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {7500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
 		for _, prefix := range []string{"small", "tls-small"} {
 			addScenario(fmt.Sprintf("%s-%d-%d", prefix, size.viewerCount, size.streamCount), 1, load.Spec{
 				TLS: prefix != "small", Protocol: load.ProtocolLive, ConnectionCount: size.viewerCount, StreamCount: size.streamCount,
