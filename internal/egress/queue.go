@@ -25,7 +25,8 @@ const (
 	// firstShare and firstBurst bound the first segments that start without waiting.
 	firstShare = 0.75
 	firstBurst = 300 * time.Millisecond
-	// minFirstShare applies while live deliveries are urgent. The admission of new viewers leaves it free.
+	// While live deliveries are urgent, first segments get the share that is not reserved. The admission of
+	// new viewers leaves at least minFirstShare.
 	minFirstShare = 0.05
 	// Window fetches and repair start without waiting, within the share of the link that live
 	// deliveries and copies do not need. They may save up that share for backgroundBurst.
@@ -51,6 +52,7 @@ type Grant[T any] struct {
 type Queue[T any] struct {
 	capacityBps        int64
 	backgroundShare    float64
+	urgentFirstShare   float64
 	nanosecondsPerByte float64
 	// heaps has the bodies of each class that have not begun, and then the continuations of each class.
 	heaps        [2 * classCount]itemHeap[T]
@@ -73,6 +75,7 @@ func NewQueue[T any](capacityBps int64) *Queue[T] {
 		nanosecondsPerByte: 8 * float64(time.Second) / (float64(capacityBps) * pacingShare),
 		capacityBps:        capacityBps,
 		backgroundShare:    maxBackgroundShare,
+		urgentFirstShare:   minFirstShare,
 		linkReadyAt:        -idleBurst,
 		firstReadyAt:       -firstBurst,
 	}
@@ -80,7 +83,9 @@ func NewQueue[T any](capacityBps int64) *Queue[T] {
 
 // SetLiveBps records the rate that live deliveries and copies need.
 func (q *Queue[T]) SetLiveBps(liveBps int64) {
-	q.backgroundShare = min(max(pacingShare-float64(liveBps)/float64(q.capacityBps), minBackgroundShare), maxBackgroundShare)
+	spareShare := pacingShare - float64(liveBps)/float64(q.capacityBps)
+	q.urgentFirstShare = min(max(spareShare, minFirstShare), firstShare)
+	q.backgroundShare = min(max(spareShare, minBackgroundShare), maxBackgroundShare)
 }
 
 // Push adds item, whose Count must be positive. Call Pop afterwards.
@@ -192,10 +197,10 @@ func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 }
 
 // getFirstShare returns firstShare if the link can start all waiting live deliveries and a firstBurst before the
-// earliest of their deadlines, and otherwise minFirstShare.
+// earliest of their deadlines, and otherwise urgentFirstShare.
 func (q *Queue[T]) getFirstShare(now time.Duration) float64 {
 	if live := q.heaps[ClassLive]; len(live) > 0 && live[0].Deadline < max(q.linkReadyAt, now)+q.computeLinkTime(q.waitingBytes[ClassLive])+firstBurst {
-		return minFirstShare
+		return q.urgentFirstShare
 	}
 	return firstShare
 }

@@ -198,9 +198,10 @@ func TestWaitingFetchExpiresBehindContinuations(t *testing.T) {
 }
 
 func TestFirstSegmentShareFollowsSlackOfLiveBacklog(t *testing.T) {
-	// 1,000 live deliveries need 490 ms of the link. firstBurst at minFirstShare covers 31 segments.
-	for slack, expectedCount := range map[time.Duration]int{time.Second: 100, 300 * time.Millisecond: 31} {
+	// 1,000 live deliveries need 490 ms of the link. firstBurst at the spare 10% covers 62 segments.
+	for slack, expectedCount := range map[time.Duration]int{time.Second: 100, 300 * time.Millisecond: 62} {
 		queue := NewQueue[string](capacityBps)
+		queue.SetLiveBps(capacityBps * 88 / 100)
 		pushBatch(queue, 0, ClassLive, 1000, slack)
 		popAll(queue, 0)
 		first := pushBatch(queue, 0, ClassFirst, 100, 2*time.Second)
