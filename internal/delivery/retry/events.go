@@ -54,6 +54,10 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 		return
 	}
 	redirected.redirectTime = min(now-redirected.startedAt, p.silenceTimeout)
+	if p.attemptCount > retryBudget {
+		// After an outage every server has a queue of handshakes, and another lookup only adds one.
+		redirected.redirectTime = max(redirected.redirectTime, 2*p.backoff)
+	}
 	p.beginRequest(now, redirected, target)
 }
 

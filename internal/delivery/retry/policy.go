@@ -66,7 +66,7 @@ type attempt[Node comparable] struct {
 	redirectCount uint8
 	startedAt     time.Duration
 	progressAt    time.Duration // The start, or the last byte from the node's process.
-	redirectTime  time.Duration // The duration of the last redirect, below which no timeout falls.
+	redirectTime  time.Duration // The least timeout after the last redirect: at least its duration.
 	overdueAt     time.Duration
 	bodyDeadline  time.Duration
 }

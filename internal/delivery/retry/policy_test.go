@@ -281,3 +281,17 @@ func TestCandidatesReachOtherRegionsEarly(t *testing.T) {
 		t.Errorf("ListCandidates = %v, expected %v", actual, expected)
 	}
 }
+
+func TestRedirectBeyondBudgetExtendsTimeout(t *testing.T) {
+	p := newJoiningPolicy(t, "a", "b")
+	for range retryBudget + maxBackoffDoublings {
+		p.RecordFailure(p.now, p.waitForAttempt().Attempt)
+	}
+	id := p.waitForAttempt().Attempt
+	redirectedAt := p.now
+	p.RecordRedirect(p.now, id, "busy")
+	p.RecordDial(p.now, id)
+	if p.waitForAttempt(); p.now-redirectedAt < 6*time.Second || p.now-redirectedAt > 12*time.Second {
+		t.Errorf("next attempt started %v after the redirect, expected 6s to 12s", p.now-redirectedAt)
+	}
+}
