@@ -20,7 +20,11 @@ func TestSlowStalledAndLyingViewersDelayNoSaveAndNoViewer(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v: %v\n%s", command, err, output)
 	}
-	for _, check := range []string{"isolation/behind-control", "isolation/save-delayed", "freshness/late", "order/backlog-skipped"} {
+	if !regexp.MustCompile(`(?m)^disturbed.* delivery .* max 1[1-9]\.`).Match(output) {
+		t.Errorf("no fast viewer received the oldest segment of the backlog:\n%s", output)
+	}
+	// order/backlog-skipped replaces order/skipped only while a viewer is slower than the backlog's saves.
+	for _, check := range []string{"isolation/behind-control", "isolation/save-delayed", "freshness/late", "order/skipped"} {
 		if !regexp.MustCompile(check + ` +0 failed, +0 excused`).Match(output) {
 			t.Errorf("check %s never applied:\n%s", check, output)
 		}
