@@ -44,7 +44,7 @@ func parseRaidRequest(body io.Reader) (target string, delay time.Duration, err e
 	var parsed api.RaidRequest
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields() // A misspelled delay would send the audience at once.
-	if err = decoder.Decode(&parsed); err == nil && decoder.More() {
+	if err = decoder.Decode(&parsed); err == nil && !errors.Is(decoder.Decode(new(any)), io.EOF) {
 		err = errors.New("data follows the object")
 	}
 	if err != nil {

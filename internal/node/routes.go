@@ -3,6 +3,7 @@ package node
 import (
 	"io"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 
@@ -27,6 +28,18 @@ func newMux(metrics prometheus.Gatherer, checkHealth func() error) *http.ServeMu
 	})
 	mux.HandleFunc(routeUnmatched, func(writer http.ResponseWriter, request *http.Request) { serveUnmatchedRequest(mux, writer, request) })
 	return mux
+}
+
+// rejectUncleanAdminPaths prevents the redirect by which a ServeMux cleans a path. With an empty stream
+// name, it would turn DELETE /v1/admin/streams//raid into the takedown of the stream "raid".
+func rejectUncleanAdminPaths(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requested := request.URL.Path; strings.HasPrefix(requested, "/v1/admin/") && path.Clean(requested) != strings.TrimSuffix(requested, "/") {
+			api.WriteError(writer, api.NewInvalidRequest(`path %.200q has an element that is empty, "." or ".."`, requested))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // serveUnmatchedRequest answers CORS preflights, and every request that has no route.

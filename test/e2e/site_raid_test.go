@@ -93,9 +93,11 @@ func TestAnnouncedRaidKeepsSlots(t *testing.T) {
 	for _, body := range []string{
 		``, `{}`, `[]`, `{"to": "FIRST"}`, `{"to": "a\r\nb"}`, `{"to": "second"} {}`, `{"to": "second", "delay": 5}`, `{"to": "` + strings.Repeat("a", 5000) + `"}`,
 		`{"to": "second", "delay_seconds": -1}`, `{"to": "second", "delay_seconds": 601}`, `{"to": "second", "delay_seconds": "5"}`,
+		`{"to": "second"}}, "delay_seconds": 5}`,
 	} {
 		waitForStatus(t, http.StatusBadRequest, http.MethodPost, raidURL, c.AdminToken, body)
 	}
+	waitForStatus(t, http.StatusBadRequest, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams//raid", c.AdminToken, "")
 	waitForStatus(t, http.StatusConflict, http.MethodPost, raidURL, c.AdminToken, `{"to": "unknown"}`)
 	waitForStatus(t, http.StatusUnauthorized, http.MethodPost, raidURL, "", `{"to": "second"}`)
 	waitForStatus(t, http.StatusUnauthorized, http.MethodDelete, raidURL, "", "")
