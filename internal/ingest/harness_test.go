@@ -134,6 +134,10 @@ func (*fakeMetadata) GetPosition() metadata.Position        { return metadata.Po
 func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
 func (*fakeMetadata) GetFenceID() string                    { return "" }
 
+func (*fakeMetadata) RepublishTakedowns(context.Context, map[string]metadata.Takedown) error {
+	return nil
+}
+
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
 func (*fakeMetadata) PublishWindows(context.Context, []string, time.Duration) error   { return nil }
 

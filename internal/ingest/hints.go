@@ -27,14 +27,18 @@ func (s *Service) ListHeldStreams() []ownership.HeldStream {
 func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {
 	store, fenceID, pendingWindows := s.options.Metadata, "", retainedStreams
 	republished := make(map[string]uint64) // Epochs by stream.
+	var pendingTakedowns map[string]metadata.Takedown
 	for ok := true; ok; ok = timing.SleepFor(ctx, hintInterval) {
 		if current := store.GetFenceID(); current != fenceID {
-			fenceID = current
+			fenceID, pendingTakedowns = current, s.listTakedowns()
 			clear(republished)
 			s.useNode(func(node *ownership.Node, _ time.Time) {
 				pendingWindows = append(node.ListStreams(), retainedStreams...)
 			})
 			pendingWindows = slices.Compact(slices.Sorted(slices.Values(pendingWindows)))
+		}
+		if len(pendingTakedowns) > 0 && store.RepublishTakedowns(ctx, pendingTakedowns) == nil {
+			pendingTakedowns = nil
 		}
 		if store.PublishWindows(ctx, pendingWindows, 2*ownership.Retention) == nil {
 			pendingWindows = nil

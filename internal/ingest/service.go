@@ -40,6 +40,7 @@ type Metadata interface {
 	RequireCheckpoint(checkpoint metadata.Checkpoint)
 	GetFenceID() string
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
+	RepublishTakedowns(ctx context.Context, takedowns map[string]metadata.Takedown) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
 	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
 }
@@ -87,7 +88,7 @@ type Service struct {
 	metrics   *metrics
 	routes    *routeCache
 	holders   *holderPool
-	takedowns sync.Map // Stream name to metadata.Takedown.LastNumber.
+	takedowns sync.Map // Stream name to metadata.Takedown.
 
 	suspensions *suspension.Detector
 

@@ -11,12 +11,20 @@ import (
 // ApplyTakedown ends this server's reads of the numbers of takedown, whichever server stores them.
 // If it stores any itself, it deletes them and gives up its role.
 func (s *Service) ApplyTakedown(stream string, takedown metadata.Takedown) {
-	s.takedowns.Store(stream, takedown.LastNumber)
+	s.takedowns.Store(stream, takedown)
 	s.routes.mergeRoute(stream, &ingestpb.Route{Epoch: takedown.Epoch})
 	s.useNode(func(node *ownership.Node, now time.Time) { node.RefreshRecord(now, stream) })
 }
 
 func (s *Service) isTakenDown(stream string, number uint64) bool {
-	lastNumber, found := s.takedowns.Load(stream)
-	return found && number <= lastNumber.(uint64)
+	takedown, found := s.takedowns.Load(stream)
+	return found && number <= takedown.(metadata.Takedown).LastNumber
+}
+
+func (s *Service) listTakedowns() map[string]metadata.Takedown {
+	takedowns := make(map[string]metadata.Takedown)
+	for stream, takedown := range s.takedowns.Range {
+		takedowns[stream.(string)] = takedown.(metadata.Takedown)
+	}
+	return takedowns
 }

@@ -24,6 +24,8 @@ type Backup struct {
 	CreatedAt time.Time `json:"created_at"`
 	// KeyDigests has the SHA-256 of the key of each stream.
 	KeyDigests map[string][]byte `json:"key_digests"`
+	// Takedowns has the latest of each stream. A key of the same stream was created after it.
+	Takedowns map[string]Takedown `json:"takedowns,omitempty"`
 }
 
 // Maintenance changes etcd as a whole. It is not a member of the cluster.
@@ -38,20 +40,18 @@ func NewMaintenance(options Options) (*Maintenance, error) {
 // Close closes the connections.
 func (m *Maintenance) Close() { m.client.endpoints.closeClients() }
 
-// CreateBackup reads the stream keys at one revision. Nodes may be running.
+// CreateBackup reads the takedowns and the stream keys. Nodes may be running.
 func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (Backup, error) {
-	backup := Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: make(map[string][]byte)}
-	entries, _, err := m.client.listPrefix(ctx, digestPrefix)
+	// A takedown between the two reads must be newer than the backup's, so that a restore omits its key.
+	takedowns, _, err := listValues[Takedown](ctx, m.client, takedownPrefix)
 	if err != nil {
-		return Backup{}, fmt.Errorf("list stream keys: %w", err)
+		return Backup{}, err
 	}
-	for _, entry := range entries {
-		stream := strings.TrimPrefix(string(entry.Key), digestPrefix)
-		if backup.KeyDigests[stream], err = decodeValue[[]byte](entry.Key, entry.Value); err != nil {
-			return Backup{}, err
-		}
+	digests, _, err := listValues[[]byte](ctx, m.client, digestPrefix)
+	if err != nil {
+		return Backup{}, err
 	}
-	return backup, nil
+	return Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: digests, Takedowns: takedowns}, nil
 }
 
 func (b Backup) checkContents(now time.Time) error {
@@ -70,8 +70,8 @@ func (b Backup) checkContents(now time.Time) error {
 }
 
 // RestoreBackup starts a new generation. It replaces all stream records with the republished ones, and
-// adds the keys of backup for the streams that have neither a key nor a takedown. Unless etcd is fenced,
-// it refuses while a node holds its lease, and deletes all members.
+// adds the takedowns of backup, and its keys for the streams that have neither a key nor a later takedown.
+// Unless etcd is fenced, it refuses while a node holds its lease, and deletes all members.
 //
 // The number floor is now in microseconds, and no stream uses a million numbers a second. So the
 // floor is above every earlier number without knowledge of any: also for streams that backup
@@ -100,9 +100,14 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := m.clearRecords(ctx, isFenced); err != nil {
 		return Generation{}, err
 	}
+	takedowns, err := m.client.mergeTakedowns(ctx, backup.Takedowns, restoringGenerationValue)
+	if err != nil {
+		return Generation{}, fmt.Errorf("restore takedowns; repeat the restore: %w", err)
+	}
 	for stream, digest := range backup.KeyDigests {
-		addKey := newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest)))
-		writes = append(writes, newConditionalWrite(takedownPrefix+stream, 0, addKey))
+		if takedowns[stream] == backup.Takedowns[stream] {
+			writes = append(writes, newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest))))
+		}
 	}
 	writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
 		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpPut(generationKey, encodeValue(generation)),

@@ -57,6 +57,45 @@ func (c *Client) WatchTakedowns(ctx context.Context, observe func(map[string]Tak
 	followValues(ctx, c, takedownPrefix, observe)
 }
 
+// RepublishTakedowns writes takedowns that this server has applied to a fenced etcd that lacks them.
+func (c *Client) RepublishTakedowns(ctx context.Context, takedowns map[string]Takedown) error {
+	_, err := c.mergeTakedowns(ctx, takedowns, encodeValue(c.history.getHistory().fence))
+	return err
+}
+
+// mergeTakedowns stores each of takedowns that is newer than etcd's, and returns all stored ones. It
+// deletes that stream's key, which precedes the takedown. It fails if generationKey loses generationValue.
+func (c *Client) mergeTakedowns(ctx context.Context, takedowns map[string]Takedown, generationValue string) (map[string]Takedown, error) {
+	for {
+		stored, revision, err := listValues[Takedown](ctx, c, takedownPrefix)
+		if err != nil {
+			return nil, err
+		}
+		var writes []clientv3.Op
+		for stream, takedown := range takedowns {
+			if takedown.Epoch > stored[stream].Epoch {
+				writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{
+					clientv3.Compare(clientv3.Value(generationKey), "=", generationValue),
+					clientv3.Compare(clientv3.ModRevision(takedownPrefix+stream), "<", revision+1),
+				}, []clientv3.Op{clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)), clientv3.OpDelete(digestPrefix + stream)}, nil))
+			}
+		}
+		if len(writes) == 0 {
+			return stored, nil
+		}
+		if err := c.endpoints.commitInBatches(ctx, writes); err != nil {
+			return nil, fmt.Errorf("write %d takedowns: %w", len(writes), err)
+		}
+		response, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
+		if err != nil {
+			return nil, err
+		}
+		if entries := response.Responses[0].GetResponseRange().Kvs; len(entries) == 0 || string(entries[0].Value) != generationValue {
+			return nil, fmt.Errorf("write %d takedowns: %w", len(writes), ErrHistoryLost)
+		}
+	}
+}
+
 // clearNeedsKey fails if record succeeds a takedown and the stream has no new key. An upload that was
 // authorized before the takedown could otherwise start a broadcast after it.
 func (c *Client) clearNeedsKey(ctx context.Context, record *StreamRecord) error {

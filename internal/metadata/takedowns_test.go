@@ -48,10 +48,11 @@ func TestRestoreOmitsTheKeyOfATakedown(t *testing.T) {
 	client.RevokeLeaseOnExit()
 	stopClient()
 	backup := metadata.Backup{Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"removed": make([]byte, 32), "kept": make([]byte, 32)}}
+	backup.Takedowns = map[string]metadata.Takedown{"kept": {Epoch: 2, LastNumber: 1000}} // It precedes the key.
 	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), backup); err != nil {
 		t.Fatal(err)
 	}
-	if restored, err := maintenance.CreateBackup(t.Context(), time.Now()); len(restored.KeyDigests) != 1 || restored.KeyDigests["kept"] == nil {
-		t.Errorf("keys = %v, %v; expected only that of stream kept", restored.KeyDigests, err)
+	if restored, err := maintenance.CreateBackup(t.Context(), time.Now()); len(restored.KeyDigests) != 1 || restored.KeyDigests["kept"] == nil || len(restored.Takedowns) != 2 {
+		t.Errorf("backup = %+v, %v; expected both takedowns, and only the key of stream kept", restored, err)
 	}
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"strings"
@@ -9,6 +10,21 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
+
+// listValues returns all values under prefix at one revision, by the remainder of their keys.
+func listValues[Value any](ctx context.Context, client *Client, prefix string) (values map[string]Value, revision int64, err error) {
+	entries, revision, err := client.listPrefix(ctx, prefix)
+	if err != nil {
+		return nil, 0, fmt.Errorf("list %s: %w", prefix, err)
+	}
+	values = make(map[string]Value, len(entries))
+	for _, entry := range entries {
+		if values[strings.TrimPrefix(string(entry.Key), prefix)], err = decodeValue[Value](entry.Key, entry.Value); err != nil {
+			return nil, 0, err
+		}
+	}
+	return values, revision, nil
+}
 
 // followValues calls observe with all values under prefix, by the remainder of their keys, at first
 // and after each change, until ctx ends. observe may keep the map.

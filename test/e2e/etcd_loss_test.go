@@ -87,9 +87,9 @@ func (c *etcdLoss) checkFenced(broadcasts ...*testBroadcast) {
 	}
 }
 
-// checkRestore runs the restore against the running nodes.
-func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
-	t, ids := c.t, c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+// restoreFencedEtcd runs the restore against the running nodes, and waits for their restart.
+func restoreFencedEtcd(t *testing.T, c *testcluster.Cluster, backupPath string) {
+	ids := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
 	waitForGauge := func(expected int) {
 		for _, id := range ids {
 			testwait.WaitUntil(t, progressTimeout, func() error {
@@ -102,8 +102,13 @@ func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
 		}
 	}
 	waitForGauge(1)
-	c.RunCommand("etcd", "restore", c.backupPath)
+	c.RunCommand("etcd", "restore", backupPath)
 	waitForGauge(0)
+}
+
+func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
+	t := c.t
+	restoreFencedEtcd(t, c.Cluster, c.backupPath)
 	saved := broadcast.listEvents()
 	uploadIndex := func(index int, body []byte, expectedStatus int) (result api.UploadResult) {
 		url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s/segments/%d", c.DirectoryURLs[0], broadcast.Stream, broadcast.Publisher.GetBroadcastID(), index)
@@ -133,7 +138,7 @@ func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
 	if number, last := publishTexts(t, c.Cluster, broadcast.Stream, broadcast.Key, "a"), saved[len(saved)-1].Number; number <= last {
 		t.Errorf("number %d follows number %d", number, last)
 	}
-	for _, id := range ids {
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
 		checkWindow(t, c.GetNode(id).URL, broadcast.Stream, saved)
 	}
 }

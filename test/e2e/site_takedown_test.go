@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -121,4 +122,32 @@ func TestTakedownEndsEveryKindOfPlayback(t *testing.T) {
 
 	c.KillNode(c.ListIDs(cluster.RoleMetadata)[0])
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodDelete, adminURL+"other", c.AdminToken, "")
+}
+
+func TestTakedownOutlastsALossOfEtcdData(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	key, backupPath := c.CreateKey("show"), filepath.Join(t.TempDir(), "backup.json")
+	for index := range 3 {
+		waitForUploadStatus(t, c, http.StatusCreated, "show", key, "first", index)
+	}
+	waitForUploadStatus(t, c, http.StatusCreated, "reinstated", c.CreateKey("reinstated"), "first", 0)
+	c.RunCommand("takedown", "reinstated")
+	reinstatedKey := c.CreateKey("reinstated")
+	c.RunCommand("etcd", "backup", backupPath)
+	snapshot := c.CopyDisk(etcdID)
+	c.RunCommand("takedown", "show")
+	for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
+		waitForStatus(t, http.StatusGone, http.MethodGet, server.URL+"/v1/streams/show/segments/2", "", "")
+	}
+	// This entry keeps the log files that also have the deleted segments.
+	waitForUploadStatus(t, c, http.StatusCreated, "reinstated", reinstatedKey, "second", 0)
+
+	c.KillNode(etcdID)
+	c.ReplaceDisk(etcdID, snapshot)
+	c.RestartNodes(etcdID)
+	restoreFencedEtcd(t, c, backupPath)
+	waitForUploadStatus(t, c, http.StatusCreated, "reinstated", reinstatedKey, "second", 1)
+	waitForUploadStatus(t, c, http.StatusUnauthorized, "show", key, "second", 0)
+	checkSegmentStatus(t, c, "show", 2, http.StatusGone)
 }
