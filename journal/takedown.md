@@ -22,3 +22,8 @@ Three races were found by reading the code, and each has a test:
 - A restarted holder answers from its disk without reading the record. Servers hold requests until they have listed the takedowns.
 
 The first version also let `etcd restore` add the revoked key again, because it adds keys to streams that have none.
+
+The second kept takedowns only in etcd. With a takedown, a rollback of etcd and a restore, all 15 nodes of a development cluster served the removed
+window again: the restore restarts the servers, and the segment log does not record deletions. Servers now write their takedowns back to a fenced
+etcd, as they do with records, and backups have them. Writing one back deletes the key, which must be older. Omitting the backup's key for every
+stream with a takedown would lose the keys of reinstated streams, so a restore adds the key if the backup has the same takedown.
