@@ -70,6 +70,8 @@ type streamIndex struct {
 type playlistFloor struct {
 	number   uint64
 	listedAt time.Time
+	// isLive is false for a rewind playlist, which the floor of a live one does not bound.
+	isLive bool
 	// targetDuration is that playlist's EXT-X-TARGETDURATION, which must not fall either.
 	targetDuration time.Duration
 }
@@ -122,13 +124,16 @@ func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed se
 	if len(index.infos) > maxListedCount+liveSegmentCount {
 		maps.DeleteFunc(index.infos, func(number uint64, _ segment.Info) bool { return number+maxListedCount <= newest.Number })
 	}
-	listed.firstNumber = max(listed.firstNumber, index.floors[listed.viewerID].number)
+	isLive := listed.maxCount != 0
+	if floor := index.floors[listed.viewerID]; isLive || !floor.isLive {
+		listed.firstNumber = max(listed.firstNumber, floor.number)
+	}
 	infos, hasHole := index.collectSegments(newest, listed)
 	listAge := time.Since(index.listedAt)
 	needsListing = mayList && ((hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge))
 	if !needsListing && listed.viewerID != 0 {
 		floor := index.floors[listed.viewerID]
-		floor.number, floor.listedAt = max(listed.firstNumber, infos[0].Number), index.usedAt
+		floor.number, floor.listedAt, floor.isLive = max(listed.firstNumber, infos[0].Number), index.usedAt, isLive
 		index.floors[listed.viewerID] = floor
 	}
 	return infos, needsListing
