@@ -2,10 +2,13 @@
 package web
 
 import (
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
+	"fmt"
 	"html/template"
-	"io/fs"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"bitlark.example/bitlark/internal/api"
@@ -16,9 +19,18 @@ import (
 // maxFallbackCount bounds the other directory nodes that a page names.
 const maxFallbackCount = 6
 
-// contentSecurityPolicy allows requests to any host, because media comes from any server.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src data:; " +
-	"connect-src *; media-src blob:; worker-src blob:"
+// policyFormat allows requests to any host, because media comes from any server. Its arguments are
+// the digests of the inline script and style.
+const policyFormat = "default-src 'none'; script-src 'self' 'sha256-%s'; style-src 'sha256-%s'; img-src data:; connect-src *; media-src blob:"
+
+// joinStatement follows sessionScript in the page.
+const joinStatement = `window.initialSession = openSession(document.getElementById("entry").href);`
+
+//go:embed assets/session.js
+var sessionScript string
+
+//go:embed assets/watch.css
+var watchStyle string
 
 //go:embed assets watch.html
 var files embed.FS
@@ -26,6 +38,8 @@ var files embed.FS
 // RegisterRoutes adds /watch/{stream} and /assets/ to the mux of the node self.
 func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.RosterSource) {
 	page := template.Must(template.ParseFS(files, "watch.html"))
+	joinScript := sessionScript + joinStatement
+	contentSecurityPolicy := fmt.Sprintf(policyFormat, computeDigest(joinScript), computeDigest(watchStyle))
 	mux.HandleFunc("GET /watch/{stream}", func(writer http.ResponseWriter, request *http.Request) {
 		stream, err := api.GetStreamName(request)
 		if err != nil {
@@ -37,24 +51,14 @@ func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.Rost
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
-		_ = page.Execute(writer, map[string]string{ // An error means that the browser has left.
+		_ = page.Execute(writer, map[string]any{ // An error means that the browser has left.
 			"Stream": stream, "FallbackURLs": strings.Join(listFallbackURLs(self, roster.GetRoster()), " "),
+			"EntryURL":   (&url.URL{Path: "/hls/" + stream + "/index.m3u8", RawQuery: request.URL.RawQuery}).String(),
+			"JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
 		})
 	})
 	mux.HandleFunc("GET /assets/{file}", newAssetHandler(files, "assets/"))
 	mux.HandleFunc("GET /assets/hlsjs/{file}", newAssetHandler(hlsjs.Files, ""))
-}
-
-func newAssetHandler(assets fs.FS, prefix string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		name := prefix + request.PathValue("file")
-		if info, err := fs.Stat(assets, name); err != nil || info.IsDir() {
-			api.WriteError(writer, api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "there is no asset %.80q", name))
-			return
-		}
-		writer.Header().Set("Cache-Control", "public, max-age=600")
-		http.ServeFileFS(writer, request, assets, name)
-	}
 }
 
 // listFallbackURLs returns the URLs of the nearest other directory nodes.
@@ -68,4 +72,9 @@ func listFallbackURLs(self cluster.Member, roster *cluster.Roster) []string {
 		}
 	}
 	return urls
+}
+
+func computeDigest(text string) string {
+	digest := sha256.Sum256([]byte(text))
+	return base64.StdEncoding.EncodeToString(digest[:])
 }

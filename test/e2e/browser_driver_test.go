@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/media/mediatest"
@@ -46,11 +47,11 @@ const playbackMeterScript = `{
 }`
 
 // startBrowser runs headless Chromium until the test ends.
-func startBrowser(t *testing.T) context.Context {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) context.Context {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(mediatest.RequireProgram(t, "chromium")),
 		chromedp.DisableGPU, chromedp.WindowSize(1000, 800), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(progressTimeout))
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	browser, stopBrowser := chromedp.NewContext(allocator)
 	t.Cleanup(stopBrowser)
@@ -133,4 +134,17 @@ func serveStockPlayer(t *testing.T, source string) string {
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return server.URL + "/?source=" + url.QueryEscape(source)
+}
+
+// callInWindow runs one command of the DevTools protocol.
+func callInWindow[Parameters, Result any](window *browserWindow, command cdp.Command[Parameters, Result], parameters Parameters) {
+	window.t.Helper()
+	runInWindow(window, func(ctx context.Context, target *chromedp.Target) (Result, error) {
+		return cdp.Call(ctx, target, command, parameters)
+	})
+}
+
+func (w *browserWindow) runScript(script string) {
+	w.t.Helper()
+	runInWindow(w, chromedp.Evaluate[chromedp.Void](script))
 }

@@ -1,74 +1,83 @@
-// Plays one stream with hls.js, and joins again after a refusal, an error or a stall.
+// Plays a stream with hls.js. It keeps the viewer's slot, position and pause across joins.
 
-/** @import { default as HlsInstance, ErrorData, HlsConfig, LoadPolicy } from "hls.js" */
+import { buildConfig, buildLatencyConfig } from "./hls-config.js";
+import { RaidCountdown } from "./raid.js";
+import { openSession } from "./session.js";
+
+/** @import { default as HlsInstance } from "hls.js" */
+/** @import { EntrySelector } from "./entries.js" */
+/** @import { Position, Session, StatusError } from "./session.js" */
 
 const STALL_TIMEOUT_MS = 12_000;
 const OFFLINE_RETRY_MS = 3_000;
 const MAX_BACKOFF_MS = 8_000;
-
-/**
- * @param {number} firstByteTimeoutMs
- * @param {number} errorRetryCount
- * @returns {LoadPolicy}
- */
-function buildLoadPolicy(firstByteTimeoutMs, errorRetryCount) {
-  return {
-    default: {
-      maxTimeToFirstByteMs: firstByteTimeoutMs,
-      maxLoadTimeMs: 20_000,
-      timeoutRetry: null,
-      errorRetry: errorRetryCount > 0 ? { maxNumRetry: errorRetryCount, retryDelayMs: 1000, maxRetryDelayMs: 1000 } : null,
-    },
-  };
-}
-
-/**
- * @param {boolean} isRewind
- * @returns {Partial<HlsConfig>}
- */
-function buildConfig(isRewind) {
-  const config = {
-    // A directory node and a server may each hold a join for 8 s.
-    manifestLoadPolicy: buildLoadPolicy(18_000, 0),
-    // With the default timeouts, hls.js leaves a paused server only after 30 s.
-    playlistLoadPolicy: buildLoadPolicy(2_500, 1),
-    fragLoadPolicy: buildLoadPolicy(4_000, 2),
-    backBufferLength: 30,
-  };
-  // The live mode plays faster after a stall, and seeks if it is far behind.
-  return isRewind ? config : { ...config, liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 7, maxLiveSyncPlaybackRate: 1.25 };
-}
+/** Smaller differences of media time are corrections by hls.js or the decoder. */
+const TOLERANCE_SECONDS = 1;
 
 export class Player {
+  stream;
+  /** The page's own query, such as its region, applies to each join. */
+  query = new URLSearchParams(location.search);
   /** The ID of the server that sent the latest segment. */
   server = "";
-  /** Why the video is not playing, or "" while it plays. */
-  status = "";
-  /** Whether the playlist has the whole window, and the player stays behind the live edge. */
-  isRewind = false;
+  /** Whether the player follows the live edge. A pause or a backward seek ends that. */
+  isLive = true;
+  hasAudio = true;
+  raid = new RaidCountdown((target) => this.#followRaid(target));
 
   #video;
-  #buildEntryUrl;
+  #entries;
   /** @type {HlsInstance | undefined} */
   #hls;
-  #joinTimer = 0;
+  /** Why the video is not playing, or "" once it has a frame. */
+  #status = "Joining";
+  #isPaused = false;
+  /** @type {Position | undefined} Where the next join continues. */
+  #position;
+  /** The current media playlist, which identifies the slot, or "". */
+  #playlistUrl = "";
+  /** The node of the current session or join. */
+  #origin = location.origin;
+  /** Increases whenever playback stops, which invalidates a pending join. */
+  #generation = 0;
   #failureCount = 0;
-  #directoryIndex = 0;
   #progressAt = 0;
+  #previousTime = 0;
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {(directoryIndex: number, file: string) => string} buildEntryUrl
-   *   directoryIndex increases whenever a directory node does not respond.
+   * @param {string} stream
+   * @param {EntrySelector} entries
+   * @param {Promise<Session>} initialSession
    */
-  constructor(video, buildEntryUrl) {
+  constructor(video, stream, entries, initialSession) {
     this.#video = video;
-    this.#buildEntryUrl = buildEntryUrl;
+    this.stream = stream;
+    this.#entries = entries;
     video.addEventListener("timeupdate", () => this.#recordProgress());
-    video.addEventListener("play", () => (this.#progressAt = performance.now()));
-    video.addEventListener("waiting", () => (this.status ||= "Buffering"));
-    video.addEventListener("ended", () => this.#scheduleJoin("The broadcast has ended", OFFLINE_RETRY_MS, 0));
+    video.addEventListener("seeking", () => video.currentTime < this.#previousTime - TOLERANCE_SECONDS && this.#leaveLiveEdge());
+    video.addEventListener("canplay", () => this.#isPaused && (this.#status = ""));
+    video.addEventListener("play", () => (this.#isPaused = false));
+    video.addEventListener("pause", () => {
+      if (video.readyState > HTMLMediaElement.HAVE_NOTHING && !video.ended && !video.error) {
+        this.#isPaused = true;
+        this.#leaveLiveEdge();
+      }
+    });
+    video.addEventListener("error", () => this.#retryJoin(describeMediaError(video.error?.message ?? "")));
+    video.addEventListener("ended", () => this.#waitForBroadcast("The broadcast has ended"));
     setInterval(() => this.#checkProgress(), 1000);
+    this.#awaitSession(initialSession);
+  }
+
+  getStatus() {
+    if (this.#status || this.#video.paused) {
+      return this.#status || "Paused";
+    }
+    if (this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) {
+      return this.getLatency() < TOLERANCE_SECONDS && this.#isPlaylistCurrent() ? "Waiting for the broadcaster" : "Buffering";
+    }
+    return this.isLive ? "Live" : "Rewound";
   }
 
   /** @returns {number} The distance from the end of the playlist in seconds. */
@@ -77,99 +86,247 @@ export class Player {
     return edge === undefined ? 0 : Math.max(edge - this.#video.currentTime, 0);
   }
 
-  /** @param {number} seconds */
+  hasPosition() {
+    return this.#position !== undefined;
+  }
+
+  /** @param {number} seconds Calls during a join add up. */
   rewindBy(seconds) {
-    if (this.isRewind && this.#hls) {
-      const oldestTime = this.#hls.latestLevelDetails?.fragmentStart ?? 0;
-      this.#video.currentTime = Math.max(this.#video.currentTime - seconds, oldestTime);
-    } else {
-      this.joinStream(this.getLatency() + seconds);
+    this.#stopPlayback();
+    if (this.#position) {
+      this.#position.offsetSeconds -= seconds;
+      this.isLive = false;
+    }
+    this.joinStream();
+  }
+
+  seekToLive() {
+    this.#resetPosition();
+    this.#isPaused = false;
+    this.joinStream();
+  }
+
+  joinStream() {
+    this.#status ||= "Joining";
+    this.#awaitSession(openSession(this.#buildEntryUrl(this.stream, this.isLive), this.#position));
+  }
+
+  /** Stops playback and releases the slot. */
+  leaveStream() {
+    this.#stopPlayback();
+    if (this.#playlistUrl) {
+      fetch(this.#playlistUrl, { method: "DELETE", keepalive: true }).catch(() => {}); // The slot also expires.
     }
   }
 
-  /** @param {number} rewindSeconds The distance from the live edge, or 0 to play live. */
-  joinStream(rewindSeconds) {
-    this.#leaveStream();
-    this.isRewind = rewindSeconds > 0;
-    this.status ||= "Joining";
-    const hls = new Hls(buildConfig(this.isRewind));
-    this.#hls = hls;
-    hls.on(Hls.Events.ERROR, (_, error) => error.fatal && this.#handleFailure(error, this.getLatency() || rewindSeconds));
-    hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails }) => {
-      this.server = getResponseHeader(networkDetails, "Bitlark-Server");
-    });
-    hls.once(Hls.Events.LEVEL_LOADED, (_, { details }) => {
-      if (this.isRewind) {
-        hls.startLoad(Math.max(details.edge - rewindSeconds, details.fragmentStart + 0.1));
-      }
-      this.#progressAt = performance.now();
-      this.#video.play().catch(() => (this.status = "Press play"));
-    });
-    hls.loadSource(this.#buildEntryUrl(this.#directoryIndex, this.isRewind ? "rewind.m3u8" : "index.m3u8"));
-    hls.attachMedia(this.#video);
+  /**
+   * @param {string} stream
+   * @param {boolean} isLive
+   */
+  #buildEntryUrl(stream, isLive) {
+    const query = new URLSearchParams({ ...Object.fromEntries(this.query), ...parseSlot(this.#playlistUrl) });
+    if (stream !== this.stream) {
+      query.delete("signature");
+    }
+    return `${this.#origin}/hls/${encodeURIComponent(stream)}/${isLive ? "index" : "rewind"}.m3u8?${query}`;
   }
 
-  #leaveStream() {
-    clearTimeout(this.#joinTimer);
+  /** @param {Promise<Session>} pendingSession */
+  #awaitSession(pendingSession) {
+    const generation = ++this.#generation;
+    pendingSession.then(
+      (session) => generation === this.#generation && this.#playSession(session),
+      (error) => generation === this.#generation && this.#handleJoinFailure(error),
+    );
+  }
+
+  /**
+   * The source plays from its buffer until target has admitted the viewer.
+   * @param {string} target
+   */
+  async #followRaid(target) {
+    const generation = this.#generation;
+    this.#hls?.stopLoad(); // A request for the source would take the slot back.
+    const session = await openSession(this.#buildEntryUrl(target, true)).catch(() => undefined);
+    if (generation !== this.#generation) {
+      return;
+    }
+    if (!session) {
+      this.#hls?.startLoad(this.#video.currentTime, true);
+      return;
+    }
+    this.#resetPosition();
+    this.stream = target;
+    this.query.delete("signature");
+    this.#status = "Joining";
+    this.#playSession(session);
+  }
+
+  /** @param {Session} session */
+  #playSession(session) {
+    const hls = new Hls(buildConfig(session, this.isLive));
+    this.#hls = hls;
+    this.#progressAt = performance.now();
+    this.#setPlaylistUrl(session.playlistUrl);
+    hls.on(Hls.Events.ERROR, (_, error) => {
+      if (error.fatal) {
+        const status = error.type === Hls.ErrorTypes.NETWORK_ERROR ? "Reconnecting" : describeMediaError(error.error.message);
+        this.#retryJoin(status, getResponseHeader(error.networkDetails, "Retry-After"));
+      }
+    });
+    hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => (this.hasAudio = Boolean(tracks.audio ?? tracks.audiovideo)));
+    hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails }) => (this.server = getResponseHeader(networkDetails, "Bitlark-Server") ?? ""));
+    hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
+      this.#setPlaylistUrl(details.url);
+      this.raid.readHeaders(details.url, (name) => getResponseHeader(networkDetails, name));
+    });
+    hls.on(Hls.Events.MEDIA_ATTACHED, () => {
+      if (!this.#isPaused) {
+        this.#video.play().catch((error) => error.name === "NotAllowedError" && (this.#status = "Press play"));
+      }
+    });
+    hls.attachMedia(this.#video);
+    hls.loadSource(session.entryUrl);
+  }
+
+  /** @param {string} url */
+  #setPlaylistUrl(url) {
+    this.#playlistUrl = url;
+    this.#origin = new URL(url).origin;
+  }
+
+  #isPlaylistCurrent() {
+    const details = this.#hls?.latestLevelDetails;
+    return Boolean(details && details.misses > 0);
+  }
+
+  #leaveLiveEdge() {
+    this.isLive = false;
+    this.#video.playbackRate = 1;
+    Object.assign(this.#hls?.config ?? {}, buildLatencyConfig(false));
+  }
+
+  #stopPlayback() {
+    this.#recordPosition();
+    this.#generation++;
+    this.raid.cancelCountdown();
     this.#hls?.destroy();
     this.#hls = undefined;
+    this.#previousTime = 0;
     this.server = "";
+  }
+
+  #resetPosition() {
+    this.#stopPlayback();
+    this.#position = undefined;
+    this.isLive = true;
   }
 
   /**
    * @param {string} status
    * @param {number} delayMs A lower bound. Jitter keeps an audience from returning all at once.
-   * @param {number} rewindSeconds
+   * @param {boolean} changesNode
    */
-  #scheduleJoin(status, delayMs, rewindSeconds) {
-    this.#leaveStream();
-    this.status = status;
-    this.#joinTimer = setTimeout(() => this.joinStream(this.isRewind ? rewindSeconds : 0), delayMs * (1 + Math.random() / 4));
+  async #scheduleJoin(status, delayMs, changesNode) {
+    this.#stopPlayback();
+    this.#status = status;
+    const generation = this.#generation;
+    const region = parseSlot(this.#playlistUrl).region ?? this.query.get("region") ?? "";
+    const [origin] = await Promise.all([
+      changesNode ? this.#entries.drawOrigin(region, this.#origin) : this.#origin,
+      new Promise((resolve) => setTimeout(resolve, delayMs * (1 + Math.random() / 4))),
+    ]);
+    if (generation === this.#generation) {
+      this.#origin = origin;
+      this.joinStream();
+    }
+  }
+
+  /** @param {string} status */
+  #waitForBroadcast(status) {
+    this.#resetPosition();
+    this.#scheduleJoin(status, OFFLINE_RETRY_MS, false);
   }
 
   /**
-   * @param {ErrorData} error
-   * @param {number} rewindSeconds
+   * @param {string} status
+   * @param {string | null} [retryAfter] The Retry-After header of a refusal.
    */
-  #handleFailure(error, rewindSeconds) {
-    const statusCode = error.response?.code ?? 0;
-    const isJoin = error.details.startsWith("manifest");
-    const retryAfterSeconds = Number(getResponseHeader(error.networkDetails, "Retry-After"));
-    if (retryAfterSeconds > 0) {
-      this.#scheduleJoin(`No server is available; retrying in ${retryAfterSeconds} s`, retryAfterSeconds * 1000, rewindSeconds);
-    } else if (isJoin && statusCode === 404) {
-      this.#scheduleJoin("The stream is offline", OFFLINE_RETRY_MS, 0);
-    } else if (isJoin && (statusCode === 401 || statusCode === 403)) {
-      this.#leaveStream();
-      this.status = "The stream is private, and the signature of this link is missing, invalid or expired";
+  #retryJoin(status, retryAfter) {
+    if (Number(retryAfter) > 0) {
+      this.#scheduleJoin(`No server is available; retrying in ${retryAfter} s`, Number(retryAfter) * 1000, false);
     } else {
-      this.#directoryIndex += isJoin ? 1 : 0;
-      const status = error.type === Hls.ErrorTypes.NETWORK_ERROR ? "Reconnecting" : `Cannot play the stream (${error.details}); retrying`;
-      this.#scheduleJoin(status, Math.min(250 * 2 ** this.#failureCount++, MAX_BACKOFF_MS), rewindSeconds);
+      this.#scheduleJoin(status, Math.min(250 * 2 ** this.#failureCount++, MAX_BACKOFF_MS), true);
+    }
+  }
+
+  /** @param {Partial<StatusError>} error A network error has no response. */
+  #handleJoinFailure({ response }) {
+    if (response?.status === 404) {
+      this.#waitForBroadcast("The stream is offline");
+    } else if (response?.status === 401 || response?.status === 403) {
+      this.#status = "The stream is private, and the signature of this link is missing, invalid or expired";
+    } else {
+      this.#retryJoin("Reconnecting", response?.headers.get("Retry-After"));
+    }
+  }
+
+  #recordPosition() {
+    const fragments = this.#hls?.latestLevelDetails?.fragments;
+    const { currentTime, readyState } = this.#video;
+    // The time is 0 until hls.js has sought to the start position.
+    if (fragments && readyState > HTMLMediaElement.HAVE_NOTHING && currentTime > 0) {
+      const fragment = fragments.findLast(({ start }) => start <= currentTime) ?? fragments[0];
+      this.#position = { segmentNumber: fragment.sn, offsetSeconds: currentTime - fragment.start };
     }
   }
 
   #recordProgress() {
-    if (this.#hls && !this.#video.paused && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) {
-      this.status = "";
+    const video = this.#video;
+    this.#recordPosition();
+    if (this.#hls && !video.paused && !video.seeking && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) {
+      this.#status = "";
       this.#failureCount = 0;
       this.#progressAt = performance.now();
+      this.#previousTime = video.currentTime;
     }
   }
 
   #checkProgress() {
     const details = this.#hls?.latestLevelDetails;
-    if (details && !this.#video.paused && performance.now() - this.#progressAt > STALL_TIMEOUT_MS + details.targetduration * 1000) {
-      this.#scheduleJoin("Reconnecting", 0, this.getLatency());
+    if (!details || this.#video.paused || this.getLatency() < TOLERANCE_SECONDS) {
+      this.#progressAt = performance.now(); // No other server has more to play.
+    } else if (performance.now() - this.#progressAt > STALL_TIMEOUT_MS + details.targetduration * 1000) {
+      this.#retryJoin("Reconnecting");
+    }
+    if (details && !this.isLive && this.#video.currentTime < details.fragmentStart && this.#hls?.url?.includes("/index.m3u8")) {
+      this.rewindBy(0); // Only the rewind playlist still lists the position.
     }
   }
 }
 
 /**
- * @param {unknown} request The XMLHttpRequest of an hls.js event, if there was one.
- * @param {string} name
- * @returns {string}
+ * Returns the token and the region of a media playlist's URL, and no property for "".
+ * @param {string} playlistUrl
+ * @returns {Record<string, string>}
  */
-function getResponseHeader(request, name) {
-  return (request instanceof XMLHttpRequest && request.getResponseHeader(name)) || "";
+function parseSlot(playlistUrl) {
+  const [token, , region] = playlistUrl.split("?")[0].split("/").slice(-4).map(decodeURIComponent);
+  return token ? { token, region } : {};
+}
+
+/** @param {string} cause */
+function describeMediaError(cause) {
+  return `This browser cannot decode the stream (${cause}); retrying`;
+}
+
+/**
+ * @param {unknown} networkDetails The XMLHttpRequest or Response of an hls.js event, if there was one.
+ * @param {string} name
+ */
+function getResponseHeader(networkDetails, name) {
+  if (networkDetails instanceof Response) {
+    return networkDetails.headers.get(name);
+  }
+  return networkDetails instanceof XMLHttpRequest ? networkDetails.getResponseHeader(name) : null;
 }

@@ -1,5 +1,6 @@
 // Connects the controls of the watch page to a Player.
 
+import { EntrySelector } from "./entries.js";
 import { Player } from "./player.js";
 
 const REWIND_STEP_SECONDS = 30;
@@ -10,37 +11,55 @@ const statusLine = /** @type {HTMLElement} */ (document.getElementById("status")
 const detailsLine = /** @type {HTMLElement} */ (document.getElementById("details"));
 const rewindButton = /** @type {HTMLButtonElement} */ (document.getElementById("rewind"));
 const liveButton = /** @type {HTMLButtonElement} */ (document.getElementById("live"));
+const heading = /** @type {HTMLElement} */ (document.querySelector("h1"));
+const noticeLine = /** @type {HTMLElement} */ (document.getElementById("notice"));
 
-const { stream, fallbacks = "" } = document.body.dataset;
-const directoryUrls = [location.origin, ...fallbacks.split(" ").filter(Boolean)];
+const { stream = "", fallbacks = "" } = document.body.dataset;
 
 /**
- * The page's own query, such as its region, applies to the join.
- * @param {number} directoryIndex
- * @param {string} file
+ * Assigns only a changed text, because a screen reader announces each assignment.
+ * @param {HTMLElement} element
+ * @param {string} text
  */
-function buildEntryUrl(directoryIndex, file) {
-  return `${directoryUrls[directoryIndex % directoryUrls.length]}/hls/${stream}/${file}${location.search}`;
+function setText(element, text) {
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}
+
+/** @param {Player} player */
+function formatNotice({ raid, server, hasAudio }) {
+  if (raid.target) {
+    const seconds = Math.ceil((raid.switchAt - performance.now()) / 1000);
+    return seconds >= 0 ? `Switching to ${raid.target} in ${seconds} s` : `The raid's target ${raid.target} has not admitted you`;
+  }
+  return server && !hasAudio ? "No sound: the stream has no audio that this browser can play" : "";
 }
 
 /** @param {Player} player */
 function renderState(player) {
-  const status = player.status || (video.paused ? "Paused" : player.isRewind ? "Rewound" : "Live");
-  if (statusLine.textContent !== status) {
-    statusLine.textContent = status; // A screen reader announces each assignment.
+  if (heading.textContent !== player.stream) {
+    heading.textContent = player.stream;
+    document.title = `${player.stream} · Bitlark`;
+    video.ariaLabel = `Stream ${player.stream}`;
+    history.replaceState(null, "", Object.assign(new URL(location.href), { pathname: `/watch/${player.stream}`, search: String(player.query) }));
   }
-  statusLine.dataset.playing = String(!player.status);
+  const status = player.getStatus();
+  setText(statusLine, status);
+  setText(noticeLine, formatNotice(player));
+  statusLine.dataset.playing = String(status === "Live" || status === "Rewound");
   detailsLine.textContent = player.server && `Server ${player.server} · ${player.getLatency().toFixed(0)} s behind the newest segment`;
-  rewindButton.disabled = !player.server;
-  liveButton.disabled = !player.isRewind;
+  rewindButton.disabled = !player.hasPosition();
+  liveButton.disabled = player.isLive;
 }
 
 if (Hls.isSupported()) {
-  const player = new Player(video, buildEntryUrl);
+  const player = new Player(video, stream, new EntrySelector([location.origin, ...fallbacks.split(" ").filter(Boolean)]), window.initialSession);
   rewindButton.addEventListener("click", () => player.rewindBy(REWIND_STEP_SECONDS));
-  liveButton.addEventListener("click", () => player.joinStream(0));
+  liveButton.addEventListener("click", () => player.seekToLive());
+  addEventListener("pagehide", () => player.leaveStream());
+  addEventListener("pageshow", (event) => event.persisted && player.joinStream());
   setInterval(() => renderState(player), REFRESH_INTERVAL_MS);
-  player.joinStream(0);
 } else {
-  statusLine.textContent = `This browser has no Media Source Extensions. Open ${buildEntryUrl(0, "index.m3u8")} in an HLS player.`;
+  statusLine.textContent = `This browser has no Media Source Extensions. Open ${location.origin}/hls/${stream}/index.m3u8${location.search} in an HLS player.`;
 }

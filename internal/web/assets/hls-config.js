@@ -1,0 +1,93 @@
+// Configures hls.js for one session.
+
+import { BODY_TIMEOUT_MS, PLAYLIST_TIMEOUT_MS, SEGMENT_TIMEOUT_MS } from "./session.js";
+
+/** @import { HlsConfig, LoaderCallbacks, LoaderConfiguration, LoaderContext, LoadPolicy } from "hls.js" */
+/** @import { Session } from "./session.js" */
+
+/**
+ * @param {number} firstByteTimeoutMs
+ * @param {number} errorRetryCount
+ * @returns {LoadPolicy}
+ */
+function buildLoadPolicy(firstByteTimeoutMs, errorRetryCount) {
+  return {
+    default: {
+      maxTimeToFirstByteMs: firstByteTimeoutMs,
+      maxLoadTimeMs: BODY_TIMEOUT_MS,
+      timeoutRetry: null,
+      errorRetry: { maxNumRetry: errorRetryCount, retryDelayMs: 1000, maxRetryDelayMs: 1000 },
+    },
+  };
+}
+
+/**
+ * Returns a loader that uses each of downloads once, and the network otherwise.
+ * @param {Session["downloads"]} downloads
+ */
+function buildLoaderClass(downloads) {
+  return class extends Hls.DefaultConfig.loader {
+    #isCancelled = false;
+
+    /**
+     * @param {LoaderContext} context
+     * @param {LoaderConfiguration} config
+     * @param {LoaderCallbacks<LoaderContext>} callbacks
+     */
+    load(context, config, callbacks) {
+      const download = downloads.get(context.url);
+      if (!download) {
+        super.load(context, config, callbacks);
+        return;
+      }
+      downloads.delete(context.url);
+      const start = performance.now();
+      download.then(({ response, data }) => {
+        if (!this.#isCancelled) {
+          const byteCount = typeof data === "string" ? data.length : data.byteLength;
+          Object.assign(this.stats, { loaded: byteCount, total: byteCount, loading: { start, first: start, end: performance.now() } });
+          callbacks.onProgress?.(this.stats, context, data, response);
+          callbacks.onSuccess({ url: response.url, data, code: response.status }, this.stats, context, response);
+        }
+      }, () => this.#isCancelled || super.load(context, config, callbacks));
+    }
+
+    abort() {
+      this.#isCancelled = true;
+      super.abort();
+    }
+
+    destroy() {
+      this.#isCancelled = true;
+      super.destroy();
+    }
+  };
+}
+
+/**
+ * A live player plays faster after a stall, and seeks if it is far behind.
+ * @param {boolean} isLive
+ * @returns {Partial<HlsConfig>}
+ */
+export function buildLatencyConfig(isLive) {
+  return { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: isLive ? 7 : Infinity, maxLiveSyncPlaybackRate: isLive ? 1.25 : 1 };
+}
+
+/**
+ * @param {Session} session
+ * @param {boolean} isLive
+ * @returns {Partial<HlsConfig>}
+ */
+export function buildConfig(session, isLive) {
+  return {
+    ...buildLatencyConfig(isLive),
+    startPosition: session.startSeconds,
+    loader: buildLoaderClass(session.downloads),
+    // With the default timeouts, hls.js leaves a paused server only after 30 s.
+    playlistLoadPolicy: buildLoadPolicy(PLAYLIST_TIMEOUT_MS, 1),
+    fragLoadPolicy: buildLoadPolicy(SEGMENT_TIMEOUT_MS, 2),
+    backBufferLength: 30,
+    liveSyncOnStallIncrease: 0,
+    enableWorker: false, // The first frame would wait for the worker's start.
+  };
+}

@@ -1,0 +1,90 @@
+// Joins a stream and prefetches what its first frame needs. The page also inlines this module, so
+// that the join runs while hls.js loads. It must therefore have no imports.
+
+/**
+ * @typedef {{response: Response, data: string | ArrayBuffer}} Download
+ * @typedef {{segmentNumber: number, offsetSeconds: number}} Position The offset may lie outside the segment.
+ * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, downloads: Map<string, Promise<Download>>}} Session
+ */
+
+/** A directory node and a server may each hold a join for 8 s. */
+const JOIN_TIMEOUT_MS = 18_000;
+const PROBE_DELAY_MS = 1_000;
+export const PLAYLIST_TIMEOUT_MS = 2_500;
+export const SEGMENT_TIMEOUT_MS = 4_000;
+export const BODY_TIMEOUT_MS = 20_000;
+
+export class StatusError extends Error {
+  /** @param {Response} response */
+  constructor(response) {
+    super(`the response has status ${response.status}`);
+    this.response = response;
+  }
+}
+
+/**
+ * @param {string} url
+ * @param {number} headerTimeoutMs
+ */
+async function fetchResponse(url, headerTimeoutMs, controller = new AbortController()) {
+  const timer = setTimeout(() => controller.abort(), headerTimeoutMs);
+  const response = await fetch(url, { signal: controller.signal }).finally(() => clearTimeout(timer));
+  setTimeout(() => controller.abort(), BODY_TIMEOUT_MS);
+  if (!response.ok) {
+    throw new StatusError(response);
+  }
+  return response;
+}
+
+/**
+ * A node that holds a join answers the probe, and a node that hangs does not.
+ * @param {string} entryUrl
+ */
+function fetchEntry(entryUrl) {
+  const controller = new AbortController();
+  const probeNode = () => fetch(new URL("/healthz", entryUrl), { mode: "no-cors", signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) });
+  const timer = setInterval(() => probeNode().catch(() => controller.abort()), PROBE_DELAY_MS);
+  return fetchResponse(entryUrl, JOIN_TIMEOUT_MS, controller).finally(() => clearInterval(timer));
+}
+
+/**
+ * Returns the time in playlist that is nearest to position, and the URI of its segment.
+ * @param {string} playlist
+ * @param {Position} [position] Default: the start of the last segment but one.
+ */
+function findStart(playlist, position) {
+  const marginSeconds = 0.1; // The tracks of a segment start and end at slightly different times.
+  let end = 0;
+  const segments = [...playlist.matchAll(/#EXTINF:(.+),\n(.+)/g)].map(([, duration, uri]) => ({ uri, start: end, end: (end += Number(duration)) }));
+  const requestedSeconds = position
+    ? (segments.find(({ uri }) => parseInt(uri) >= position.segmentNumber)?.start ?? end) + position.offsetSeconds
+    : (segments.at(-2)?.start ?? 0);
+  const startSeconds = Math.max(Math.min(requestedSeconds, end - marginSeconds), marginSeconds);
+  return { startSeconds, uri: (segments.findLast(({ start }) => start <= startSeconds) ?? segments[0]).uri };
+}
+
+/**
+ * Resolves once the viewer has a slot and a media playlist. Rejects with a StatusError or a network error.
+ * @param {string} entryUrl
+ * @param {Position} [position]
+ * @returns {Promise<Session>}
+ */
+export async function openSession(entryUrl, position) {
+  /** @type {Session["downloads"]} */
+  const downloads = new Map();
+  /** @type {(url: string, response: Response) => Promise<string>} */
+  const readPlaylist = async (url, response) => {
+    const data = await response.text();
+    downloads.set(url, Promise.resolve({ response, data }));
+    return data;
+  };
+  const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl))).trim().split("\n").at(-1) ?? "";
+  const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
+  const playlist = await readPlaylist(variantUrl, playlistResponse);
+  const { startSeconds, uri } = findStart(playlist, position);
+  const url = new URL(uri, playlistResponse.url).href;
+  const download = fetchResponse(url, SEGMENT_TIMEOUT_MS).then(async (response) => ({ response, data: await response.arrayBuffer() }));
+  downloads.set(url, download);
+  download.catch(() => downloads.delete(url));
+  return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, downloads };
+}

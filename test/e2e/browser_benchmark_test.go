@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+var (
+	browserSampleCount = flag.Int("browser-samples", 0, "samples for each figure of the browser benchmarks; 0 skips them")
+	browserNodeBinary  = flag.String("browser-node-binary", "", "bitlark binary whose watch page is measured; default: this tree's")
+)
+
+// frameMeterScript records the Unix time in milliseconds at which each source presents its first frame.
+const frameMeterScript = `window.firstFrames = [];
+addEventListener("loadstart", ({target}) => target.requestVideoFrameCallback(() => firstFrames.push(Date.now())), true);`
+
+// relayConnections connects each connection of listener to one from dial, until the test ends.
+func relayConnections(t *testing.T, listener net.Listener, dial func() (net.Conn, error)) {
+	t.Cleanup(func() { _ = listener.Close() })
+	copyAndClose := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				dialed, err := dial()
+				if err != nil {
+					_ = accepted.Close()
+					return
+				}
+				go copyAndClose(dialed, accepted)
+				copyAndClose(accepted, dialed)
+			}()
+		}
+	}()
+}
+
+// emulateClientLink returns the option that puts a browser behind one link of 50 ms and 100 Mbit/s,
+// with handshakes and slow start.
+func emulateClientLink(t *testing.T, c *testcluster.Cluster) chromedp.ExecAllocatorOption {
+	roundTrips := [][]time.Duration{{50*time.Millisecond - linksim.ClientRoundTrip}}
+	emulator, err := linksim.New(linksim.Options{RoundTrips: roundTrips, Self: linksim.Endpoint{Kind: linksim.KindServer, RateBps: linksim.ReferenceRateBps}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var rules []string
+	for _, id := range c.ListIDs("server", "directory") {
+		address := strings.TrimPrefix(c.GetNode(id).URL, "http://")
+		nodeListener, err := emulator.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		relayConnections(t, nodeListener, func() (net.Conn, error) { return net.Dial("tcp", address) })
+		browserListener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		relayConnections(t, browserListener, func() (net.Conn, error) {
+			return emulator.DialAs(t.Context(), linksim.Endpoint{Kind: linksim.KindClient, RateBps: linksim.ReferenceRateBps}, nodeListener.Addr().String())
+		})
+		rules = append(rules, fmt.Sprintf("MAP %s %s", address, browserListener.Addr()))
+	}
+	return chromedp.Flag("host-resolver-rules", strings.Join(rules, ","))
+}
+
+// waitForFirstFrame returns the time from start to the first frame of the next source.
+func (w *browserWindow) waitForFirstFrame(start time.Time) (elapsed time.Duration) {
+	time.Sleep(time.Until(start.Add(2 * time.Second))) // Polling would delay the page.
+	testwait.WaitUntil(w.t, progressTimeout, func() error {
+		if elapsed = time.UnixMilli(runInWindow(w, chromedp.Evaluate[int64]("firstFrames.at(-1) ?? 0"))).Sub(start); elapsed < 0 {
+			return fmt.Errorf("no first frame since %v", start)
+		}
+		return nil
+	})
+	w.t.Log(runInWindow(w, chromedp.Evaluate[string](fmt.Sprintf(`((start) => performance.getEntries().filter((entry) => entry.responseEnd > start).slice(0, 14).map((entry) =>
+		[Math.round(entry.startTime - start), Math.round(entry.responseEnd - start), entry.name.split("?")[0].split("/").pop()].join(" ")).join(", "))(%d - performance.timeOrigin)`, start.UnixMilli()))))
+	return elapsed.Round(time.Millisecond)
+}
+
+// TestMeasureFirstFrame is a benchmark. Each sample uses a new browser and 720p at 3 Mbit/s.
+func TestMeasureFirstFrame(t *testing.T) {
+	if *browserSampleCount == 0 {
+		t.Skip("needs -browser-samples")
+	}
+	c := testcluster.Start(t, testcluster.Options{BinaryPath: *browserNodeBinary})
+	link := emulateClientLink(t, c)
+	segments := encodeBrowserSegments(t, 30+20**browserSampleCount, "1280x720", "-b:v", "2800k", "-maxrate", "2800k", "-bufsize", "1400k", "-c:a", "aac")
+	startSegmentBroadcast(t, c, "show", segments, 4)
+	startSegmentBroadcast(t, c, "other", segments, 4)
+	serverURL := c.GetNode(c.GetStream("show").Owner).URL
+	for _, scenario := range []struct{ name, origin string }{{"directory", c.DirectoryURLs[0]}, {"server", serverURL}, {"raid", serverURL}} {
+		var samples []time.Duration
+		for range *browserSampleCount {
+			t.Run(scenario.name, func(t *testing.T) {
+				window := openWindow(t, startBrowser(t, link), "about:blank")
+				callInWindow(window, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: frameMeterScript})
+				time.Sleep(time.Second) // The browser finishes its own start.
+				start := time.Now()
+				runInWindow(window, chromedp.Navigate(scenario.origin+"/watch/show"))
+				elapsed := window.waitForFirstFrame(start)
+				if scenario.name == "raid" {
+					const delay = 4 * time.Second
+					start = time.Now().Add(delay)
+					announceRaid(t, c, "show", "other", delay)
+					elapsed = window.waitForFirstFrame(start)
+				}
+				samples = append(samples, elapsed)
+			})
+		}
+		slices.Sort(samples)
+		t.Logf("first frame, %s: %v", scenario.name, samples)
+	}
+}
