@@ -3,11 +3,13 @@
 /**
  * @typedef {{id: string, state: string, capacity_bps: number, reserved_bps: number, viewer_count: number,
  *   replica_count: number, held_stream_count: number, unrepaired_count: number, refusal_total: number, gap_total: number,
- *   failover_total: number, lag_seconds_total: number, delivery_total: number}} ServerStatus
- * @typedef {{id: string, state: string, lookup_total: number, spill_total: number, refusal_total: number}} DirectoryStatus
+ *   failover_total: number, lag_seconds_total: number, delivery_total: number, warnings?: string[]}} ServerStatus
+ * @typedef {{id: string, state: string, lookup_total: number, spill_total: number, refusal_total: number, warnings?: string[]}} DirectoryStatus
  * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[]}} RegionStatus
- * @typedef {{stream: string, viewer_count: number, replica_count: number}} StreamAudience
- * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[]}} ClusterStatus
+ * @typedef {{stream: string, viewer_count: number, replica_count: number, live?: boolean}} StreamAudience
+ * @typedef {{name: string, dropped_upload_count: number, rejected_upload_count: number}} StreamCondition
+ * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[], live_stream_count: number,
+ *   troubled_streams: StreamCondition[] | null}} ClusterStatus
  * @typedef {{owner: string, backup: string, replicas: {server: string, viewer_count: number}[]}} StreamStatus
  * @typedef {{time: number, viewerCount: number, load: number, lookupRate: number, spillRate: number, refusalRate: number,
  *   lagSeconds: number, failoverCount: number, streams: Map<string, StreamAudience>}} Sample
@@ -32,12 +34,12 @@ export function isAnswering(node) {
 }
 
 /**
- * Returns the reserved share of the capacity of the servers that answer.
+ * Returns the reserved share of the capacity of the servers that admit viewers.
  * @param {ServerStatus[]} servers
  */
 export function computeLoad(servers) {
-  const answering = servers.filter(isAnswering);
-  return sumValues(answering, (server) => server.reserved_bps) / (sumValues(answering, (server) => server.capacity_bps) || 1);
+  const serving = servers.filter((server) => server.state === "serving");
+  return sumValues(serving, (server) => server.reserved_bps) / (sumValues(serving, (server) => server.capacity_bps) || 1);
 }
 
 export class ClusterHistory {
@@ -72,6 +74,17 @@ export class ClusterHistory {
       failoverCount: sumValues(servers, (server) => server.failover_total),
       streams: new Map(status.top_streams.map((audience) => [audience.stream, audience])),
     });
+  }
+
+  /**
+   * Adds stream to the newest sample, unless it is a top stream.
+   * @param {string} stream
+   * @param {StreamStatus} placement
+   */
+  addStream(stream, { owner, backup, replicas }) {
+    const streams = this.samples[this.samples.length - 1].streams;
+    const servers = new Set([owner, backup, ...replicas.map((replica) => replica.server)].filter(Boolean));
+    streams.set(stream, streams.get(stream) ?? { stream, viewer_count: sumValues(replicas, (replica) => replica.viewer_count), replica_count: servers.size });
   }
 
   /**

@@ -5,13 +5,13 @@ import { computeLoad, isAnswering, sumValues } from "./dashboard-history.js";
 /** @import {Sample, RegionStatus, ServerStatus, StreamStatus} from "./dashboard-history.js" */
 /** @typedef {{className: string, getValue: (sample: Sample) => number}} Series */
 
+const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const MIN_CHART_MILLISECONDS = 30 * 1000;
-const MAX_STREAM_ROWS = 8;
-/** A region with more servers shows only their load bars. */
+/** Without a filter, the other servers of a region show only their load bars. */
 const MAX_LABELLED_SERVERS = 12;
 
 /** @param {number} value */
-const formatCount = (value) => Math.round(value).toLocaleString("en");
+const formatCount = (value) => COUNT_FORMAT.format(value);
 /** @param {number} share */
 const formatShare = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
 
@@ -96,9 +96,9 @@ function listStreamSeries(stream) {
  * @param {string} selectedStream
  */
 export function createStreamRows(samples, selectedStream) {
-  return [...samples[samples.length - 1].streams.values()].slice(0, MAX_STREAM_ROWS).map((audience) => {
+  return [...samples[samples.length - 1].streams.values()].map((audience) => {
     const row = createElement("tr", audience.stream === selectedStream ? "selected" : "",
-      createElement("td", "", createElement("button", "", audience.stream)),
+      createElement("td", "", createElement("button", "", audience.stream), audience.live === false ? " (not live)" : ""),
       createElement("td", "viewers", formatCount(audience.viewer_count)),
       createElement("td", "replicas", formatCount(audience.replica_count)),
       createElement("td", "", createChart(samples, ...listStreamSeries(audience.stream))));
@@ -126,9 +126,15 @@ export function createStreamChart(samples, stream) {
  * @param {ServerStatus} server
  * @param {StreamStatus | undefined} placement
  */
-function createServer(server, placement) {
+function describeServer(server, placement) {
   const replica = placement?.replicas.find((candidate) => candidate.server === server.id);
   const role = (server.id === placement?.owner && "owner") || (server.id === placement?.backup && "backup") || (replica && "replica") || "";
+  const rank = [role === "owner" || role === "backup", server.state !== "serving", role === "replica", true].indexOf(true);
+  return { server, replica, role, rank };
+}
+
+/** @param {ReturnType<typeof describeServer>} description */
+function createServer({ server, replica, role }) {
   const meter = createElement("meter", "");
   Object.assign(meter, { low: 0.7, high: 0.85, optimum: 0, value: server.reserved_bps / server.capacity_bps });
   const element = createElement("div", `server ${server.state} ${role && "holder"}`,
@@ -149,15 +155,22 @@ function createServer(server, placement) {
 /**
  * @param {RegionStatus} region
  * @param {StreamStatus | undefined} placement
+ * @param {string} filter A part of the ID, state or role of the servers to show.
  */
-export function createRegion(region, placement) {
+export function createRegion(region, placement, filter) {
   const { servers, directories } = region;
+  const matches = servers.map((server) => describeServer(server, placement)).filter(({ server, role }) => `${server.id} ${server.state} ${role}`.toLowerCase().includes(filter));
+  if (matches.length > MAX_LABELLED_SERVERS) {
+    matches.sort((first, second) => first.rank - second.rank);
+  }
+  const labelled = matches.splice(0, filter ? Infinity : MAX_LABELLED_SERVERS);
   const missing = directories.filter((node) => !isAnswering(node));
   return createElement("div", "panel",
     createElement("div", "axis",
       createElement("h2", "", region.name),
       createElement("p", "", `${formatQuantity(sumValues(servers, (server) => server.viewer_count), "viewers")}, ${formatShare(computeLoad(servers))} load`)),
-    createElement("div", servers.length > MAX_LABELLED_SERVERS ? "servers compact" : "servers", ...servers.map((server) => createServer(server, placement))),
+    createElement("div", "servers", ...labelled.map(createServer)),
+    createElement("div", "servers compact", ...matches.map(createServer)),
     createElement("p", "detail", `${directories.length - missing.length} of ${directories.length} directory nodes up`),
     ...missing.map((node) => createElement("p", "detail problem", `${node.id} is ${node.state}`)));
 }

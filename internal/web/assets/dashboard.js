@@ -2,6 +2,7 @@
 
 import { ClusterHistory } from "./dashboard-history.js";
 import { createRegion, createStreamChart, createStreamRows, createTotals } from "./dashboard-view.js";
+import { listWarnings } from "./dashboard-warnings.js";
 
 /** @import {ClusterStatus, StreamStatus} from "./dashboard-history.js" */
 
@@ -30,8 +31,9 @@ async function fetchAdminDocument(path) {
 
 class Dashboard {
   #history = new ClusterHistory();
-  /** The stream that the operator has clicked, or "" to follow the largest one. */
-  #chosenStream = "";
+  /** An empty value follows the largest stream. */
+  #streamInput = /** @type {HTMLInputElement} */ (getElement("#stream-name"));
+  #filterInput = /** @type {HTMLInputElement} */ (getElement("#server-filter"));
 
   constructor() {
     getElement("#sign-in").addEventListener("submit", (event) => {
@@ -44,7 +46,7 @@ class Dashboard {
     // The rows are replaced each second, which would swallow a click between press and release.
     for (const type of ["pointerdown", "click"]) {
       getElement("#stream-rows").addEventListener(type, (event) => {
-        this.#chosenStream = /** @type {Element} */ (event.target).closest("tr")?.dataset.stream ?? this.#chosenStream;
+        this.#streamInput.value = /** @type {Element} */ (event.target).closest("tr")?.dataset.stream ?? this.#streamInput.value;
       });
     }
     this.#setToken(sessionStorage.getItem(TOKEN_KEY) ?? "", "");
@@ -86,18 +88,28 @@ class Dashboard {
     /** @type {ClusterStatus} */
     const status = await fetchAdminDocument("status");
     this.#history.addStatus(status);
-    const streams = status.top_streams.map((audience) => audience.stream);
-    const stream = streams.includes(this.#chosenStream) ? this.#chosenStream : (streams[0] ?? "");
+    const stream = this.#streamInput.value.trim().toLowerCase() || (status.top_streams[0]?.stream ?? "");
     /** @type {StreamStatus | undefined} The stream may have ended in the meantime. */
-    const placement = stream ? await fetchAdminDocument(`streams/${stream}`).catch(() => undefined) : undefined;
+    const placement = stream ? await fetchAdminDocument(`streams/${encodeURIComponent(stream)}`).catch(() => undefined) : undefined;
+    if (placement?.replicas) {
+      this.#history.addStream(stream, placement);
+    }
 
     const samples = this.#history.samples;
     getElement("#totals").replaceChildren(...createTotals(samples));
-    getElement("#stream-rows").replaceChildren(...createStreamRows(samples, stream));
-    getElement("#stream-title").textContent = stream || "No stream is live";
+    const focusedStream = document.activeElement?.closest("tr")?.dataset.stream;
+    const rows = createStreamRows(samples, stream);
+    getElement("#stream-rows").replaceChildren(...rows);
+    rows.find((row) => row.dataset.stream === focusedStream)?.querySelector("button")?.focus({ preventScroll: true });
+    getElement("#stream-count").textContent = `${status.live_stream_count.toLocaleString("en")} live`;
+    getElement("#stream-title").textContent = stream ? `${stream}${placement ? "" : " (no status)"}` : "No stream is live";
+    const warnings = listWarnings(status).join("\n");
+    if (getElement("#warnings").textContent !== warnings) {
+      getElement("#warnings").textContent = warnings; // A screen reader announces each assignment.
+    }
     getElement("#stream-chart").replaceChildren(...(stream ? createStreamChart(samples, stream) : []));
     getElement("#legend").textContent = `Bars show reserved egress. ${stream && `Outlined servers hold ${stream}, with their role and their viewers of it.`}`;
-    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement)));
+    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement, this.#filterInput.value.trim().toLowerCase())));
     getElement("#notice").textContent = "";
     getElement("main").classList.remove("outdated");
     getElement("main").hidden = !sessionStorage.getItem(TOKEN_KEY);

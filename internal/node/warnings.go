@@ -1,0 +1,18 @@
+package node
+
+import "time"
+
+// etcdContactWarningAge is several times the interval at which a node renews its lease.
+const etcdContactWarningAge = 10 * time.Second
+
+// ListWarnings implements admin.Node. It adds the state of etcd to the warnings of the keyring.
+func (m *member) ListWarnings() []string {
+	warnings := m.keyring.ListWarnings()
+	if m.metadata.GetFenceID() != "" {
+		return append(warnings, "etcd has lost its history; new broadcasts fail until `bitlark etcd restore`")
+	}
+	if time.Since(m.metadata.GetLastContact()) > etcdContactWarningAge {
+		return append(warnings, "no contact with etcd, which new broadcasts and ingest failovers need")
+	}
+	return warnings
+}

@@ -1,0 +1,37 @@
+// Derives the conditions that an operator should correct from a cluster's status.
+
+import { isAnswering } from "./dashboard-history.js";
+
+/** @import {ClusterStatus} from "./dashboard-history.js" */
+
+const MAX_NAME_COUNT = 5;
+
+/**
+ * Returns each distinct warning once, with the first names to which it applies.
+ * @param {ClusterStatus} status
+ */
+export function listWarnings(status) {
+  /** @type {Map<string, string[]>} */
+  const namesByWarning = new Map();
+  /** @type {(name: string, warning: string) => unknown} */
+  const addWarning = (name, warning) => namesByWarning.get(warning)?.push(name) ?? namesByWarning.set(warning, [name]);
+  for (const { name, servers, directories } of status.regions) {
+    if (!directories.some(isAnswering)) {
+      addWarning(name, "no directory node answers, so the stream counts omit the region");
+    }
+    if (!servers.some((server) => server.state === "serving")) {
+      addWarning(name, "no server admits viewers");
+    }
+    for (const node of [...directories, ...servers]) {
+      if (node.state !== "serving") {
+        addWarning(node.id, node.state);
+      }
+      node.warnings?.forEach((warning) => addWarning(node.id, warning));
+    }
+  }
+  for (const stream of status.troubled_streams ?? []) {
+    addWarning(stream.name, stream.dropped_upload_count + stream.rejected_upload_count > 0 ? "uploads were dropped or rejected" : "the next segment is late");
+  }
+  return [...namesByWarning].map(([warning, names]) =>
+    `${names.slice(0, MAX_NAME_COUNT).join(", ")}${names.length > MAX_NAME_COUNT ? ` and ${names.length - MAX_NAME_COUNT} more` : ""}: ${warning}`);
+}
