@@ -49,10 +49,10 @@ func startSegmentBroadcast(t *testing.T, c *testcluster.Cluster, stream string, 
 	publishSegments := func(ctx context.Context, segments []media.Segment, dueAt time.Time) error {
 		for _, segment := range segments {
 			dueAt = dueAt.Add(segment.Duration)
-			timing.SleepFor(ctx, time.Until(dueAt))
-			if _, err := publisher.PublishSegment(ctx, client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS}); ctx.Err() != nil {
+			if !timing.SleepFor(ctx, time.Until(dueAt)) {
 				break
-			} else if err != nil {
+			}
+			if _, err := publisher.PublishSegment(ctx, client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS}); err != nil && ctx.Err() == nil {
 				return err
 			}
 		}
