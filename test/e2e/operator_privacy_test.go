@@ -52,10 +52,12 @@ func TestNodesWithoutTheSettingKeepStreamsPrivate(t *testing.T) {
 	for _, id := range []string{"added-server", "added-directory"} {
 		c.RestartNodes(id)
 		checkUnsignedRequestsFail(t, c, id)
-		for _, path := range []string{"/v1/streams/paid-1/live", "/v1/streams/paid-1/segments/1", "/hls/paid-1/index.m3u8"} {
-			caching := waitForSuccess(t, c.GetNode(id).URL+path+signedQuery).Header.Get("Cache-Control")
+		streamURL, entryURL := c.GetNode(id).URL+"/v1/streams/paid-1", c.GetNode(id).URL+"/hls/paid-1/index.m3u8"+signedQuery
+		fileURL := strings.Replace(openMediaPlaylist(t, entryURL), "media.m3u8", "1.ts", 1)
+		for _, url := range []string{streamURL + "/live" + signedQuery, streamURL + "/segments/1" + signedQuery, entryURL, fileURL} {
+			caching := waitForSuccess(t, url).Header.Get("Cache-Control")
 			if !strings.Contains(caching, "private") && caching != "no-store" {
-				t.Errorf("Cache-Control of %s at %s = %q, expected private or no-store", path, id, caching)
+				t.Errorf("Cache-Control of %s at %s = %q, expected private or no-store", url, id, caching)
 			}
 		}
 	}

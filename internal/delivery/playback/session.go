@@ -51,6 +51,7 @@ func parseFileName(file string) (resource string, number uint64) {
 
 func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Request) {
 	api.SetPlaybackHeaders(writer.Header())
+	writer.Header().Set("Cache-Control", "private") // A shared cache would serve a segment after its signature has expired.
 	file := request.PathValue("file")
 	resource, number := parseFileName(file)
 	path, claims, err := parseSessionPath(request, s.options.Signer)
