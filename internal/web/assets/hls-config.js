@@ -82,6 +82,7 @@ export function buildConfig(session, isLive) {
   return {
     ...buildLatencyConfig(isLive),
     startPosition: session.startSeconds,
+    startOnSegmentBoundary: !session.isResumed, // A seek to just before the first frame would wait for the next gap check.
     loader: buildLoaderClass(session.downloads),
     // With the default timeouts, hls.js leaves a paused server only after 30 s.
     playlistLoadPolicy: buildLoadPolicy(PLAYLIST_TIMEOUT_MS, 1),

@@ -4,7 +4,7 @@
 /**
  * @typedef {{response: Response, data: string | ArrayBuffer}} Download
  * @typedef {{segmentNumber: number, offsetSeconds: number}} Position The offset may lie outside the segment.
- * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, downloads: Map<string, Promise<Download>>}} Session
+ * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isResumed: boolean, downloads: Map<string, Promise<Download>>}} Session
  */
 
 /** A directory node and a server may each hold a join for 8 s. */
@@ -86,5 +86,5 @@ export async function openSession(entryUrl, position) {
   const download = fetchResponse(url, SEGMENT_TIMEOUT_MS).then(async (response) => ({ response, data: await response.arrayBuffer() }));
   downloads.set(url, download);
   download.catch(() => downloads.delete(url));
-  return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, downloads };
+  return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isResumed: Boolean(position), downloads };
 }
