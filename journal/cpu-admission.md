@@ -38,4 +38,4 @@ The variant gains nothing and was dropped. The guess was that resumes cost the C
 - The slowest joins take about 2.1 s plus an idle join. That is the longest wait of a first body, which suggests that the viewers of the backlog keep the egress
   queue urgent. It was not traced.
 
-On 8 cores that the load generator shares, the machine stays saturated after the shortage, and the run is invalid.
+On 8 cores that the load generator shares, the machine stays saturated after the shortage, and the run is invalid. [cpu-backlog.md](cpu-backlog.md) continues.
