@@ -164,6 +164,9 @@ func (p *Policy[Node]) selectCandidate() Node {
 		return p.node
 	case p.attemptCount <= retryBudget || p.attemptCount+1 == p.returnAttemptCount:
 		return p.candidates.selectNext(p.node, p.attempts[0].node, p.attempts[1].node)
+	case p.attemptCount > retryBudget+maxBackoffDoublings && p.attemptCount%2 == 0 && len(p.candidates.standbys) > 0 && len(p.listAttempts()) == 0:
+		// Otherwise all viewers are at the few directory nodes when an outage ends, and need a handshake there too.
+		return p.candidates.standbys[0]
 	default:
 		return p.candidates.selectNext(p.attempts[0].node, p.attempts[1].node)
 	}

@@ -295,3 +295,14 @@ func TestRedirectBeyondBudgetExtendsTimeout(t *testing.T) {
 		t.Errorf("next attempt started %v after the redirect, expected 6s to 12s", p.now-redirectedAt)
 	}
 }
+
+func TestLongOutageAlternatesBetweenStandbyAndCandidates(t *testing.T) {
+	p := newJoiningPolicy(t, "a", "b", "c", "d", "e", "f")
+	p.SetStandbys([]string{"near", "far"})
+	for index, expected := range []string{"near", "far", "a", "b", "c", "d", "near", "e", "near", "f"} {
+		step := p.waitForAttempt()
+		if p.RecordFailure(p.now, step.Attempt); step.Node != expected {
+			t.Errorf("node of attempt %d = %q, expected %q", index, step.Node, expected)
+		}
+	}
+}
