@@ -92,7 +92,9 @@ func (r *replica) dependsOn(ancestor *server) bool {
 		}
 		r = r.source.replicas[r.stream.index]
 	}
-	return false
+	// The chain is a cycle: a source of r has just left ancestor for r. In the product, its subscription
+	// reaches r before its new route does.
+	return true
 }
 
 func (r *replica) subscribeToNextSource(at time.Duration, failed *server) {
