@@ -34,7 +34,9 @@ func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
 			return plannedBody{}, err
 		}
 		wakeAt := holdDeadline
-		if newest := getNewest(proven.Snapshot); newest != nil && newest.Number > after && (after > 0 || !proven.Ended) {
+		newest := getNewest(proven.Snapshot)
+		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
+		if hasNext && (isFirst || proven.Ended || newest.Number > after+1 || !p.wouldDelayRaid()) {
 			body := p.chooseBody(ctx, proven, after, isFirst)
 			if body.Action == selection.Refuse {
 				return plannedBody{}, p.refuseSlowLink(newest)
@@ -71,6 +73,14 @@ func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
 			return plannedBody{}, err
 		}
 	}
+}
+
+// wouldDelayRaid reports whether a body that is queued now might still occupy the connection at the
+// viewer's announced switch. A viewer that stays gets that body after the 204 that ends the countdown.
+func (p *poll) wouldDelayRaid() bool {
+	notice := p.GetRaidNotice()
+	return notice.To != "" && notice != p.progress.dueRaid &&
+		time.Until(notice.SwitchAt) < p.service.options.Scheduler.GetBacklog()+timeouts.PathAllowance
 }
 
 // chooseBody runs selection.ChooseSegment. proven must have a segment above after.

@@ -26,3 +26,21 @@ func TestDueRaidEndsOneHold(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentJustBeforeRaidWaitsForTheSwitch(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.servers["a"].options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: time.Now().Add(4100 * time.Millisecond)}})
+		saveSegment := func() { f.saveSegment(testStream, testBitrateBps) }
+		time.AfterFunc(2*time.Second, saveSegment)
+		time.AfterFunc(4*time.Second, saveSegment)
+		link = f.expectSegment(link, 2, "").next
+		due := f.expectStatus(link, http.StatusNoContent)
+		if delay := due.Header().Get(api.HeaderRaidDelay); delay != "0" {
+			t.Errorf("204 has a raid delay of %q, expected 0", delay)
+		}
+		if elapsed := f.expectSegment(due.next, 3, "").elapsed; elapsed != 0 {
+			t.Errorf("a viewer that stays got segment 3 after %v, expected no wait", elapsed)
+		}
+	})
+}
