@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
@@ -22,10 +24,27 @@ const (
 	electionMilliseconds  = 500
 	historyRetention      = "10m"
 	backendQuotaBytes     = 8 << 30
+	// handshakeTimeout also limits how long a silent connection delays Close.
+	handshakeTimeout = 5 * time.Second
 )
 
+// Member is a running etcd member.
+type Member struct {
+	*embed.Etcd
+	clientServer atomic.Pointer[grpc.Server] // Nil until the member serves clients.
+}
+
+// Close stops the member. It closes the client connections first, because etcd would wait 6 s for
+// their watches to end, and accept no request in that time.
+func (m *Member) Close() {
+	if server := m.clientServer.Load(); server != nil {
+		server.Stop()
+	}
+	m.Etcd.Close()
+}
+
 // StartMember starts the member that settings describe. It serves once its cluster has a quorum.
-func StartMember(settings config.Metadata, secrets credentials.Secrets) (*embed.Etcd, error) {
+func StartMember(settings config.Metadata, secrets credentials.Secrets) (*Member, error) {
 	if err := os.MkdirAll(settings.DataDir, 0o700); err != nil {
 		return nil, fmt.Errorf("data-dir: %w", err)
 	}
@@ -37,6 +56,9 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets) (*embed.
 	options.Name = settings.ID
 	options.Dir = filepath.Join(settings.DataDir, "etcd")
 	options.ListenClientUrls = types.MustNewURLs([]string{settings.ClientListenURL})
+	// Without a separate HTTP listener, etcd passes gRPC over TLS through net/http, which costs more
+	// CPU time (journal/etcd-access.md). Nothing connects to this listener.
+	options.ListenClientHttpUrls = types.MustNewURLs([]string{options.ListenClientUrls[0].Scheme + "://127.0.0.1:0"})
 	options.AdvertiseClientUrls = types.MustNewURLs([]string{settings.ClientURL})
 	options.ListenPeerUrls = types.MustNewURLs([]string{settings.PeerListenURL})
 	options.AdvertisePeerUrls = types.MustNewURLs([]string{settings.PeerURL})
@@ -71,8 +93,10 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets) (*embed.
 	options.WarningApplyDuration = 2 * time.Second
 	options.WarningUnaryRequestDuration = 5 * time.Second
 	options.LogLevel = "error"
-	member, err := embed.StartEtcd(options)
-	if err != nil {
+	options.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
+	member := new(Member)
+	options.ServiceRegister = member.clientServer.Store
+	if member.Etcd, err = embed.StartEtcd(options); err != nil {
 		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
 	}
 	return member, nil
