@@ -54,3 +54,33 @@ func TestRestoreChecksItsInputAndKeepsNewerKeys(t *testing.T) {
 		t.Errorf("record = %+v, %v; expected it to start above %d", record, err, generation.NumberFloor)
 	}
 }
+
+func TestRestoreDeletesWriterKeysWithoutCausingAFence(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	options := etcd.NewOptions(t, newMember("a"))
+	maintenance, err := metadata.NewMaintenance(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer maintenance.Close()
+	t.Run("before the restore", func(t *testing.T) {
+		client := metadatatest.StartClient(t, options)
+		client.RevokeLeaseOnExit()
+		swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
+		options.Position = client.GetPosition()
+		if keyCount, err := maintenance.CountWriterKeys(t.Context()); err != nil || keyCount != 1 {
+			t.Errorf("etcd has %d writer keys (%v), expected 1", keyCount, err)
+		}
+	})
+	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}); err != nil {
+		t.Fatal(err)
+	}
+	if keyCount, err := maintenance.CountWriterKeys(t.Context()); err != nil || keyCount != 0 {
+		t.Errorf("etcd has %d writer keys (%v), expected 0", keyCount, err)
+	}
+	options.Self.BootID++
+	client := metadatatest.StartClient(t, options)
+	client.RequireCheckpoint(options.Position.Checkpoint)
+	swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
+}
