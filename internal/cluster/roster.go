@@ -15,7 +15,7 @@ type RosterSource interface {
 // Roster is an immutable snapshot of the membership. It includes members that are not Live.
 // Callers must not modify the slices that it returns.
 type Roster struct {
-	membersByID    map[NodeID]Member
+	membersByID    map[NodeID]*Member // Elements of membersByGroup.
 	membersByGroup map[memberGroup][]Member
 	coordinates    map[string]Coordinates
 	regions        []string
@@ -26,19 +26,37 @@ type memberGroup struct {
 	region string
 }
 
+func listGroups(member *Member) [2]memberGroup {
+	return [2]memberGroup{{member.Role, member.Region}, {member.Role, AllRegions}}
+}
+
 // NewRoster indexes members.
 func NewRoster(members []Member) *Roster {
 	roster := &Roster{
-		membersByID:    make(map[NodeID]Member, len(members)),
+		membersByID:    make(map[NodeID]*Member, len(members)),
 		membersByGroup: make(map[memberGroup][]Member),
 		coordinates:    make(map[string]Coordinates),
 	}
-	compareIDs := func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
-	for _, member := range slices.SortedFunc(slices.Values(members), compareIDs) {
-		roster.membersByID[member.ID] = member
-		for _, group := range []memberGroup{{member.Role, member.Region}, {member.Role, AllRegions}} {
-			roster.membersByGroup[group] = append(roster.membersByGroup[group], member)
+	// Every node rebuilds its roster after each change, so each group is allocated once and no Member is moved.
+	sorted, groupSizes := make([]*Member, len(members)), make(map[memberGroup]int)
+	for index := range members {
+		sorted[index] = &members[index]
+		for _, group := range listGroups(sorted[index]) {
+			groupSizes[group]++
 		}
+	}
+	slices.SortFunc(sorted, func(a, b *Member) int { return cmp.Compare(a.ID, b.ID) })
+	for group, size := range groupSizes {
+		roster.membersByGroup[group] = make([]Member, 0, size)
+	}
+	for _, member := range sorted {
+		var grouped []Member
+		for _, group := range listGroups(member) {
+			grouped = roster.membersByGroup[group]
+			grouped = append(grouped, *member)
+			roster.membersByGroup[group] = grouped
+		}
+		roster.membersByID[member.ID] = &grouped[len(grouped)-1]
 		if roster.coordinates[member.Region] == (Coordinates{}) {
 			roster.coordinates[member.Region] = member.Coordinates
 		}
@@ -55,8 +73,10 @@ func (r *Roster) GetRoster() *Roster { return r }
 
 // GetMember returns the member with id.
 func (r *Roster) GetMember(id NodeID) (Member, bool) {
-	member, found := r.membersByID[id]
-	return member, found
+	if member, found := r.membersByID[id]; found {
+		return *member, true
+	}
+	return Member{}, false
 }
 
 // ListMembers returns the members with role in region, ascending by ID.
