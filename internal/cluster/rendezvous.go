@@ -15,14 +15,21 @@ func ComputeRendezvousScore(key string, node NodeID) uint64 {
 
 // RankMembers returns the live members before the others, each group in the rendezvous order of key.
 func RankMembers(key string, members []Member) []Member {
-	getScore := func(member Member) uint64 {
-		score := ComputeRendezvousScore(key, member.ID) >> 1
-		if member.Live {
-			score |= 1 << 63
-		}
-		return score
+	type scoredIndex struct {
+		score uint64
+		index int
 	}
-	return slices.SortedFunc(slices.Values(members), func(a, b Member) int {
-		return cmp.Compare(getScore(b), getScore(a))
-	})
+	order := make([]scoredIndex, len(members))
+	for index, member := range members {
+		order[index] = scoredIndex{ComputeRendezvousScore(key, member.ID) >> 1, index}
+		if member.Live {
+			order[index].score |= 1 << 63
+		}
+	}
+	slices.SortFunc(order, func(a, b scoredIndex) int { return cmp.Compare(b.score, a.score) })
+	ranked := make([]Member, len(members))
+	for rank, entry := range order {
+		ranked[rank] = members[entry.index]
+	}
+	return ranked
 }
