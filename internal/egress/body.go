@@ -92,8 +92,9 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 	writeDeadline := startedAt.Add(liveWriteTimeout)
 	if transfer.Class >= ClassWindow {
 		writeDeadline = startedAt.Add(windowWriteTimeout)
-		transfer.Deadline, transfer.isContinuation = writeDeadline, true
+		transfer.Deadline = writeDeadline
 	}
+	transfer.isContinuation = transfer.Class != ClassFirst // The chunks of a first segment have their own priority.
 	if err := controller.SetWriteDeadline(writeDeadline); err != nil && !errors.Is(err, http.ErrNotSupported) {
 		return fmt.Errorf("set write deadline: %w", err)
 	}

@@ -35,7 +35,7 @@ type Item[T any] struct {
 	// Deadline is the latest start. At that time a ClassFirst or ClassLive item is granted
 	// whatever the load, and an item of another class expires.
 	Deadline time.Duration
-	// IsContinuation puts the rest of a window body ahead of the bodies that have not begun.
+	// IsContinuation puts the rest of a body ahead of the bodies of its class that have not begun.
 	IsContinuation bool
 	// Value identifies the item to the caller.
 	Value T

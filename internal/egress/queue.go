@@ -212,7 +212,7 @@ func (q *Queue[T]) hasBackground() bool {
 // choosePacedClass returns the class that gets the next link time. The Queue must not be empty.
 func (q *Queue[T]) choosePacedClass(now time.Duration) Class {
 	for _, class := range []Class{ClassLive, ClassFirst, ClassCatchUp} {
-		if len(q.heaps[class]) > 0 {
+		if q.CountItems(class) > 0 {
 			return class
 		}
 	}

@@ -165,3 +165,27 @@ func TestExpiredTransferSendsNothingUnlessItHasBegun(t *testing.T) {
 		})
 	}
 }
+
+func TestLiveBodyIsCompletedBeforeLaterOnesBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bodyCount = 8
+		scheduler, startedAt, transferTimes := New(Options{CapacityBps: slowLinkBps}), time.Now(), make(chan time.Duration)
+		scheduler.ChargeBytes(minChunkSize)
+		for range bodyCount {
+			go func() {
+				var headersAt time.Time
+				transfer := Transfer{Class: ClassLive, Deadline: startedAt.Add(time.Minute)}
+				transfer.PrepareHeaders = func(now time.Time) time.Time { headersAt = now; return transfer.Deadline }
+				if err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, make([]byte, 4*minChunkSize)); err != nil {
+					t.Error(err)
+				}
+				transferTimes <- time.Since(headersAt)
+			}()
+		}
+		for range bodyCount {
+			if actual, expected := <-transferTimes, 4*minChunkSize*8*time.Second/slowLinkBps; actual > expected {
+				t.Errorf("a body took %v from its headers, expected at most its link time of %v", actual, expected)
+			}
+		}
+	})
+}
