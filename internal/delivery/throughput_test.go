@@ -171,3 +171,18 @@ func TestHeadersOfAResumeDoNotWaitForTheLink(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALinkWithHeadroomWaitsInTheQueue(t *testing.T) {
+	for transferTime, expectsWait := range map[time.Duration]bool{segmentDuration / 4: true, segmentDuration: false} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			time.Sleep(segmentDuration)
+			f.saveSegment(testStream, testBitrateBps)
+			f.servers["a"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
+			f.reportTransferTime(transferTime)
+			if actual := f.expectSegment(link, 2, "").elapsed; (actual > 0) != expectsWait {
+				t.Errorf("transfer time %v: the body waited %v; expected a wait: %v", transferTime, actual, expectsWait)
+			}
+		})
+	}
+}
