@@ -29,9 +29,9 @@ const (
 
 // fetcher checks promise 1 by fetching acknowledged segments from the window.
 type fetcher struct {
-	worker       *worker
-	ctx          context.Context
-	segmentCount atomic.Int64
+	worker    *worker
+	ctx       context.Context
+	hasSample atomic.Bool
 }
 
 // scheduleFetches fetches a sample of the segments at a random age. A segment of a stream that an
@@ -46,7 +46,8 @@ func (f *fetcher) scheduleFetches(stream int, number uint64) {
 			}
 		})
 	}
-	if isSelected || f.segmentCount.Add(1)%fetchSampleRatio == 1 {
+	// The first segment gives a short run a sample. A fixed period would select the same streams in every round.
+	if isSelected || !f.hasSample.Swap(true) || rand.N(fetchSampleRatio) == 0 {
 		scheduleFetch(now + rand.N(min(maxFetchAge, w.scenario.Duration)))
 	}
 	if isSelected {
