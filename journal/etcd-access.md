@@ -149,3 +149,39 @@ that gain is not established.
 
 The benchmark also found a bug of commit 1924d69. etcd drops a progress request while any watch of the same gRPC stream starts at a future revision. After the watches
 had moved to another member of a quiet etcd, directory nodes therefore could not confirm that a stream was offline, and answered 503. The stream watch now has its own gRPC stream.
+
+## What the profiles of both benchmarks showed
+
+I had expected key reads to be etcd's largest cost. Transactions and their application took under a fifth of its CPU time, and most of the rest was transport. If HTTP and gRPC
+share a TLS listener, etcd passes gRPC through `net/http`. A second, unused HTTP listener on loopback makes it use gRPC's own transport. In that mode etcd's stop waits
+for open watches and handshakes, so the member closes its client connections first, and a handshake has 5 s.
+
+The nodes spent 29% of a fleet's start in `NewRoster`, which grew and sorted slices of whole members, and only 9% in decoding JSON.
+
+Measured as above, with data on tmpfs. The rows of each benchmark were run alternately.
+
+| Benchmark | Build | Time, s | etcd's CPU, s | Sent, MB |
+|---|---|---|---|---|
+| 600 nodes start within 5 s | Before | 6.3, 6.1, 6.6 | 11.7, 10.1, 11.5 | 175, 168, 176 |
+| | gRPC's transport | 6.3, 6.3, 6.1 | 8.7, 8.4, 8.7 | 171, 174, 170 |
+| | **And a roster that sorts pointers** | 5.6, 5.7, 5.7 | 7.9, 8.4, 8.4 | 164, 166, 164 |
+| 1,200 nodes | Before | 17.5, 19.7, 17.9 | 35.7, 37.7, 38.2 | 812, 816, 826 |
+| | **Both** | 11.9, 12.6, 12.5 | 23.7, 24.9, 23.3 | 768, 767, 770 |
+| 15,600 takeovers | Before | 3.3, 4.0, 3.5 | 5.0, 6.3, 6.1 | 129, 131, 132 |
+| | **Both** | 3.9, 2.7, 3.2 | 4.6, 3.8, 4.7 | 130, 130, 132 |
+
+The takeovers cost etcd a quarter less, but their times overlap, and only one run met the target of 3 s. The time includes detection, with its timeout of 1 s. A start is still quadratic.
+
+The profile also showed `RankMembers`, which hashed both members in every comparison. Each owned stream calls it for four regions after a roster change, under the ingest lock.
+With one hash for each member, a ranking of 156 takes 14, 15 and 17 µs instead of 80, 79 and 95 (alternating, on shared cores). The table does not include this change.
+
+Rejected without being built:
+
+| Option | Why |
+|---|---|
+| One record for each pair of holders, so that a takeover is one swap for each pair | A swap stores the stream's sealed tail and ranges, so the bytes stay proportional to the streams. Nodes of 1924d69 compare only the stream's own key, and would not see such a takeover |
+| Reading the retired key only if the active one is absent | The comparison is a read too, and a second request would delay every new broadcast |
+| A binary member value, or one key for each member | Nodes of 1924d69 need both JSON keys, and the work stays quadratic |
+| Compressed responses | etcd would compress once for each receiver, and its CPU is the limit |
+| Watching only the node's own region | Backups, observers and spill need the other regions |
+| Watching only the raids of hosted streams | It needs a watch for each replica instead of one for each server |

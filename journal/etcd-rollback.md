@@ -20,7 +20,16 @@ These were compared by reasoning; only the last was built.
 | **A key for each writing process, modified in each of its transactions** | Chosen. Only that process can raise it, and it knows of its own writes. One comparison in the same transaction tests all earlier history |
 
 A shared key names the last writer, so every node gets the newest checkpoint from any read. The cost is one small read for each node every 2 s, and one empty
-key for each process start. Those keys are never deleted, because a stopped server's disk may name any of them.
+key for each process start. Only a restore deletes those keys, because a stopped server's disk may name any writer of the current generation. No node lists or watches
+them. A daily restart of 1,242 nodes adds 450,000 a year. Each way to bound them that I considered weakens the fence or raises it falsely:
+
+| Option | Why it lost |
+|---|---|
+| One key for each node | The node returns with an empty disk, writes its key, and hides the loss from all others |
+| A process inherits the key after a clean exit | A disk that is rolled back together with etcd hands the key over a second time |
+| Delete old keys, and accept checkpoints below that revision | An old etcd whose deletions pass the checkpoint of a stopped server is accepted by it |
+| Delete old keys, and refuse their checkpoints | A server that returns after a long stop fences an intact etcd |
+| A registration writes no key | Its checkpoint also covers the earlier swaps of 1924d69, and every server that swaps still leaves a key |
 
 The position file lags by up to 0.5 s. Syncing it before a swap returns would make a handover from a failed disk wait for that disk. Instead, each segment's log
 entry carries its record's checkpoint: both holders have the evidence before the acknowledgement, with no further sync.
