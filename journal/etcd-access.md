@@ -152,7 +152,7 @@ had moved to another member of a quiet etcd, directory nodes therefore could not
 
 ## What the profiles of both benchmarks showed
 
-I had expected key reads to be etcd's largest cost. Transactions and their application took under a fifth of its CPU time, and most of the rest was transport. If HTTP and gRPC
+I had expected key reads to be etcd's largest cost. In a fleet's start, request handlers took 14% of its CPU time, and the HTTP/2 server about half. For a region's loss I profiled etcd only in the setup phase, with a similar result. If HTTP and gRPC
 share a TLS listener, etcd passes gRPC through `net/http`. A second, unused HTTP listener on loopback makes it use gRPC's own transport. In that mode etcd's stop waits
 for open watches and handshakes, so the member closes its client connections first, and a handshake has 5 s.
 
