@@ -1,9 +1,12 @@
 package delivery
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
 )
 
@@ -46,7 +49,12 @@ func (h slotMessageHandler) HandleMessage(from cluster.NodeID, header, _ []byte)
 			}
 		})
 	case *deliverypb.SlotMessage_BodyReset:
-		if _, hasResumed := service.slots.slots.Load(message.ViewerId); !hasResumed {
+		hasResumed := false
+		service.slots.updateSlot(message.ViewerId, func(held *slot) {
+			state := held.lease.GetState(time.Now())
+			hasResumed = state != admission.LeaseReserved && state != admission.LeaseExpired
+		})
+		if !hasResumed {
 			service.recordReset(message.ViewerId, kind.BodyReset.JoinKey)
 		}
 	case *deliverypb.SlotMessage_Relocated:

@@ -186,3 +186,18 @@ func TestOnlyALinkWithHeadroomWaitsInTheQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestResetIsRefusedByAServerThatHasOnlyReservedASlot(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.setRouteTarget("b")
+		f.servers["a"].options.Hub.SetDraining(testStream, true)
+		time.Sleep(maintenanceInterval + time.Millisecond)
+		f.expectViewerCounts(1, 1, 0)
+		for viewerID := range f.servers["a"].slots.slots.Range {
+			f.servers["a"].announceReset(viewerID.(uint64), 0, "")
+		}
+		time.Sleep(time.Second)
+		f.expectSlowLink(replaceServer(link, "b"))
+	})
+}
