@@ -40,3 +40,37 @@ slowest joins: the one run that logged its lists had no region missing, and 280 
 
 In a profile of the remaining shortage, accepting those connections took 15% of the servers' time, with the link emulator's part, and garbage collection 15%. Directory
 nodes took a quarter of the common quota. The quota runs out after about 10 ms of each 100 ms, which we suspect stretches sequential work: uploads still take 7 s at p99.
+
+## Result: the targets are still missed
+
+Three alternating runs each at scale 0.005 on 32 idle cores, with `--warm-up 16s`. Other changes lie between the commits too.
+
+| | Target | 98729c3 | 85948a5 |
+|---|---|---|---|
+| Deliveries | 25% | 7.9, 5.7, 6.3% | 7.3, 7.6, 10.5% |
+| New connections for each viewer | 1 | 2.1, 2.0, 2.0 | 2.1, 2.1, 2.1 |
+| `stale-replica` | | 6,216; 4,939; 6,355 | 692; 1,647; 105 |
+| Joins recover | 5 s | 2, 5, 1 s | 1, 1, 1 s |
+| Raid join p99 | 400 ms | 512; 1,598; 1,265 ms | 254; 1,633; 253 ms |
+| Unexcused violations | 0 | 16, 1, 0 | 0, 0, 0 |
+
+The slow run's joins waited 1.6 s for headers, which was not traced. The gain in deliveries on 8 and 16 cores nearly vanishes on 32, which spend the quota sooner.
+
+Confining all 18 nodes to one core for 10 s, with four threads each, is worse still. In the last 5 s they delivered 32 and 39 of 6,300 segments a second before, and 205 and
+141 with parked requests. We suspect that a process still finds idle processors while its other threads wait for the core. The load generator was late in these runs.
+Releasing requests only while the egress scheduler has no CPU queue was tried twice there, and both runs collapsed in their warm-up, with the load generator 5 s late.
+
+## Mass resumes
+
+To separate the product from the load generator, the nodes had three cores and the load five others, unless stated.
+
+| Fault | Result |
+|---|---|
+| `faults/kill.yaml` at 0.005 | Before, on 8 shared cores: 220 violations, and a late load generator. With parked requests, and the load on a second machine: 0 |
+| `faults/kill-region.yaml` at 0.004, at 55 to 77% CPU | Deliveries are normal within 10 s. 0 violations in three runs, and 1 before. A fourth run saturated in its warm-up, was invalid, and dropped 57 viewers |
+| `faults/restart-all.yaml` at 0.003, cut to 50 s, at 55 to 67% CPU | All viewers were back 30 s after the restart, with 6,572 violations. Now 15 to 25 s, with 3,525 and 4,368, mostly skips of viewers that return after the fault's excuse |
+
+A restart is bound by handshakes. The longer timeout after a redirect lowered the viewers' timeouts from 11,902, 15,897 and 7,366 to 5,923, 6,592 and 5,860 in alternating
+runs, but did not shorten the recovery. After an outage of 10 s every viewer had reached the directory nodes in its rotation, and so needed two handshakes. With 85948a5 every second
+attempt goes to the standby. On four servers that gained nothing (3,327 and 3,368 violations without it). On six servers and 16 cores, together with a change that lets a viewer retry its own
+server, it halved the directory nodes' CPU time, and gave 0 violations instead of 36. Its price: a viewer whose servers all refuse connections takes twice as long to go through the directory nodes.
