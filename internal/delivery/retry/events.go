@@ -10,7 +10,7 @@ import (
 // unless a running server has moved the viewer, which is not urgent.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && !dialing.isPoll {
-		dialing.overdueAt = now + max(p.getPathAllowance()/2, dialing.redirectTime)
+		dialing.overdueAt = now + max(p.getPathAllowance()/2, dialing.minTimeout)
 	}
 }
 
@@ -53,10 +53,10 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 		p.RecordFailure(now, id)
 		return
 	}
-	redirected.redirectTime = min(now-redirected.startedAt, p.silenceTimeout)
+	redirected.minTimeout = min(now-redirected.startedAt, p.silenceTimeout)
 	if p.attemptCount > retryBudget {
 		// After an outage every server has a queue of handshakes, and another lookup only adds one.
-		redirected.redirectTime = max(redirected.redirectTime, 2*p.backoff)
+		redirected.minTimeout = max(redirected.minTimeout, 2*p.backoff)
 	}
 	p.beginRequest(now, redirected, target)
 }
@@ -142,7 +142,7 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	}
 	isLoop := p.state == stateReloading && now-failed.startedAt < timeouts.ResumeAllowance
 	if failed.isReceiving && (now-failed.progressAt < timeouts.HeaderDeadline || now < p.overloadEndsAt) && !isLoop {
-		p.state = stateReloading
+		p.state, p.bodyOverdueAt = stateReloading, failed.overdueAt
 	} else {
 		p.state, p.notBefore = stateSearching, max(p.notBefore, now+p.backoff)
 	}

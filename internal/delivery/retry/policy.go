@@ -66,7 +66,7 @@ type attempt[Node comparable] struct {
 	redirectCount uint8
 	startedAt     time.Duration
 	progressAt    time.Duration // The start, or the last byte from the node's process.
-	redirectTime  time.Duration // The least timeout after the last redirect: at least its duration.
+	minTimeout    time.Duration // After a redirect, at least its duration.
 	overdueAt     time.Duration
 	bodyDeadline  time.Duration
 }
@@ -101,8 +101,10 @@ type Policy[Node comparable] struct {
 	backoff        time.Duration
 	refillAt       time.Duration // From when response headers restore the budget.
 	overloadEndsAt time.Duration
-	refusalCount   int
-	notBefore      time.Duration
+	// bodyOverdueAt is when the lost body of stateReloading would have been overdue.
+	bodyOverdueAt time.Duration
+	refusalCount  int
+	notBefore     time.Duration
 	// returnAttemptCount, unless 0, is the attemptCount at which the viewer returns to the node that
 	// refused it, because no other node has answered.
 	returnAttemptCount int
@@ -152,6 +154,9 @@ func (p *Policy[Node]) Advance(now time.Duration) (step Step[Node]) {
 	p.lastID++
 	started := &p.attempts[min(len(inFlight), 1)]
 	*started = attempt[Node]{id: p.lastID, isPoll: step.IsPoll, mayBeHeld: step.IsPoll || p.state == stateRepeating}
+	if p.state == stateReloading { // On a slow link, further handshakes would only delay this one.
+		started.minTimeout = p.bodyOverdueAt - now
+	}
 	p.beginRequest(now, started, step.Node)
 	step.Attempt, started.isConfirmed = started.id, step.IsPoll
 	return step
@@ -251,7 +256,7 @@ func (p *Policy[Node]) getResponseTimeout(sent *attempt[Node]) time.Duration {
 	if sent.mayBeHeld {
 		return p.silenceTimeout
 	}
-	return max(p.getPathAllowance(), sent.redirectTime)
+	return max(p.getPathAllowance(), sent.minTimeout)
 }
 
 func (p *Policy[Node]) getPathAllowance() time.Duration {

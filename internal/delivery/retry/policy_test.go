@@ -206,7 +206,7 @@ func TestBodyIsAbandonedAtItsDeadline(t *testing.T) {
 		p.RecordHeaders(0, poll, 2500*millisecond)
 		p.RecordProgress(progressAt, poll)
 		p.expectInFlight(p.expectAttempt(node, 2500*millisecond))
-		p.expectAttempt(map[string]string{"own": "near", "near": "far"}[node], timeouts.SilenceTimeout)
+		p.expectAttempt(map[string]string{"own": "near", "near": "far"}[node], progressAt+timeouts.SilenceTimeout)
 	}
 }
 
@@ -223,6 +223,15 @@ func TestLostBodyIsRetriedAtOnceDespiteEarlierFailures(t *testing.T) {
 		p.RecordFailure(p.now, id)
 		id = p.expectAttempt(node, p.now)
 	}
+}
+
+func TestRetryOfALostBodyIsOverdueWhenTheBodyWouldHaveBeen(t *testing.T) {
+	p, id := newServedPolicy(t)
+	p.RecordHeaders(0, id, 2*time.Second)
+	p.RecordProgress(1500*millisecond, id)
+	id = p.expectAttempt("own", 2*time.Second)
+	p.RecordDial(p.now, id)
+	p.expectAttempt("near", 1500*millisecond+timeouts.SilenceTimeout)
 }
 
 func TestBodiesThatAlwaysFailLimitRequestRate(t *testing.T) {
