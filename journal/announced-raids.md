@@ -31,7 +31,7 @@ No run after the change violated a promise. About 100 of the remaining HLS slots
 **The target of 250 ms is met in one run of six:**
 
 - The lab switches each viewer at its own scheduled time, which cancels its open request and costs a new connection. Its native floor is therefore the
-  221 ms of a join. A viewer that follows the headers keeps its connection; that case is not timed.
+  221 ms of a join. A viewer that follows the headers keeps its connection; [raid-tails.md](raid-tails.md) times that case.
 - An HLS viewer that is interrupted pays the same handshake and two playlists, about 265 ms. More than 1% are. An entry that returns the media playlist
   at once would save one round trip, and lose content steering. It was not tried.
 - In the three runs with 265 to 402 moves, the slowest switches had the round trips of another region. Those viewers had probably spilled during the warm-up.

@@ -3,7 +3,7 @@
 ## Problem
 
 The target is a raid join p99 2.5 times better than the best existing policy. That means nothing against a weak
-opponent, so each baseline had to get the best settings that we could find. `docs/performance.md` has the tables.
+opponent, so each baseline had to get the best settings that we could find. [figures-without-tls.md](figures-without-tls.md) has the tables.
 
 ## Strengthening the baselines
 

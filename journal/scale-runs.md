@@ -6,7 +6,7 @@ Redirect storms, split ownership and hot keys appear only at scale, and a full-s
 350 core-hours. The test bed is virtual machines of 8 cores whose traffic passes through a user-space
 tunnel, 256 of them at most. Full scale therefore means 11,700 viewers and 4.7 servers on each host.
 The plan was to find the bottlenecks at that density on few hosts. All figures here are measured, one
-run each. `docs/performance.md` has the final runs.
+run each. [figures-without-tls.md](figures-without-tls.md#scale) has the final runs.
 
 ## The first fault batch measured the test bed
 

@@ -1,0 +1,64 @@
+# The raid's tail on real processes
+
+## Problem
+
+The simulator gives a raid join p99 of 217 to 222 ms, and has no CPU time. One 8-core machine carries scale 0.005, where a region of one server
+spills. Neither shows whether real processes meet 250 ms. [Performance](../docs/performance.md#measured) has the runs on several hosts, and
+their method. They took about 190 core-hours, with the run at scale 0.1. The first runs have no result: their script ended them within the 15 s
+for which a host waits for other hosts' fetches.
+
+## Two errors of the lab
+
+- **The warm-up was a raid on every stream**, because it entered at servers ([hosting-rule.md](hosting-rule.md#real-processes)). Since 5344985 it enters at directory
+  nodes. Copy bytes in `raid-click` are now 0.0410, against 0.0407 at f3c8bc6.
+- **An announced switch canceled the open request**, which no following viewer does. Since 33f5c75 the viewers follow the headers. That removed the
+  handshake and made the figure worse, because a real audience switches at one instant, and the workload had spread it over 5 s. The simulator still spreads it.
+
+## Where the tail is
+
+Mean ms in each stage, measured with seed 1.
+
+| Run | Joins | Connect | Handshake | Redirect | Playlists | Headers | Body | Largest share of one host |
+|---|---|---|---|---|---|---|---|---|
+| `raid-click`, 16 hosts | All | 21 | 26 | 0 | | 25 | 155 | |
+| | Slowest 1% | 27 | 38 | 5 | | 30 | 157 | Served 36 of about 80 |
+| 8 hosts | Slowest 1% | 34 | 54 | 7 | | 33 | 156 | Ran 46 of their viewers |
+| `raid-regional-click`, 16 hosts | Slowest 1% | 27 | 39 | 5 | | 28 | 157 | Served 47 |
+| 8 hosts | Slowest 1% | 45 | 96 | 1 | | 40 | 156 | Served 49 |
+| `raid-click` with HLS, 16 hosts | All | 21 | 28 | 0 | 52 | 26 | 155 | |
+| | Slowest 1% | 36 | 45 | 9 | 70 | 33 | 157 | Ran 26 of their viewers |
+
+The body never suffers, and redirects are a small part, so neither the egress scheduler nor placement was changed. The connect stage runs no product code,
+and grows with the others: the tail is queueing for the hosts' cores. The handshake grows most, as it should, since it [waits for idle time](handshake-admission.md).
+The runs on 16 hosts are also of a later commit, so the two effects are not separated. Of the three groups of 8 hosts, the one with seed 3 had
+one host that led the tail in most of its runs.
+
+An HLS join has five round trips, each a few ms longer than the model's, and its players send 40 to 50% more packets. An entry that answers with the media playlist
+would save one of them, which is not enough for 300 ms.
+
+## The source's last segment delayed an announced switch
+
+With seed 2 the switch fell into the burst of a source segment. Viewers waited for that paced body, which they would never play, before they could switch.
+
+| `raid-announced`, seeds 1 to 3, on the same 8 hosts | p50 | p99 | Wait of the slowest 1% |
+|---|---|---|---|
+| 33f5c75 | 270, 408, 298 | 349, 806, 382 | 65, 686, 91 |
+| **Hold a segment that could not end before the switch** (c77a9a1) | 260, 268, 297 | 353, 346, 375 | 68, 92, 95 |
+
+The second row ran afterwards, not in alternation, and on the commits in between too. Canceling the wait in the egress queue at the switch was not built: it leaves the bodies
+that are in flight, and the slot has claimed the segment by then. A viewer that stays pays for the hold, with about 0.4 s and the followers' first segments.
+
+What remains is the link. The fullest server has about 550 followers, whose first segments need 264 ms at 25 Gbit/s. Only a switch that is spread over time can meet
+250 ms, and the API has one instant.
+
+## A simulated region that never got the stream
+
+`raid-server-paused` had a p99 of 9,760 ms at full scale, all in one region. Its second gateway copied from a subscriber of the paused server, and that subscriber then asked it
+to relay. The simulator reads chains of sources without delay, so the gateway saw a cycle instead of the paused server, and kept its source. In the product the subscription
+precedes the new route on one link, and a cycle ends a subscription; that was read from the code. With ef672df the p99 is 218 ms.
+
+## Open
+
+- `raid-region-paused` misses its target in the simulator too. At scale 0.02 that gives 1,925 ms above the floor, as 16 hosts do, so the cause is the path:
+  two timeouts, a full neighbor, and a second ocean. In the one trace read of its late viewers, a standby refused with `stale-replica`, and the next attempt came 5.8 s later.
+- Without a fault, up to 9 of a run's joins on 8 hosts went to another region although theirs had room, and none on 16 hosts. This was not traced.
