@@ -65,7 +65,6 @@ type Queue[T any] struct {
 	backgroundReadyAt time.Duration
 	windowReadyAt     time.Duration
 	idleAt            time.Duration // The last time at which the Queue was empty.
-	liveSince         time.Duration // The last time at which no live delivery waited.
 	windowGrantCount  int           // Since the last repair grant.
 }
 
@@ -91,9 +90,6 @@ func (q *Queue[T]) SetLiveBps(liveBps int64) {
 // Push adds item, whose Count must be positive. Call Pop afterwards.
 func (q *Queue[T]) Push(now time.Duration, item *Item[T]) {
 	q.limitCredit(now)
-	if item.Class == ClassLive && len(q.heaps[ClassLive]) == 0 {
-		q.liveSince = now
-	}
 	item.sequence = q.nextSequence
 	q.nextSequence++
 	q.itemCount++
@@ -138,14 +134,6 @@ func (q *Queue[T]) CountItems(class Class) int {
 // GetBacklog returns how long the link needs for the first and live transfers that wait or have started.
 func (q *Queue[T]) GetBacklog(now time.Duration) time.Duration {
 	return max(q.linkReadyAt-now, 0) + q.computeLinkTime(q.waitingBytes[ClassFirst]+q.waitingBytes[ClassLive])
-}
-
-// GetBusyTime returns how long live deliveries have waited without a break.
-func (q *Queue[T]) GetBusyTime(now time.Duration) time.Duration {
-	if len(q.heaps[ClassLive]) == 0 {
-		return 0
-	}
-	return now - q.liveSince
 }
 
 // Pop returns the next transfers that start at now. Call it until it returns false, and again
