@@ -63,6 +63,7 @@ type testServer struct {
 	// isCutOff stops segments and proofs.
 	isCutOff    atomic.Bool
 	isSaturated atomic.Bool
+	clockOffset atomic.Int64
 }
 
 type testBroadcast struct {
@@ -88,6 +89,7 @@ func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixtur
 		scheduler := egress.New(egress.Options{CapacityBps: capacityBps})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
+			ReadClockOffset: func() time.Duration { return time.Duration(server.clockOffset.Load()) },
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,

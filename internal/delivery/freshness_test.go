@@ -240,3 +240,16 @@ func runHostileViewer(ctx context.Context, transport *http.Transport, behavior i
 		}
 	}
 }
+
+func TestClockStepDropsViewersOnlyIfNoProofFollows(t *testing.T) {
+	for isCutOff, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.servers["a"].isCutOff.Store(isCutOff)
+			f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+			if elapsed := f.expectStatus(link, expected).elapsed; isCutOff && elapsed > time.Second {
+				t.Errorf("the refusal took %v, expected at most 1s", elapsed)
+			}
+		})
+	}
+}

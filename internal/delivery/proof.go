@@ -49,7 +49,8 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		deadline := s.getHoldDeadline()
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
 		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
-			deadline = timing.GetEarlier(deadline, proven.currentAt.Add(releaseAge))
+			renewalDueAt := s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime)
+			deadline = timing.GetEarlier(deadline, timing.GetLater(proven.currentAt.Add(releaseAge), renewalDueAt))
 		}
 		if err := s.waitForReplica(ctx, proven.Snapshot, deadline); err != nil {
 			return provenSnapshot{}, err

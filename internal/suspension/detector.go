@@ -37,6 +37,9 @@ func (h *History) BackdateTime(instant time.Time) time.Time {
 	return instant.Add(-h.seriesTotal)
 }
 
+// GetResumeTime returns when the latest suspension was detected, or the zero Time.
+func (h *History) GetResumeTime() time.Time { return h.resumedAt }
+
 // Detector compares the clocks on each call, so no request can precede the detection. It is safe
 // for concurrent use.
 type Detector struct {

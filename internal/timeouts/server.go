@@ -12,6 +12,8 @@ const (
 	MaxFirstProofAge = BodyDeadline / 2
 	// MinEvacuationAge replaces MaxProofAge for the first viewer that an isolated region gives up.
 	MinEvacuationAge = MaxFirstProofAge + ProofInterval/2
+	// ProofRenewalTime is how long a server keeps its viewers after a clock step has aged all proofs.
+	ProofRenewalTime = ProofInterval + PathAllowance
 	// RestartWait is how long a join waits on an ended broadcast. A directory node sends a viewer
 	// there only if it knows of a newer broadcast, whose first segment is then in flight.
 	RestartWait = 2 * ProofInterval

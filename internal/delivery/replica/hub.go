@@ -139,6 +139,9 @@ func (h *Hub) runTicks(ctx context.Context) {
 	}
 }
 
+// GetResumeTime returns when a suspension or a clock step last aged all proofs, or the zero Time.
+func (h *Hub) GetResumeTime() time.Time { return h.clock.suspensions.GetHistory().GetResumeTime() }
+
 func (h *Hub) handleResume(duration time.Duration) {
 	h.options.Logger.Warn("the machine was suspended or its clock was stepped; earlier proofs count as older", "duration", duration.String())
 	for _, value := range h.links.Range {
