@@ -65,3 +65,62 @@ for a third of the time. Each host sends a datagram to all others every 50 ms, a
 | 370, 395 | All etcd members restart on their disks of second 245; `bitlark etcd restore` |
 | 420 to 428, 455 | Power loss of all hosts, after which all etcd members have empty disks; `bitlark etcd restore` |
 | 480 to 510 | Pause of region 3 |
+
+## Results
+
+Measured. **Neither round is clean.** No run lost a saved segment, gave a number two contents, or had disorder or a wrong marker. No check changed.
+The cells are violations, with the excused ones in parentheses.
+
+| Run | `60bb981` | `ffccd35` |
+|---|---|---|
+| Hosts | 37 (1,881) | 2 (1,789) |
+| 1 | 4 (208) | 3 (170) |
+| 2 | 1 (1,061) | 1 (991) |
+| 3 | 6 (1,029) | 4 (1,043) |
+| 4 | 0 (1,296) | 0 (1,300) |
+| 5 | 0 (1,758) | 0 (1,753) |
+| 6 | 1 (457) | 0 (430) |
+| 7 | 0 (0) | 2 (0) |
+| 8 | 0 (0) | 0 (0) |
+| Contract, of 1,741 comparisons | 0 | 0 |
+| Exchanges | 945,447 | 940,237 |
+| Latest timer of a recorder | 90 ms | 50 ms |
+| `target/stock-resume-late`, `fetch-refused`, `upload-latency` | 42, 33, 0 | 40, 0, 1 |
+
+| # | Finding | `60bb981` | `ffccd35` | Cause and outcome |
+|---|---|---|---|---|
+| 1 | A server refused its admitted viewers as `stale-replica` 0.3 s after its clock stepped forward | 35 | 0 | The step [ages all proofs](suspended-machines.md), and a raid had filled the other servers. The next proof was at most 0.5 s away. Since `ffccd35` requests wait 0.9 s for it, which still fits the 6 s on a server that is also cut off |
+| 2 | At 40 kbit/s, the Go viewer got the refusal of a lost body up to 1 s late | 3 | 0 | It replaced its handshake after 0.2 s, and up to four shared the link. Since `b0bd8fa` that attempt has the rest of the body's silence timeout. A server that pauses just then is left up to 2.7 s later than before, within the 4 s |
+| 3 | After a reset, a stock viewer asked a stopped node | 6 | 3 | Open. [No running node can prevent it](fault-runs.md#two-clauses-that-cannot-both-hold). The worst asked two paused directory nodes, outlasted the notice of its reset, and was 18 s behind |
+| 4 | After a reset, a stock viewer got another body from a running server | 0 | 3 | Open. Two servers started just after the notice. The third had refused the viewer 3 s earlier, and probably took that slot for a resume |
+| 5 | Go viewers had no outcome for 17 to 18 s when two regions lost power | 2 | 2 | Open. Each refused connection costs a backoff of up to 4 s, and the running region redirects to the failed ones. They were served only when those returned, so a longer outage may be worse |
+| 6 | A marked skip of the second segment of a backlog, on a link of 1.2 times the bitrate | 3 | 1 | Open. The first one's headers and body waited up to 2.8 s for the server's link. The priority of first segments would fix it, but was not tried, because joins would pay for it |
+| 7 | The same at 0.95 times the bitrate, without a fault | 0 | 2 | Open. The segment is owed by 25 to 390 ms, and the server keeps a margin of 0.4 s so that the newest one is in time too |
+| 8 | `isolation/save-delayed`, 2.3 s | 0 | 1 | The check is too strict. It was the second save of a broadcast that had begun while etcd was down, 1.1 s after etcd's return |
+
+A seed fixes the faults and the load, but not placement or timing, so a count of 0 to 3 says little. Each fix has a unit test that fails without it.
+The faults on hosts began up to 3 s from their planned times. A stopped host counts as failing until it is healthy, so the power loss of two regions lasted 20 and 17 s.
+A single etcd member with an old or empty disk, beside two intact ones, was not tested.
+
+### Rehearsals
+
+Two shorter rounds tested the test bed, on `5b4e83d` (seeds from 1900; started a minute before the plan was committed) and `ab75e65` (from 1910). Their completed runs had 9 and 15 violations:
+findings 2, 3, 5 and 7, one skip behind a server's queue, and these.
+
+- Five stock viewers got a second body after a reset, and were up to 10 s behind. The first guesses were a saturated server and a lost message. But the viewers that were traced had been spilled,
+  so their next server could have **reserved** a slot for their return, and it took any slot for a resume. `de076be` fixes that, and the first round had no such case.
+  The fix was too narrow for finding 4.
+- Two skips at the second delivery after a resume from a paused server. The promise excuses them, but the check looks only at the servers of two consecutive deliveries.
+
+The [untraced drop of a switching viewer](fault-runs.md#runs) is similar. It had been moved to a server that was just paused, and the check removes that unanswered attempt before it looks for an excuse.
+
+## Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| Proposed: skip requests to stopped nodes when looking for the 503 after a reset, and accept a true 404 or 410 | Rejected. The promise says "only if the next request gets 503", and an outage of directory nodes excuses no lateness. It also hid a real missed refusal |
+| `707d3cc` requires the delivery of a backlog's oldest segment, instead of one evaluation of `order/backlog-skipped` | Accepted. A failure of either check of skips still fails the test |
+| `9ca03a5` fetches every 20th acknowledged segment instead of a random twentieth | Narrower: with a multiple of 20 streams it can sample the same streams in each round. `c95407f` samples at random again, and always takes the first |
+| `271c51a`, `0e35f1d`, `85329e1`, `5b4e83d` | Accepted. Each keeps its assertions, or moves them with the code |
+| `79f4ef6` and `865116a` let first segments pass an urgent live backlog | A change of the scheduler's rule, with exact counts in place of the old ones |
+| `b0bd8fa` expects the next attempt 2.9 s after a lost body's last byte, instead of 0.5 s | Part of finding 2. A model that had not written it accepted it |
