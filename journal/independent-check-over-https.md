@@ -94,7 +94,7 @@ The cells are violations, with the excused ones in parentheses.
 | 3 | After a reset, a stock viewer asked a stopped node | 6 | 3 | Open. [No running node can prevent it](fault-runs.md#two-clauses-that-cannot-both-hold). The worst asked two paused directory nodes, outlasted the notice of its reset, and was 18 s behind |
 | 4 | After a reset, a stock viewer got another body from a running server | 0 | 3 | Open. Two servers started just after the notice. The third had refused the viewer 3 s earlier, and probably took that slot for a resume |
 | 5 | Go viewers had no outcome for 17 to 18 s when two regions lost power | 2 | 2 | Open. Each refused connection costs a backoff of up to 4 s, and the running region redirects to the failed ones. They were served only when those returned, so a longer outage may be worse |
-| 6 | A marked skip of the second segment of a backlog, on a link of 1.2 times the bitrate | 3 | 1 | Open. The first one's headers and body waited up to 2.8 s for the server's link. The priority of first segments would fix it, but was not tried, because joins would pay for it |
+| 6 | A marked skip of the second segment of a backlog, on a link of 1.2 times the bitrate | 3 | 1 | Open. The first one's headers and body were up to 2.8 s late, probably in the server's queue. The priority of first segments would fix it, but was not tried, because joins would pay for it |
 | 7 | The same at 0.95 times the bitrate, without a fault | 0 | 2 | Open. The segment is owed by 25 to 390 ms, and the server keeps a margin of 0.4 s so that the newest one is in time too |
 | 8 | `isolation/save-delayed`, 2.3 s | 0 | 1 | The check is too strict. It was the second save of a broadcast that had begun while etcd was down, 1.1 s after etcd's return |
 
@@ -107,7 +107,7 @@ A single etcd member with an old or empty disk, beside two intact ones, was not 
 Two shorter rounds tested the test bed, on `5b4e83d` (seeds from 1900; started a minute before the plan was committed) and `ab75e65` (from 1910). Their completed runs had 9 and 15 violations:
 findings 2, 3, 5 and 7, one skip behind a server's queue, and these.
 
-- Five stock viewers got a second body after a reset, and were up to 10 s behind. The first guesses were a saturated server and a lost message. But the viewers that were traced had been spilled,
+- Five stock viewers got a second body after a reset, and were up to 10 s behind. The first guesses were a saturated server and a lost message. But the first two had been spilled,
   so their next server could have **reserved** a slot for their return, and it took any slot for a resume. `de076be` fixes that, and the first round had no such case.
   The fix was too narrow for finding 4.
 - Two skips at the second delivery after a resume from a paused server. The promise excuses them, but the check looks only at the servers of two consecutive deliveries.
@@ -124,3 +124,4 @@ The [untraced drop of a switching viewer](fault-runs.md#runs) is similar. It had
 | `271c51a`, `0e35f1d`, `85329e1`, `5b4e83d` | Accepted. Each keeps its assertions, or moves them with the code |
 | `79f4ef6` and `865116a` let first segments pass an urgent live backlog | A change of the scheduler's rule, with exact counts in place of the old ones |
 | `b0bd8fa` expects the next attempt 2.9 s after a lost body's last byte, instead of 0.5 s | Part of finding 2. A model that had not written it accepted it |
+| The isolation test and the readmission test run binaries without the race detector, which saturated 2 cores | Accepted. Loads, seeds, limits and assertions are unchanged, and a CPU shortage is a fault. Those two scenarios no longer detect data races in nodes |
