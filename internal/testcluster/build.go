@@ -36,6 +36,17 @@ func GetBinaryPath(name string) string {
 	return filepath.Join(os.Getenv(binaryDirectoryVariable), name)
 }
 
+// BuildUninstrumented returns the path of the command name without the race detector, for a load that
+// would otherwise need more than 2 cores.
+func BuildUninstrumented(t *testing.T, name string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "bitlark.example/bitlark/cmd/"+name).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", name, err, output)
+	}
+	return path
+}
+
 // trustCertificate creates the certificate of every cluster with Options.TLS.
 func trustCertificate(directory string) error {
 	files, err := devcluster.PrepareCertificate(directory)

@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/runner/result"
+	"bitlark.example/bitlark/internal/testcluster"
 )
 
 // These tests are short versions of workloads/faults. The lab exits 1 on any violated promise.
@@ -128,10 +129,12 @@ func TestLabReportsADropDuringADirectoryOutage(t *testing.T) {
 }
 
 func TestLabReadmitsDisplacedViewersWhenTheirServerReturnsToAFullCluster(t *testing.T) {
-	outcome := newLabRun(t, 28*time.Second, "",
+	run := newLabRun(t, 28*time.Second, "",
 		"at: 0s, type: raid, to: {rank: 4}, viewers: 600, over: 3s",
 		"at: 6s, type: kill, target: {role: full_server}, restart_after: 8s",
-	).runWorkload()
+	)
+	run.executable = testcluster.BuildUninstrumented(t, "bitlark-lab")
+	outcome := run.runWorkload()
 	if len(outcome.Details.AdmittedRefusalCounts) == 0 {
 		t.Error("no displaced viewer was refused, expected a full cluster")
 	}

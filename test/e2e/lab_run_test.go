@@ -21,13 +21,14 @@ import (
 
 // labRun is a workload file, and a directory for everything that runs of it write.
 type labRun struct {
-	t         *testing.T
-	directory string
+	t          *testing.T
+	directory  string
+	executable string
 }
 
 func newLabRun(t *testing.T, duration time.Duration, background string, events ...string) *labRun {
 	t.Helper()
-	run := &labRun{t: t, directory: t.TempDir()}
+	run := &labRun{t: t, directory: t.TempDir(), executable: testcluster.GetBinaryPath("bitlark-lab")}
 	if err := os.WriteFile(filepath.Join(run.directory, "workload.yaml"), plantest.FormatWorkload(duration, background, events...), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +39,7 @@ func newLabRun(t *testing.T, duration time.Duration, background string, events .
 func (r *labRun) startCommand(arguments ...string) (*exec.Cmd, *bytes.Buffer) {
 	r.t.Helper()
 	output := &bytes.Buffer{}
-	command := exec.CommandContext(r.t.Context(), testcluster.GetBinaryPath("bitlark-lab"), arguments...)
+	command := exec.CommandContext(r.t.Context(), r.executable, arguments...)
 	command.Dir, command.Stdout, command.Stderr = r.directory, output, output
 	command.Env = append(os.Environ(), "BITLARK_LAB_SECRET=secret-of-the-lab-tests")
 	if err := command.Start(); err != nil {
