@@ -125,3 +125,12 @@ The [untraced drop of a switching viewer](fault-runs.md#runs) is similar. It had
 | `79f4ef6` and `865116a` let first segments pass an urgent live backlog | A change of the scheduler's rule, with exact counts in place of the old ones |
 | `b0bd8fa` expects the next attempt 2.9 s after a lost body's last byte, instead of 0.5 s | Part of finding 2. A model that had not written it accepted it |
 | The isolation test and the readmission test run binaries without the race detector, which saturated 2 cores | Accepted. Loads, seeds, limits and assertions are unchanged, and a CPU shortage is a fault. Those two scenarios no longer detect data races in nodes |
+
+## A retry that overtakes the reset notice
+
+The end-to-end tests on 2 cores had two failures, both with race-instrumented nodes that saturated the cores. Those two tests now use
+uninstrumented nodes, and each passed once on 2 cores. One failure also showed a product bug, which remains. In three of three
+instrumented runs, a very slow stock viewer got a second body instead of its refusal. In the traced one, its next request reached another
+server of the region within 20 ms of the reset, 6 s after the load had started. The notice is asynchronous, and probably still waited for the
+first connection between the two servers. Sending it before the deadline would close the race, but would refuse viewers whose body then
+completes. That was not tried.
