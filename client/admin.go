@@ -81,10 +81,10 @@ func (a *Admin) GetStreamHealth(ctx context.Context, stream string) (summary Str
 	return summary, err
 }
 
-// AnnounceRaid sends the audience of stream to target after delay, and replaces an earlier raid of
+// AnnounceRaid sends the audience of stream to target between delay and delay+spread, and replaces an earlier raid of
 // stream. Both streams must be live.
-func (a *Admin) AnnounceRaid(ctx context.Context, stream, target string, delay time.Duration) error {
-	body, _ := json.Marshal(api.RaidRequest{To: target, DelaySeconds: delay.Seconds()}) // No string or duration fails.
+func (a *Admin) AnnounceRaid(ctx context.Context, stream, target string, delay, spread time.Duration) error {
+	body, _ := json.Marshal(api.RaidRequest{To: target, DelaySeconds: delay.Seconds(), SpreadSeconds: spread.Seconds()}) // No string or duration fails.
 	return a.callStreamEndpoint(ctx, http.MethodPost, stream, "/raid", body, nil)
 }
 

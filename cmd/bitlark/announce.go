@@ -11,7 +11,8 @@ type AnnounceRaidCommand struct {
 	Stream string `arg:"" help:"Stream that has the audience."`
 	Target string `arg:"" help:"Stream that gets it."`
 	AdminFlags
-	Delay time.Duration `default:"10s" help:"Countdown, during which the audience's servers get the target."`
+	Delay  time.Duration `default:"10s" help:"Countdown, during which the audience's servers get the target."`
+	Spread time.Duration `help:"Time after the countdown over which viewers switch. 2s keeps a large audience from queueing."`
 }
 
 // Run returns without waiting for the countdown.
@@ -20,7 +21,7 @@ func (c *AnnounceRaidCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = admin.AnnounceRaid(ctx, c.Stream, c.Target, c.Delay); err == nil {
+	if err = admin.AnnounceRaid(ctx, c.Stream, c.Target, c.Delay, c.Spread); err == nil {
 		fmt.Printf("The audience of %s switches to %s in %v.\n", c.Stream, c.Target, c.Delay)
 	}
 	return err

@@ -15,14 +15,14 @@ import (
 const maxRaidRequestBytes = 4096
 
 func (s *Service) announceRaid(ctx context.Context, writer http.ResponseWriter, request *http.Request, stream string) error {
-	target, delay, err := parseRaidRequest(http.MaxBytesReader(writer, request.Body, maxRaidRequestBytes))
+	raid, delay, err := parseRaidRequest(http.MaxBytesReader(writer, request.Body, maxRaidRequestBytes))
 	if err != nil {
 		return err
 	}
+	target := raid.To
 	if target == stream {
 		return api.NewInvalidRequest("to is %q, expected another stream than the source", target)
 	}
-	raid := api.Raid{To: target, SwitchAt: time.Now().Add(delay).UTC()}
 	if err := s.options.Directory.CheckLive(ctx, stream); err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (s *Service) announceRaid(ctx context.Context, writer http.ResponseWriter, 
 	return nil
 }
 
-func parseRaidRequest(body io.Reader) (target string, delay time.Duration, err error) {
+func parseRaidRequest(body io.Reader) (raid api.Raid, delay time.Duration, err error) {
 	var parsed api.RaidRequest
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields() // A misspelled delay would send the audience at once.
@@ -48,15 +48,20 @@ func parseRaidRequest(body io.Reader) (target string, delay time.Duration, err e
 		err = errors.New("data follows the object")
 	}
 	if err != nil {
-		return "", 0, api.NewInvalidRequest(`the body is not of the form {"to": "name", "delay_seconds": 10}: %v`, err)
+		return raid, 0, api.NewInvalidRequest(`the body is not of the form {"to": "name", "delay_seconds": 10}: %v`, err)
 	}
-	if target, err = api.ParseStreamName(parsed.To); err != nil {
-		return "", 0, api.NewInvalidRequest("to: %v", err)
+	if raid.To, err = api.ParseStreamName(parsed.To); err != nil {
+		return raid, 0, api.NewInvalidRequest("to: %v", err)
 	}
 	if parsed.DelaySeconds < 0 || parsed.DelaySeconds > api.MaxRaidDelay.Seconds() {
-		return "", 0, api.NewInvalidRequest("delay_seconds is %v, expected 0 to %v", parsed.DelaySeconds, api.MaxRaidDelay.Seconds())
+		return raid, 0, api.NewInvalidRequest("delay_seconds is %v, expected 0 to %v", parsed.DelaySeconds, api.MaxRaidDelay.Seconds())
 	}
-	return target, time.Duration(parsed.DelaySeconds * float64(time.Second)), nil
+	if parsed.SpreadSeconds < 0 || parsed.SpreadSeconds > api.MaxRaidSpread.Seconds() {
+		return raid, 0, api.NewInvalidRequest("spread_seconds is %v, expected 0 to %v", parsed.SpreadSeconds, api.MaxRaidSpread.Seconds())
+	}
+	delay = time.Duration(parsed.DelaySeconds * float64(time.Second))
+	raid.SwitchAt, raid.SpreadSeconds = time.Now().Add(delay).UTC(), parsed.SpreadSeconds
+	return raid, delay, nil
 }
 
 func (s *Service) cancelRaid(ctx context.Context, writer http.ResponseWriter, _ *http.Request, stream string) error {

@@ -104,7 +104,7 @@ func (s *Session) getHoldDeadline() time.Time { return s.receivedAt.Add(timeouts
 
 // GetRaidNotice returns the announced raid that applies to the viewer, if any.
 func (s *Session) GetRaidNotice() raid.Notice {
-	return s.service.options.Raids.GetNotice(s.request.Stream, s.enteredAt)
+	return s.service.options.Raids.GetNotice(s.request.Stream, s.slot.viewerID, s.enteredAt)
 }
 
 // Close ends the request.

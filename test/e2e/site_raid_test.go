@@ -61,7 +61,7 @@ func sumServerMetric(t *testing.T, c *testcluster.Cluster, name string) (sum int
 
 func announceRaid(t *testing.T, c *testcluster.Cluster, stream, target string, delay time.Duration) {
 	t.Helper()
-	if err := c.Admin.AnnounceRaid(t.Context(), stream, target, delay); err != nil {
+	if err := c.Admin.AnnounceRaid(t.Context(), stream, target, delay, 0); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -93,7 +93,7 @@ func TestAnnouncedRaidKeepsSlots(t *testing.T) {
 	for _, body := range []string{
 		``, `{}`, `[]`, `{"to": "FIRST"}`, `{"to": "a\r\nb"}`, `{"to": "second"} {}`, `{"to": "second", "delay": 5}`, `{"to": "` + strings.Repeat("a", 5000) + `"}`,
 		`{"to": "second", "delay_seconds": -1}`, `{"to": "second", "delay_seconds": 601}`, `{"to": "second", "delay_seconds": "5"}`,
-		`{"to": "second"}}, "delay_seconds": 5}`,
+		`{"to": "second"}}, "delay_seconds": 5}`, `{"to": "second", "spread_seconds": -1}`, `{"to": "second", "spread_seconds": 11}`,
 	} {
 		waitForStatus(t, http.StatusBadRequest, http.MethodPost, raidURL, c.AdminToken, body)
 	}
@@ -145,7 +145,7 @@ func TestAnnouncedRaidKeepsSlots(t *testing.T) {
 	const placementRedirects = `bitlark_delivery_redirects_total{cause="placement"}`
 	redirectCount := sumServerMetric(t, c, placementRedirects)
 	announceRaid(t, c, "third", "first", 0)
-	c.RunCommand("announce-raid", "first", "second", "--delay=2s")
+	c.RunCommand("announce-raid", "first", "second", "--delay=2s", "--spread=500ms")
 	announceRaid(t, c, "second", "third", 6*time.Second)
 	checkStreamSequence(t, "first second third", followers...)
 	checkStreamSequence(t, "first", ignoring, startFollower(t, c, "first", ""))

@@ -44,13 +44,14 @@ func isActive(raid api.Raid, now time.Time) bool {
 	return now.Sub(raid.SwitchAt) < timeouts.RaidLinger
 }
 
-// Notice is the raid that applies to one viewer. The zero value is none.
+// Notice is the raid that applies to one viewer, with its own SwitchAt. The zero value is none.
 type Notice api.Raid
 
 // GetNotice returns the raid for a viewer that has watched stream since enteredAt. A viewer that
-// arrives after the switch stays, which also ends a cycle of raids.
-func (s *Service) GetNotice(stream string, enteredAt time.Time) Notice {
+// arrives after its switch stays, which also ends a cycle of raids.
+func (s *Service) GetNotice(stream string, viewerID uint64, enteredAt time.Time) Notice {
 	raid, found := s.getRaids()[stream]
+	raid.SwitchAt = raid.SwitchAt.Add(raid.ComputeSwitchOffset(viewerID))
 	if !found || !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) {
 		return Notice{}
 	}

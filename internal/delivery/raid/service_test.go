@@ -2,6 +2,7 @@ package raid
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,21 @@ func TestTargetsFollowOnlyLaterRaids(t *testing.T) {
 		targets := listTargets(raids, func(stream string) bool { return stream == source }, now)
 		if actual := slices.Sorted(maps.Keys(targets)); !slices.Equal(actual, expected) {
 			t.Errorf("targets of %s = %v, expected %v", source, actual, expected)
+		}
+	}
+}
+
+func TestSpreadGivesEachViewerItsOwnSwitchTime(t *testing.T) {
+	switchAt := time.Now()
+	service := New(nil)
+	service.SetRaids(map[string]api.Raid{"a": {To: "b", SwitchAt: switchAt, SpreadSeconds: 2}})
+	for viewerID, expected := range map[uint64]time.Duration{1: 0, 1 << 62: 500 * time.Millisecond, math.MaxUint64: 2 * time.Second} {
+		ownSwitchAt := switchAt.Add(expected)
+		if actual := service.GetNotice("a", viewerID, ownSwitchAt.Add(-time.Millisecond)).SwitchAt.Sub(switchAt); actual != expected {
+			t.Errorf("switch offset of viewer %d = %v, expected %v", viewerID, actual, expected)
+		}
+		if notice := service.GetNotice("a", viewerID, ownSwitchAt); notice.To != "" {
+			t.Errorf("notice of viewer %d, which entered at its switch time, = %v, expected none", viewerID, notice)
 		}
 	}
 }

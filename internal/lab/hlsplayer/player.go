@@ -126,6 +126,16 @@ func (p *Player) scheduleReopening(cause error) bool {
 	return true
 }
 
+// ConfirmationLead is how long before an announced switch the watch page stops loading the source.
+const ConfirmationLead = 300 * time.Millisecond
+
+// ConfirmRaid sends the watch page's last playlist request before an announced switch.
+func (p *Player) ConfirmRaid(ctx context.Context) {
+	if p.playlistURL != nil {
+		_, _ = p.fetchFile(ctx, p.playlistURL, playlistTimeout) // The switch meets a lasting failure again.
+	}
+}
+
 // SwitchStream opens stream at the player's current server, if it has one, and keeps its slot.
 func (p *Player) SwitchStream(stream string) error {
 	if p.playlistURL != nil {

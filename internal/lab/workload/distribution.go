@@ -133,6 +133,18 @@ func drawEndTime(random *rand.Rand, start, mean, horizon time.Duration) time.Dur
 	return start + time.Duration(lifetime)
 }
 
+// ComputePeakSpread returns the time over which uniform arrivals have the event's peak rate.
+func (e *Event) ComputePeakSpread() time.Duration {
+	switch e.Shape {
+	case ShapeStep:
+		return 0
+	case ShapeFrontLoaded:
+		return time.Duration((1 - math.Exp(-4)) * float64(e.Over) / 4)
+	default:
+		return e.Over
+	}
+}
+
 // drawOffset returns the time from the start of an event to one of its arrivals.
 func drawOffset(random *rand.Rand, shape Shape, over time.Duration) time.Duration {
 	switch shape {

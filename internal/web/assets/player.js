@@ -23,7 +23,10 @@ export class Player {
   /** Whether the player follows the live edge. A pause or a backward seek ends that. */
   isLive = true;
   hasAudio = true;
-  raid = new RaidCountdown((target) => this.#followRaid(target));
+  raid = new RaidCountdown(
+    (target) => this.#followRaid(target),
+    (isLoading) => this.#setLoading(isLoading),
+  );
 
   #video;
   #entries;
@@ -140,19 +143,28 @@ export class Player {
     );
   }
 
+  /** @param {boolean} isLoading */
+  #setLoading(isLoading) {
+    if (isLoading) {
+      this.#hls?.startLoad(this.#video.currentTime, true);
+    } else {
+      this.#hls?.stopLoad();
+    }
+  }
+
   /**
    * The source plays from its buffer until target has admitted the viewer.
    * @param {string} target
    */
   async #followRaid(target) {
     const generation = this.#generation;
-    this.#hls?.stopLoad(); // A request for the source would take the slot back.
+    this.#setLoading(false); // A request for the source would take the slot back.
     const session = await openSession(this.#buildEntryUrl(target, true)).catch(() => undefined);
     if (generation !== this.#generation) {
       return;
     }
     if (!session) {
-      this.#hls?.startLoad(this.#video.currentTime, true);
+      this.#setLoading(true);
       return;
     }
     this.#resetPosition();

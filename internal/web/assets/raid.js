@@ -2,7 +2,10 @@
 
 import { PLAYLIST_TIMEOUT_MS } from "./session.js";
 
-/** The playlist is read again this long before the switch, to detect a late cancellation. */
+/**
+ * This long before the switch the source stops loading, and its playlist is read once more. That detects a late
+ * cancellation, and replaces the connection of an aborted request, so the switch needs no handshake.
+ */
 const CONFIRMATION_LEAD_MS = 300;
 
 export class RaidCountdown {
@@ -15,10 +18,15 @@ export class RaidCountdown {
 
   #timer = 0;
   #switchStream;
+  #setLoading;
 
-  /** @param {(target: string) => void} switchStream */
-  constructor(switchStream) {
+  /**
+   * @param {(target: string) => void} switchStream
+   * @param {(isLoading: boolean) => void} setLoading Stops or continues the requests for the source.
+   */
+  constructor(switchStream, setLoading) {
     this.#switchStream = switchStream;
+    this.#setLoading = setLoading;
   }
 
   /**
@@ -37,7 +45,7 @@ export class RaidCountdown {
     const delayMs = Number(getHeader("Bitlark-Raid-Delay"));
     this.target = target;
     this.switchAt = performance.now() + delayMs;
-    if (delayMs > 2 * CONFIRMATION_LEAD_MS) {
+    if (!this.#isImminent()) {
       this.#timer = setTimeout(() => this.#confirmRaid(playlistUrl), delayMs - CONFIRMATION_LEAD_MS);
     } else {
       this.#timer = setTimeout(() => {
@@ -54,15 +62,26 @@ export class RaidCountdown {
     this.isAttempted = false;
   }
 
+  #isImminent() {
+    return this.target !== "" && this.switchAt - performance.now() <= 2 * CONFIRMATION_LEAD_MS;
+  }
+
   /**
    * After a failure, the player's next reload continues the countdown.
    * @param {string} playlistUrl
    */
   async #confirmRaid(playlistUrl) {
     const timer = this.#timer;
+    this.#setLoading(false);
     const response = await fetch(playlistUrl, { signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) }).catch(() => undefined);
-    if (response?.ok && timer === this.#timer) {
+    if (timer !== this.#timer) {
+      return;
+    }
+    if (response?.ok) {
       this.readHeaders(playlistUrl, (name) => response.headers.get(name));
+    }
+    if (!response?.ok || !this.#isImminent()) {
+      this.#setLoading(true);
     }
   }
 }

@@ -1,9 +1,12 @@
 package load
 
 import (
+	"context"
 	"net/http"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/lab/hlsplayer"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
@@ -27,7 +30,7 @@ func findAnnouncedRaid(scenario *workload.Scenario, schedule workload.Viewer) *w
 }
 
 // detectRaidSwitch begins a join if request is the client's first for the target of s.announcedRaid.
-// The join counts from the announced time, so it includes the wait for the server's notice.
+// The join counts from the end of the viewer's own countdown, so it includes the wait for the server's notice.
 func (s *viewerSession) detectRaidSwitch(request *http.Request) {
 	s.countMutex.Lock()
 	defer s.countMutex.Unlock()
@@ -37,6 +40,30 @@ func (s *viewerSession) detectRaidSwitch(request *http.Request) {
 	}
 	s.announcedRaid, s.switches, s.stream = nil, s.switches[1:], raid.Stream
 	if !s.isJoining {
-		s.beginJoin(raid.At, raid.Stream, true)
+		claims, _ := s.worker.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now()) // Without claims the offset is 0.
+		offset := api.Raid{SpreadSeconds: computeSpreadSeconds(raid)}.ComputeSwitchOffset(claims.ViewerID)
+		s.beginJoin(raid.At+offset, raid.Stream, true)
+	}
+}
+
+func computeSpreadSeconds(raid *workload.Event) float64 {
+	return min(raid.ComputePeakSpread(), api.MaxRaidSpread).Seconds()
+}
+
+// getSwitchLead returns how long before its next scheduled switch the viewer stops loading its stream.
+func (s *viewerSession) getSwitchLead() time.Duration {
+	_, isHLS := s.viewer.(*hlsplayer.Player)
+	if isHLS && len(s.switches) == len(s.schedule.Switches) && findAnnouncedRaid(s.worker.scenario, s.schedule) != nil {
+		return hlsplayer.ConfirmationLead
+	}
+	return 0
+}
+
+// waitForSwitch returns at the time of the next scheduled switch.
+func (s *viewerSession) waitForSwitch(ctx context.Context) {
+	if s.getSwitchLead() > 0 {
+		s.isBatched.Store(false)
+		s.viewer.(*hlsplayer.Player).ConfirmRaid(ctx)
+		s.worker.clock.SleepUntil(ctx, s.switches[0].At)
 	}
 }

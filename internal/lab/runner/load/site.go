@@ -92,7 +92,8 @@ func (w *worker) announceRaid(ctx context.Context, event workload.Event) {
 func (w *worker) sendAnnouncement(ctx context.Context, transport http.RoundTripper, url string, event workload.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, siteRequestTimeout)
 	defer cancel()
-	body := fmt.Sprintf(`{"to": %q, "delay_seconds": %.3f}`, w.scenario.Streams[event.Stream].Name, max(event.At-w.clock.GetElapsed(), 0).Seconds())
+	body := fmt.Sprintf(`{"to": %q, "delay_seconds": %.3f, "spread_seconds": %v}`,
+		w.scenario.Streams[event.Stream].Name, max(event.At-w.clock.GetElapsed(), 0).Seconds(), computeSpreadSeconds(&event))
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 	if err != nil {
 		return err

@@ -128,7 +128,7 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 	for !s.hasLeft.Load() && ctx.Err() == nil {
 		nextContext, cancel := ctx, func() {}
 		if len(s.switches) > 0 && !s.isJoining && s.announcedRaid == nil {
-			nextContext, cancel = context.WithDeadline(ctx, w.clock.ConvertToTime(s.switches[0].At))
+			nextContext, cancel = context.WithDeadline(ctx, w.clock.ConvertToTime(s.switches[0].At-s.getSwitchLead()))
 		}
 		delivery, err := s.viewer.ReceiveSegment(nextContext)
 		cancel()
@@ -142,6 +142,7 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 			s.observeDelivery(delivery)
 		case ctx.Err() != nil:
 		case errors.Is(err, context.DeadlineExceeded) && len(s.switches) > 0:
+			s.waitForSwitch(ctx)
 			s.beginJoin(s.switches[0].At, s.switches[0].Stream, true)
 			s.switches = s.switches[1:]
 			_ = s.viewer.SwitchStream(w.scenario.Streams[s.stream].Name) // The name is valid and the viewer is open.

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
@@ -29,6 +30,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
 	"bitlark.example/bitlark/internal/lab/workload"
+	"bitlark.example/bitlark/internal/token"
 )
 
 // lagProbeInterval is how often a worker measures the delay of its own timers.
@@ -57,6 +59,7 @@ type worker struct {
 	identity    *labtls.Identity // Nil for plain HTTP.
 	entryLists  []entryListCache // Indexed by region.
 	recorder    *history.Recorder
+	signer      *token.Signer
 	meter       *meter
 	logger      *slog.Logger
 	// clients owns the goroutine of each viewer, broadcaster, lookup and fetch.
@@ -84,6 +87,9 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		if w.identity, err = labtls.DeriveIdentity(w.config.AdminToken); err != nil {
 			return err
 		}
+	}
+	if w.signer, err = token.NewClusterSigner(credentials.Secrets{[]byte(w.config.AdminToken)}); err != nil {
+		return err
 	}
 	w.scenario, w.clock, w.directories = w.plan.Scenario, w.plan.NewClock(), w.plan.BuildDirectoryLists()
 	w.meter, w.entryLists = newMeter(w.plan, w.plan.GetWorkerHost(w.config.Index), logger), make([]entryListCache, len(w.scenario.Regions))
