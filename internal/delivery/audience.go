@@ -1,12 +1,10 @@
 package delivery
 
 import (
-	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/segment"
 )
 
 // toleratedRatePercent keeps rounding and jitter from changing reservations.
@@ -16,7 +14,6 @@ const toleratedRatePercent = 102
 type audience struct {
 	stream  string
 	replica *replica.Replica
-	wakeups atomic.Pointer[wakeupQueue]
 
 	// Guarded by slotTable.mu.
 	admittedCount uint64
@@ -41,12 +38,4 @@ func (a *audience) computeReservedBitrate() int64 {
 		return declaredBps
 	}
 	return min(measuredBps, declaredBps*api.MaxRatePercent/100)
-}
-
-// getNewest returns nil if snapshot has no segment.
-func getNewest(snapshot *replica.Snapshot) *segment.Segment {
-	if len(snapshot.Segments) == 0 {
-		return nil
-	}
-	return snapshot.Segments[len(snapshot.Segments)-1]
 }

@@ -89,13 +89,13 @@ func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixtur
 		scheduler := egress.New(egress.Options{CapacityBps: capacityBps})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
+			ResumeWaiters:   scheduler.ResumeWaiters,
 			ReadClockOffset: func() time.Duration { return time.Duration(server.clockOffset.Load()) },
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,
 			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
-			YieldProcessor: func(context.Context, time.Time) {},
-			IsSaturated:    server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			IsSaturated: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

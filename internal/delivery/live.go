@@ -120,7 +120,7 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter, query *
 
 func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, body plannedBody) error {
 	header, sent := writer.Header(), body.segment
-	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: body.LatestStart, FlushAt: p.getHoldDeadline(), IsGranted: body.isGranted}
+	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: body.LatestStart, FlushAt: p.getHoldDeadline(), GrantedBytes: body.grantedBytes}
 	// A link without headroom never recovers time that its body spends in the queue, and causes no burst.
 	if body.isFirst || p.progress.estimate.Size > 0 && p.progress.estimate.PredictTransferTime(len(sent.Body)) >= sent.Duration {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(body.LatestStart, transfer.FlushAt)

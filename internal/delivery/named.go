@@ -48,8 +48,8 @@ func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, 
 			}
 		}
 	})
-	if transfer.Class == egress.ClassLive {
-		transfer.IsGranted = s.waitForAllowance(ctx, len(requested.Body))
+	if transfer.Class == egress.ClassLive && s.waitForAllowance(ctx, len(requested.Body)) {
+		transfer.GrantedBytes = len(requested.Body)
 	}
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
 	transfer.Deadline = timing.GetLater(requested.SavedAt.Add(timeouts.BodyDeadline-timeouts.PathAllowance), time.Now().Add(timeouts.HoldTime))

@@ -20,24 +20,25 @@ type plannedBody struct {
 	selection.Choice
 	segment *segment.Segment
 	isFirst bool
-	// isGranted is true if the body has spare capacity, and needs no further grant.
-	isGranted bool
+	// grantedBytes need no further grant. isSpare is true if they are spare capacity.
+	grantedBytes int
+	isSpare      bool
 }
 
 // waitForNext returns the viewer's next body, or none if the hold ends first.
 func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
 	after, holdDeadline := p.after, p.getHoldDeadline()
 	isFirst := after == 0 || p.request.Token == "" || p.progress.isRefused
-	for {
+	for grantedBytes := 0; ; {
 		proven, err := p.waitForProof(ctx, isFirst)
 		if err != nil {
 			return plannedBody{}, err
 		}
 		wakeAt := holdDeadline
-		newest := getNewest(proven.Snapshot)
+		newest := proven.GetNewest()
 		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
 		if hasNext && (isFirst || proven.Ended || newest.Number > after+1 || !p.wouldDelayRaid()) {
-			body := p.chooseBody(ctx, proven, after, isFirst)
+			body := p.chooseBody(ctx, proven, after, isFirst, grantedBytes)
 			if body.Action == selection.Refuse {
 				return plannedBody{}, p.refuseSlowLink(newest)
 			}
@@ -65,14 +66,24 @@ func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
 		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.progress.dueRaid && notice.SwitchAt.Before(holdDeadline) {
 			holdDeadline, wakeAt = notice.SwitchAt, timing.GetEarlier(wakeAt, notice.SwitchAt) // The viewer switches on this connection.
 		}
-		now := time.Now()
-		if !now.Before(holdDeadline) {
+		if time.Until(holdDeadline) <= 0 {
 			return plannedBody{}, nil
 		}
-		if err := p.waitForChange(ctx, proven.Changed, timing.GetEarlier(wakeAt, proven.expiresAt).Sub(now)); err != nil {
+		wakeAt = timing.GetEarlier(wakeAt, proven.expiresAt)
+		grantFrom := wakeAt
+		if !isFirst && newest != nil && newest.Number == after && p.canWaitForGrant() {
+			grantFrom = p.progress.allowance.GetReadyTime()
+		}
+		if grantedBytes, err = p.service.options.Scheduler.WaitForChange(ctx, proven.Changed, wakeAt, grantFrom); err != nil {
 			return plannedBody{}, err
 		}
 	}
+}
+
+// canWaitForGrant reports whether the next segment will be an ordinary live
+// body. The concurrent requests of a replayed token would not use their grants.
+func (p *poll) canWaitForGrant() bool {
+	return p.isOnlyRequest && p.progress.estimate.Time <= egress.MaxParkedTransferTime && p.GetRaidNotice().To == ""
 }
 
 // wouldDelayRaid reports whether a body that is queued now might still occupy the connection at the
@@ -84,8 +95,8 @@ func (p *poll) wouldDelayRaid() bool {
 }
 
 // chooseBody runs selection.ChooseSegment. proven must have a segment above after.
-func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, isFirst bool) plannedBody {
-	newest := getNewest(proven.Snapshot)
+func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, isFirst bool, grantedBytes int) plannedBody {
+	newest := proven.GetNewest()
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: isFirst, IsBehind: newest.Number > after+1,
 		Newest: selection.Candidate{SavedAt: newest.SavedAt, Size: len(newest.Body)}, Estimate: p.progress.estimate,
@@ -97,10 +108,12 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	}
 	if successor != nil {
 		state.Successor = selection.Candidate{SavedAt: successor.SavedAt, Size: len(successor.Body)}
-		state.QueueDelay = p.service.options.Scheduler.GetBacklog()
+		if grantedBytes == 0 {
+			state.QueueDelay = p.service.options.Scheduler.GetBacklog()
+		}
 	}
 	state.Now = time.Now()
-	body := plannedBody{Choice: selection.ChooseSegment(state), isFirst: isFirst}
+	body := plannedBody{Choice: selection.ChooseSegment(state), isFirst: isFirst, grantedBytes: grantedBytes}
 	switch body.Action {
 	case selection.SendSuccessor:
 		body.segment = successor
@@ -142,8 +155,10 @@ func (p *poll) waitForCapacity(ctx context.Context, body *plannedBody) bool {
 	if body.isFirst || !time.Now().Before(limit) {
 		return true
 	}
-	body.isGranted = p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(body.segment.Body), limit) == nil
-	return body.isGranted
+	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(body.segment.Body), limit) == nil {
+		body.grantedBytes, body.isSpare = len(body.segment.Body), true
+	}
+	return body.isSpare
 }
 
 // claimBody reports whether the slot may receive body, and records it if so. Otherwise the token has
@@ -160,7 +175,7 @@ func (p *poll) claimBody(body plannedBody, after *uint64) (isClaimed bool) {
 			return
 		}
 		progress.pendingNumber, progress.isRefused = number, false
-		if !body.isFirst && !body.isGranted {
+		if !body.isFirst && !body.isSpare {
 			progress.allowance.ChargeBody(now, len(body.segment.Body), p.audience.getDeclaredBitrate())
 		}
 	})

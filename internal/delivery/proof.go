@@ -60,8 +60,9 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 
 // waitForReplica waits for the successor of snapshot until deadline. Called after deadline, it gives the viewer up.
 func (s *Session) waitForReplica(ctx context.Context, snapshot *replica.Snapshot, deadline time.Time) error {
-	if remainingTime := time.Until(deadline); remainingTime > 0 {
-		return s.waitForChange(ctx, snapshot.Changed, remainingTime)
+	if time.Until(deadline) > 0 {
+		_, err := s.service.options.Scheduler.WaitForChange(ctx, snapshot.Changed, deadline, deadline)
+		return err
 	}
 	return s.redirectOrRefuse(ctx, causeStale)
 }

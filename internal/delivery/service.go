@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,8 +51,6 @@ type Options struct {
 	GetRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
-	// YieldProcessor delays a request, whose response is due at deadline, while other work needs the CPU.
-	YieldProcessor func(ctx context.Context, deadline time.Time)
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr
@@ -72,9 +69,6 @@ type Service struct {
 	metrics      *metrics
 	// noStoreValue and serverValue are read-only header values that all responses share.
 	noStoreValue, serverValue []string
-	// runnableCount is the number of requests that a wakeupQueue has resumed and that have yet to run.
-	runnableCount atomic.Int32
-	timers        sync.Pool // Of stopped *time.Timer.
 }
 
 // New returns a Service. It expires and moves slots while Run is active.

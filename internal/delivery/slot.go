@@ -54,12 +54,13 @@ type viewerProgress struct {
 type attachment struct {
 	slot *slot
 	reservation
-	moveTarget cluster.NodeID
+	moveTarget    cluster.NodeID
+	isOnlyRequest bool
 }
 
 // attachRequest requires s.mu.
 func (s *slot) attachRequest(now time.Time, viewer *admissionRequest) attachment {
-	attached := attachment{slot: s, reservation: s.reservation}
+	attached := attachment{slot: s, reservation: s.reservation, isOnlyRequest: !s.lease.HasRequests()}
 	if viewer.isReservation {
 		s.lease.BeginReservation()
 	} else {

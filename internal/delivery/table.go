@@ -189,7 +189,7 @@ func (t *slotTable) switchSlot(now time.Time, switching *slot, viewer *admission
 	t.setBitrate(switching, bitrateBps)
 	t.leaveAudience(switching)
 	var newestNumber uint64
-	if newest := getNewest(joined.replica.GetSnapshot()); newest != nil {
+	if newest := joined.replica.GetSnapshot().GetNewest(); newest != nil {
 		newestNumber = newest.Number
 	}
 	switching.progress.history.SwitchStream(now, newestNumber)

@@ -32,7 +32,7 @@ func (p *poll) checkLostBody() error {
 	if !p.hasLostBody {
 		return nil
 	}
-	if newest := getNewest(p.audience.replica.GetSnapshot()); newest != nil && !p.progress.estimate.IsAdequate(len(newest.Body)) {
+	if newest := p.audience.replica.GetSnapshot().GetNewest(); newest != nil && !p.progress.estimate.IsAdequate(len(newest.Body)) {
 		return p.refuseSlowLink(newest)
 	}
 	return nil

@@ -35,14 +35,13 @@ type Transfer struct {
 	// ExpiresAt, unless zero, is the last instant at which the headers may be sent. It is later than
 	// Deadline, so only a process that was paused misses it.
 	ExpiresAt time.Time
-	// IsGranted is true if AcquireGrant has already granted the whole body.
-	IsGranted bool
+	// GrantedBytes is how much of the body AcquireGrant or WaitForChange has granted already.
+	GrantedBytes int
 	// PrepareHeaders, unless nil, is called once, just before the headers are sent, with the
 	// latest start of the body. It returns the Deadline of the later chunks.
 	PrepareHeaders func(latestStart time.Time) time.Time
 
 	isContinuation bool
-	isChunked      bool
 }
 
 func computeChunkSize(capacityBps int64) int {
@@ -78,7 +77,6 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		}
 	}
 	chunk := s.cutChunk(body)
-	transfer.isChunked = len(chunk) < len(body)
 	if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 		if errors.Is(err, ErrLinkBusy) {
 			writer.Header().Del("Content-Length")
@@ -105,6 +103,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		if body = body[len(chunk):]; len(body) == 0 {
 			return nil
 		}
+		transfer.GrantedBytes -= len(chunk)
 		chunk = s.cutChunk(body)
 		transfer.FlushAt = time.Now()
 		if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {

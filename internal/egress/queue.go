@@ -167,6 +167,15 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 	return q.grantItem(now, item, countAffordable(now-q.linkReadyAt, q.computeLinkTime(item.Bytes), item.Count)), true
 }
 
+// PopItem is Pop for one transfer of item, whatever its position. It returns false unless item is
+// waiting, and is overdue or the link is free.
+func (q *Queue[T]) PopItem(now time.Duration, item *Item[T]) (Grant[T], bool) {
+	if q.limitCredit(now); item.Count == 0 || now < min(item.Deadline, q.linkReadyAt) {
+		return Grant[T]{}, false
+	}
+	return q.grantItem(now, item, 1), true
+}
+
 // GetNextPopTime returns when Pop can next succeed, and false if the Queue is empty.
 func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 	next := q.linkReadyAt

@@ -104,32 +104,6 @@ func TestWindowBodyIsCompletedBeforeLaterOnesBegin(t *testing.T) {
 	})
 }
 
-func TestGrantsWaitForTheirGoroutinesToRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		scheduler := New(Options{CapacityBps: slowLinkBps})
-		scheduler.ChargeBytes(100_000)
-		var waiters []*waiter // They have no goroutine, like those of a process without CPU time.
-		for range 2 * maxRunnableCount {
-			item := &waiter{Class: ClassLive, Bytes: 1, Count: 1, Deadline: time.Hour, Value: wakeup{outcome: make(chan error, 1)}}
-			scheduler.enqueueWaiter(item)
-			waiters = append(waiters, item)
-		}
-		time.Sleep(time.Second)
-		if _, isWaiting := scheduler.enqueueWaiter(&waiter{Class: ClassFirst, Bytes: 1, Count: 1, Deadline: time.Hour, Value: wakeup{outcome: make(chan error, 1)}}); isWaiting {
-			t.Error("a first segment waits for the goroutines of other transfers")
-		}
-		for index, item := range waiters[:maxRunnableCount+1] {
-			if actual, expected := scheduler.countWaiters(ClassLive), maxRunnableCount-index; actual != expected || !scheduler.HasCPUQueue() {
-				t.Fatalf("after %d transfers ran, %d wait for a grant, expected %d and a CPU queue", index, actual, expected)
-			}
-			scheduler.setParked(item, false)
-		}
-		if scheduler.HasCPUQueue() {
-			t.Error("HasCPUQueue() = true after every transfer has a grant, expected false")
-		}
-	})
-}
-
 func TestWaitingLiveBodiesStartInBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const transferCount = 500
@@ -146,7 +120,7 @@ func TestWaitingLiveBodiesStartInBatches(t *testing.T) {
 			batches[<-delays] = true
 		}
 		elapsed := time.Since(startedAt)
-		if elapsed < 490*time.Millisecond || len(batches) > int(elapsed/batchInterval)+maxRunnableCount {
+		if elapsed < 490*time.Millisecond || len(batches) > int(elapsed/batchInterval)+batchSize {
 			t.Errorf("500 ms of link time started in %d batches over %v", len(batches), elapsed)
 		}
 	})

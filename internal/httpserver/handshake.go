@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/notify"
 )
 
 // oldestStartPeriod gives one start in so many to the oldest connection. Otherwise a short queue that
@@ -22,7 +21,7 @@ const oldestStartPeriod = 32
 // at once and open connections come first. The newest is admitted first, because its client is the
 // least likely to give up (journal/handshake-admission.md).
 type handshakeQueue struct {
-	enqueued                      chan struct{}
+	cpuQueue                      *idle.Queue
 	admittedCount, abandonedCount prometheus.Counter
 
 	mu sync.Mutex // Guards the fields below. The lists are oldest first.
@@ -33,13 +32,13 @@ type handshakeQueue struct {
 	startCount uint
 }
 
-func newHandshakeQueue(registerer prometheus.Registerer) *handshakeQueue {
+func newHandshakeQueue(cpuQueue *idle.Queue, registerer prometheus.Registerer) *handshakeQueue {
 	factory := promauto.With(registerer)
 	outcomes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "bitlark_http_handshakes_total", Help: "TLS handshakes that were admitted, or abandoned before any cryptography.",
 	}, []string{"outcome"})
 	q := &handshakeQueue{
-		enqueued:      make(chan struct{}, 1),
+		cpuQueue:      cpuQueue,
 		admittedCount: outcomes.WithLabelValues("admitted"), abandonedCount: outcomes.WithLabelValues("abandoned"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -59,7 +58,7 @@ func (q *handshakeQueue) addConnection(c *connection) {
 	q.mu.Lock()
 	q.accepted.PushBack(c)
 	q.mu.Unlock()
-	notify.SendSignal(q.enqueued)
+	q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
 }
 
 // waitForAdmission fails if ctx ends or deadline passes before the handshake may start.
@@ -70,7 +69,7 @@ func (q *handshakeQueue) waitForAdmission(ctx context.Context, deadline time.Tim
 	q.mu.Lock()
 	element := q.waiters.PushBack(admitted)
 	q.mu.Unlock()
-	notify.SendSignal(q.enqueued)
+	q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
 	select {
 	case <-admitted:
 		q.admittedCount.Inc()
@@ -84,28 +83,11 @@ func (q *handshakeQueue) waitForAdmission(ctx context.Context, deadline time.Tim
 	return fmt.Errorf("wait for CPU time for a TLS handshake: %w", ctx.Err())
 }
 
-// admitHandshakes runs until ctx ends.
-func (q *handshakeQueue) admitHandshakes(ctx context.Context, delayHandshake func()) error {
-	waiter, err := idle.NewWaiter()
-	if err != nil {
-		return err
-	}
-	defer waiter.Close()
-	defer q.closeAbandoned()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-q.enqueued:
-		}
-		for q.countWaiters() > 0 {
-			delayHandshake()
-			if err := waiter.WaitForProcessor(); err != nil {
-				return fmt.Errorf("wait for an idle processor: %w", err)
-			}
-			q.closeAbandoned()
-			q.admitNext()
-		}
+// runStep is the task of idle.ClassHandshake.
+func (q *handshakeQueue) runStep() {
+	q.closeAbandoned()
+	if q.admitNext(); q.countWaiters() > 0 {
+		q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
 	}
 }
 

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"bitlark.example/bitlark/internal/idle"
 )
 
 func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newHandshakeQueue(nil)
+		queue := newHandshakeQueue(idle.NewQueue(), nil)
 		departing, disconnect := context.WithCancel(t.Context())
 		results := make([]error, 3)
 		for index, ctx := range []context.Context{t.Context(), t.Context(), departing} {
@@ -36,7 +38,7 @@ func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 }
 
 func TestSteadyArrivalsDoNotStarveTheOldestConnection(t *testing.T) {
-	queue, oldest := newHandshakeQueue(nil), new(connection)
+	queue, oldest := newHandshakeQueue(idle.NewQueue(), nil), new(connection)
 	queue.addConnection(oldest)
 	for startCount := 1; startCount <= oldestStartPeriod; startCount++ {
 		expected := new(connection)

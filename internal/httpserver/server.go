@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -40,9 +41,9 @@ type Options struct {
 	TLSConfig *tls.Config
 	// Connections must be unused. If it is nil, any idle connection may be replaced at the limit.
 	Connections *ConnectionTable
-	// DelayHandshake, unless nil, is called before each step of a TLS handshake.
-	DelayHandshake func()
-	Logger         *slog.Logger
+	// CPUQueue admits TLS handshakes. Serve runs it until its connections have closed, and creates it if it is nil.
+	CPUQueue *idle.Queue
+	Logger   *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -63,17 +64,17 @@ type server struct {
 // Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
 // running requests shutdownTimeout to finish, closes their connections and returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) (err error) {
+	if options.CPUQueue == nil {
+		options.CPUQueue = idle.NewQueue()
+	}
 	s := &server{
-		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.Metrics),
+		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
 		files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {
 		if s.Connections, err = NewConnectionTable(0); err != nil {
 			return err
 		}
-	}
-	if s.DelayHandshake == nil {
-		s.DelayHandshake = func() {}
 	}
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
@@ -86,7 +87,10 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	// These loops outlast ctx, for the connections that are still finishing.
 	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
 	loops, loopContext := errgroup.WithContext(loopContext)
-	loops.Go(func() error { return s.handshakes.admitHandshakes(loopContext, s.DelayHandshake) })
+	loops.Go(func() error {
+		defer s.handshakes.closeAbandoned()
+		return s.CPUQueue.Run(loopContext)
+	})
 	loops.Go(func() error { s.disconnects.reportDisconnects(loopContext); return nil })
 	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()

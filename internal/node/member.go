@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
@@ -29,12 +30,11 @@ type member struct {
 	uploads  *health.Tracker
 
 	connections   *httpserver.ConnectionTable
+	cpuQueue      *idle.Queue
 	publicAddress string
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
-	// delayHandshake is httpserver.Options.DelayHandshake for the public listener.
-	delayHandshake func()
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }
@@ -52,6 +52,7 @@ type identity struct {
 func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
 		Environment:   environment.applyDefaults(settings.ID),
+		cpuQueue:      idle.NewQueue(),
 		publicAddress: settings.Listen,
 		self: cluster.Member{
 			ID:          cluster.NodeID(settings.ID),

@@ -50,7 +50,7 @@ func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return httpserver.Serve(groupContext, listener, handler, httpserver.Options{
-			TLSConfig: m.publicTLS, Connections: m.connections, DelayHandshake: m.delayHandshake, Logger: m.Logger, Metrics: m.Metrics,
+			TLSConfig: m.publicTLS, Connections: m.connections, CPUQueue: m.cpuQueue, Logger: m.Logger, Metrics: m.Metrics,
 		})
 	})
 	group.Go(func() error {

@@ -74,16 +74,18 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err != nil {
 		return nil, err
 	}
-	scheduler := egress.New(egress.Options{CapacityBps: s.self.CapacityBps, FairShare: s.FairShare, MaxRandomDelay: s.MaxRandomDelay, Metrics: s.Metrics})
+	scheduler := egress.New(egress.Options{
+		CapacityBps: s.self.CapacityBps, FairShare: s.FairShare, MaxRandomDelay: s.MaxRandomDelay, CPUQueue: s.cpuQueue, Metrics: s.Metrics,
+	})
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
-	cpuMonitor := saturation.NewMonitor(s.Logger, func() bool { return s.delivery.HasCPUQueue() })
-	s.delayHandshake = cpuMonitor.DelayHandshake
+	cpuMonitor := saturation.NewMonitor(s.Logger, s.cpuQueue)
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
-		ChargeEgress: scheduler.ChargeBytes, IsSaturated: cpuMonitor.IsSaturated, Logger: s.Logger, Metrics: s.Metrics,
+		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: cpuMonitor.IsSaturated,
+		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
 	heldStreamsPath := filepath.Join(settings.DataDir, heldStreamsFileName)
@@ -108,7 +110,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:       s.ingest.GetRepairBps,
 		IsSaturated:        cpuMonitor.IsSaturated,
-		YieldProcessor:     cpuMonitor.YieldProcessor,
 		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})

@@ -1,4 +1,4 @@
-// Package saturation detects that a process gets less CPU time than it needs, and then defers viewers' requests.
+// Package saturation detects that a process gets less CPU time than it needs.
 package saturation
 
 import (
@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -31,12 +31,11 @@ const (
 // Monitor probes the scheduler while Run is active.
 type Monitor struct {
 	logger           *slog.Logger
-	hasQueue         func() bool
+	queue            *idle.Queue
 	delayedIntervals uint64 // One bit for each probe interval, the newest lowest. Owned by Run.
 	warningLog       rate.Sometimes
 	isSaturated      atomic.Bool
 	probe            atomic.Pointer[probe] // Nil before Run.
-	backlog          backlog
 }
 
 // probe is the outstanding probe.
@@ -45,13 +44,10 @@ type probe struct {
 	previousDelay time.Duration
 }
 
-// NewMonitor returns a Monitor that logs saturation. hasQueue reports whether work is
-// waiting for a processor in a queue of the program's own.
-func NewMonitor(logger *slog.Logger, hasQueue func() bool) *Monitor {
-	return &Monitor{
-		logger: logger, hasQueue: hasQueue, warningLog: rate.Sometimes{Interval: time.Minute},
-		backlog: backlog{enqueued: make(chan struct{}, 1)},
-	}
+// NewMonitor returns a Monitor that logs saturation, and reports it to queue. Deliveries that wait
+// there count as a late probe.
+func NewMonitor(logger *slog.Logger, queue *idle.Queue) *Monitor {
+	return &Monitor{logger: logger, queue: queue, warningLog: rate.Sometimes{Interval: time.Minute}}
 }
 
 // IsSaturated reports whether goroutines have had to wait for a core for most of the last segment duration.
@@ -65,37 +61,8 @@ func (m *Monitor) GetQueueDelay() time.Duration {
 	return 0
 }
 
-// DelayHandshake lets the requests that wait in YieldProcessor precede a TLS handshake of a saturated
-// process. The delay is bounded, because the client may be a publisher or an operator.
-func (m *Monitor) DelayHandshake() {
-	if m.IsSaturated() && m.backlog.length.Load() > 0 {
-		select {
-		case <-m.backlog.addRequest(time.Time{}):
-		case <-time.After(minCountedDelay):
-		}
-	}
-}
-
-// YieldProcessor returns at once unless the process has a CPU queue. It then returns when a processor
-// has no other work, or when ctx ends. deadline is when the caller's response is due.
-func (m *Monitor) YieldProcessor(ctx context.Context, deadline time.Time) {
-	if m.IsSaturated() || m.backlog.length.Load() > 0 || m.GetQueueDelay() >= minCountedDelay {
-		select {
-		case <-m.backlog.addRequest(deadline):
-		case <-ctx.Done():
-		}
-	}
-}
-
 // Run returns nil within one probe of the end of ctx.
 func (m *Monitor) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.backlog.releaseRequests(ctx) })
-	group.Go(func() error { return m.sendProbes(ctx) })
-	return group.Wait()
-}
-
-func (m *Monitor) sendProbes(ctx context.Context) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return fmt.Errorf("open the pipe for CPU probes: %w", err)
@@ -119,10 +86,11 @@ func (m *Monitor) sendProbes(ctx context.Context) error {
 func (m *Monitor) recordProbe(delay time.Duration) {
 	// One stall, however long, is no saturation.
 	intervalCount := min(1+int(max(delay, 0)/probeInterval), minDelayedCount/2)
-	if m.delayedIntervals <<= intervalCount; delay >= minCountedDelay || m.backlog.length.Load() > releaseBatchSize || m.hasQueue() {
+	if m.delayedIntervals <<= intervalCount; delay >= minCountedDelay || m.queue.HasTask(idle.ClassDelivery) {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}
 	isSaturated := bits.OnesCount64(m.delayedIntervals&(1<<windowLength-1)) >= minDelayedCount
+	m.queue.SetSaturated(isSaturated)
 	if m.isSaturated.Store(isSaturated); isSaturated {
 		m.warningLog.Do(func() { m.logger.Warn("process lacks CPU time", "queue_delay", delay) })
 	}

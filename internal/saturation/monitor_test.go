@@ -9,11 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/testwait"
 )
 
 func TestOnlySustainedDelayIsSaturation(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return false })
+	monitor := NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue())
 	// runPeriods records periods of 2 s that start with one burst each.
 	runPeriods := func(periodCount int, burst time.Duration) {
 		for range periodCount {
@@ -46,7 +47,7 @@ func TestOnlySustainedDelayIsSaturation(t *testing.T) {
 }
 
 func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return false })
+	monitor := NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue())
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -69,8 +70,11 @@ func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
 func TestLongBurstsInAnOrderedQueueAreSaturation(t *testing.T) {
 	for burst, expected := range map[time.Duration]bool{time.Second: false, 1400 * time.Millisecond: true} {
 		var elapsed time.Duration
-		monitor := NewMonitor(slog.New(slog.DiscardHandler), func() bool { return elapsed%(2*time.Second) < burst })
+		monitor := NewMonitor(slog.New(slog.DiscardHandler), nil)
 		for ; elapsed < 21*time.Second; elapsed += probeInterval {
+			if monitor.queue = idle.NewQueue(); elapsed%(2*time.Second) < burst {
+				monitor.queue.SubmitTask(idle.ClassDelivery, func() {})
+			}
 			monitor.recordProbe(0)
 		}
 		if actual := monitor.IsSaturated(); actual != expected {

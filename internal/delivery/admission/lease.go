@@ -47,6 +47,9 @@ func (l *Lease) GetState(now time.Time) LeaseState {
 	return l.state
 }
 
+// HasRequests reports whether a request or a reservation is in progress.
+func (l *Lease) HasRequests() bool { return l.requestCount > 0 }
+
 // BeginRequest records a request of the viewer. It returns the server to redirect it to, or "".
 func (l *Lease) BeginRequest(now time.Time) (moveTarget cluster.NodeID) {
 	if l.requestCount++; l.state == LeaseReserved {

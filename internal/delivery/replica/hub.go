@@ -52,6 +52,9 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
+	// ResumeWaiters, unless nil, is called after a Snapshot.Changed has been closed, with the new newest
+	// segment or nil. It must not block or call the Hub.
+	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)
 	// IsSaturated reports whether this server lacks CPU time. Nil means never.
 	IsSaturated func() bool
 	// ReadClockOffset is the argument of suspension.NewDetector.

@@ -37,6 +37,14 @@ type Snapshot struct {
 	Changed <-chan struct{}
 }
 
+// GetNewest returns nil if the snapshot has no segment.
+func (s *Snapshot) GetNewest() *segment.Segment {
+	if len(s.Segments) == 0 {
+		return nil
+	}
+	return s.Segments[len(s.Segments)-1]
+}
+
 // IsEndUnconfirmed reports whether the broadcast has ended, but another may have begun before
 // requestedAt. The next proof decides.
 func (s *Snapshot) IsEndUnconfirmed(requestedAt time.Time) bool {
@@ -212,13 +220,23 @@ func (r *Replica) publishSnapshot(isChanged bool) {
 		next.EndProvenAt = r.proof.ValidAt
 	}
 	if previous := r.GetSnapshot(); previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)) {
-		defer close(r.changed)
+		defer r.announceChange(r.changed, previous.GetNewest(), next.GetNewest())
 		r.changed = make(chan struct{})
 	}
 	next.Changed = r.changed
 	r.snapshot.Store(next)
 	// A reader that sees this proof must also see the segment that it names.
 	r.publishCurrentAt()
+}
+
+func (r *Replica) announceChange(changed chan struct{}, previous, newest *segment.Segment) {
+	close(changed)
+	if previous != nil && newest != nil && newest.Number == previous.Number {
+		newest = nil
+	}
+	if resumeWaiters := r.hub.options.ResumeWaiters; resumeWaiters != nil {
+		resumeWaiters(changed, newest)
+	}
 }
 
 func (r *Replica) publishCurrentAt() {

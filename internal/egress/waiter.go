@@ -1,0 +1,194 @@
+package egress
+
+import (
+	"container/heap"
+	"context"
+	"errors"
+	"sort"
+	"time"
+
+	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// MaxParkedTransferTime is the longest transfer that a grant of StartWait leaves time for.
+const MaxParkedTransferTime = timeouts.PathAllowance
+
+// errNoGrant is the outcome of a waiter that is woken without link time.
+var errNoGrant = errors.New("the wait ended without a grant")
+
+// Resumer continues a request whose wait has ended.
+type Resumer interface {
+	// ResumeRequest must not block or call the Scheduler.
+	ResumeRequest()
+}
+
+// Waiter is the state of one wait. The zero value is ready for use, and FinishWait makes it reusable.
+type Waiter struct {
+	// transfer is in the waitlist of changed, unless that is nil, and otherwise in the Queue while its
+	// Count is 1. timeout is in Scheduler.timeouts while its Count is 1.
+	transfer, timeout     Item[*Waiter]
+	changed               <-chan struct{}
+	grantFrom, enqueuedAt time.Duration
+	resumer               Resumer
+	outcome               error
+}
+
+// blockedWaiter is a Waiter whose goroutine blocks.
+type blockedWaiter struct {
+	Waiter
+	resumed chan struct{}
+}
+
+func newBlockedWaiter() any { return &blockedWaiter{resumed: make(chan struct{}, 1)} }
+
+func (w *blockedWaiter) ResumeRequest() { notify.SendSignal(w.resumed) }
+
+// WaitForChange is StartWait and FinishWait for a caller that blocks.
+func (s *Scheduler) WaitForChange(ctx context.Context, changed <-chan struct{}, deadline, grantFrom time.Time) (grantedBytes int, err error) {
+	w := s.waiters.Get().(*blockedWaiter)
+	defer s.waiters.Put(w)
+	s.StartWait(&w.Waiter, w, changed, deadline, grantFrom)
+	if s.waitForOutcome(ctx, w) != nil {
+		return 0, ctx.Err()
+	}
+	return w.transfer.Bytes, nil
+}
+
+// FinishWait withdraws w if it still waits. The caller passes grantedBytes to WriteTransfer.
+func (s *Scheduler) FinishWait(w *Waiter) (grantedBytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.timeout.Count > 0 {
+		s.removeWaiter(w)
+	} else if w.outcome == nil {
+		return w.transfer.Bytes
+	}
+	return 0
+}
+
+// StartWait calls resumer once: at deadline, or after ResumeWaiters is called for changed. If that call
+// brings a segment, and is not before grantFrom, w also waits for a ClassLive grant.
+func (s *Scheduler) StartWait(w *Waiter, resumer Resumer, changed <-chan struct{}, deadline, grantFrom time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if notify.IsClosed(changed) {
+		w.outcome = errNoGrant
+		resumer.ResumeRequest()
+		return
+	}
+	w.resumer, w.grantFrom, w.timeout.Deadline = resumer, grantFrom.Sub(s.origin), deadline.Sub(s.origin)
+	waitlist := s.waitlists[changed]
+	if waitlist == nil {
+		waitlist = new(itemHeap[*Waiter])
+		s.waitlists[changed] = waitlist
+	}
+	s.addTimeout(w)
+	w.changed, w.transfer = changed, Item[*Waiter]{Value: w, Deadline: w.timeout.Deadline, sequence: w.timeout.sequence}
+	heap.Push(waitlist, &w.transfer)
+	s.armTimer(time.Since(s.origin))
+}
+
+// ResumeWaiters must follow the closing of a channel that was passed to StartWait. added is the
+// stream's new segment, or nil after another change.
+func (s *Scheduler) ResumeWaiters(changed <-chan struct{}, added *segment.Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	waitlist := s.waitlists[changed]
+	if waitlist == nil {
+		return
+	}
+	delete(s.waitlists, changed)
+	sort.Sort(waitlist)
+	now := time.Since(s.origin)
+	for _, transfer := range *waitlist {
+		w := transfer.Value
+		if w.changed = nil; added == nil || s.fairShare || now < w.grantFrom {
+			w.timeout.Deadline = min(w.timeout.Deadline, now)
+			heap.Fix(&s.timeouts, w.timeout.heapIndex)
+			continue
+		}
+		latestStart := added.SavedAt.Add(timeouts.BodyDeadline - timeouts.PathAllowance - MaxParkedTransferTime)
+		s.pushTransfer(now, w, Transfer{Class: ClassLive, Deadline: latestStart}, len(s.cutChunk(added.Body)))
+	}
+	s.dispatchWaiters(now)
+}
+
+// waitForLink returns errNoGrant if the link has no time for bytes at timeoutAt.
+func (s *Scheduler) waitForLink(ctx context.Context, transfer Transfer, bytes int, timeoutAt time.Time) error {
+	w := s.waiters.Get().(*blockedWaiter)
+	defer s.waiters.Put(w)
+	w.resumer = w
+	if err := s.enqueueWaiter(&w.Waiter, transfer, bytes, timeoutAt); err != nil {
+		return err
+	}
+	return s.waitForOutcome(ctx, w)
+}
+
+func (s *Scheduler) enqueueWaiter(w *Waiter, transfer Transfer, bytes int, timeoutAt time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Since(s.origin)
+	if transfer.Class == ClassWindow {
+		s.windowRate.addBytes(now, bytes)
+	}
+	if transfer.Class >= ClassWindow && s.queue.CountItems(transfer.Class) >= maxBackgroundItems {
+		s.metrics.classes[transfer.Class].overdueCount.Inc()
+		return ErrLinkBusy
+	}
+	s.pushTransfer(now, w, transfer, bytes)
+	w.timeout.Deadline = w.transfer.Deadline
+	if timeoutAt.Before(transfer.Deadline) {
+		w.timeout.Deadline = timeoutAt.Sub(s.origin)
+	}
+	s.addTimeout(w)
+	if transfer.Class == ClassFirst {
+		s.grantNext(now) // Its goroutine has a processor already.
+	}
+	s.dispatchWaiters(now)
+	return nil
+}
+
+// pushTransfer requires s.mu.
+func (s *Scheduler) pushTransfer(now time.Duration, w *Waiter, transfer Transfer, bytes int) {
+	// A deadline in the past still gets one attempt, so an idle link never refuses a transfer.
+	w.enqueuedAt, w.transfer = now, Item[*Waiter]{
+		Class: transfer.Class, Bytes: bytes, Count: 1, Deadline: max(transfer.Deadline.Sub(s.origin), now+1),
+		IsContinuation: transfer.isContinuation, Value: w,
+	}
+	s.queue.Push(now, &w.transfer)
+}
+
+// addTimeout requires s.mu.
+func (s *Scheduler) addTimeout(w *Waiter) {
+	s.waiterCount++
+	w.timeout.Value, w.timeout.Count, w.timeout.sequence = w, 1, s.waiterCount
+	heap.Push(&s.timeouts, &w.timeout)
+}
+
+func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error {
+	select {
+	case <-w.resumed:
+		return w.outcome
+	case <-ctx.Done():
+	}
+	if s.FinishWait(&w.Waiter); len(w.resumed) > 0 {
+		<-w.resumed
+	}
+	return ctx.Err()
+}
+
+// removeWaiter requires s.mu.
+func (s *Scheduler) removeWaiter(w *Waiter) {
+	heap.Remove(&s.timeouts, w.timeout.heapIndex)
+	if w.timeout.Count = 0; w.transfer.Count > 0 {
+		s.queue.RemoveItem(&w.transfer)
+	} else if w.changed != nil {
+		waitlist := s.waitlists[w.changed]
+		if heap.Remove(waitlist, w.transfer.heapIndex); waitlist.Len() == 0 {
+			delete(s.waitlists, w.changed)
+		}
+		w.changed = nil
+	}
+}
