@@ -44,7 +44,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 // the viewer. It returns nil unless the answer is another node.
 func (s *Session) routeEntry(ctx context.Context) *Redirect {
 	request := s.newRouteRequest()
-	request.EntryServer = s.service.options.Self.ID
+	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.request.IsPlayer
 	if s.hasSlot {
 		request.Kind = placement.ViewerMoving
 	} else if s.isResume() && s.viewer.claims.Server != request.EntryServer {

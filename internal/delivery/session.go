@@ -26,6 +26,8 @@ type SessionRequest struct {
 	Hops int
 	// FollowsStale is true if the first of those redirects came from a stale replica.
 	FollowsStale bool
+	// IsPlayer is true for an HLS player.
+	IsPlayer bool
 }
 
 // Session is one request of an admitted viewer. It is not safe for concurrent use, but a slot

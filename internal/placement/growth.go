@@ -134,6 +134,8 @@ func (l *lookup) holdReplica(server *serverState) []Command {
 	command := Command{Kind: CommandHold, Server: server.id, Stream: stream.name, HoldDuration: holdDuration}
 	if replica != nil {
 		stream.setDraining(l.now, replica, false)
+		// The drain may have ended since the last report, so the command needs sources too.
+		command.Sources = l.policy.assignSources(l.now, l.topology, l.location, replica)
 		return []Command{command}
 	}
 	command.Sources = l.policy.assignSources(l.now, l.topology, l.location, stream.addReplica(l.now, server))

@@ -82,24 +82,32 @@ func (d *surgeDetector) isSurging(settings *Settings, topology *topology) bool {
 	return float64(growth) >= baseSurgeViewerCount+settings.SurgeViewersPerServer*float64(len(topology.servers))
 }
 
-// isHostedByRule reports whether the entry server should serve the viewer although a replica
-// elsewhere could.
-func (l *lookup) isHostedByRule() bool {
+// routeEntry returns a decision without a target unless the entry server should serve the viewer
+// although a replica elsewhere could.
+func (l *lookup) routeEntry() Decision {
 	if l.Kind == ViewerDisplaced { // Its silence timeout has left no time for another connection.
-		return true
+		return l.hostAtEntryServer()
 	}
 	entry := l.topology.serversByID[l.EntryServer]
 	if entry == nil { // The directory nodes of its own region do not answer.
-		return l.listRegions()[0].getOffer(l.now) == nil
+		if l.listRegions()[0].getOffer(l.now) == nil {
+			return l.hostAtEntryServer()
+		}
+		return Decision{}
 	}
 	l.stream.demand.surge.missCount.Add(1)
 	replicas := l.stream.listServingReplicas()
-	if slices.ContainsFunc(replicas, func(replica *replicaState) bool { return replica.server == entry }) {
-		return true // Its replica is starting.
+	switch {
+	case len(replicas) == 0:
+		// The region's first replica belongs on the gateway, whose connection to the origin is warm. The
+		// redirect costs little then, because it overlaps the copy.
+	case slices.ContainsFunc(replicas, func(replica *replicaState) bool { return replica.server == entry }), // Its replica is starting.
+		l.appliesHostingRule(replicas):
+		return l.hostAtEntryServer()
+	case l.CanMove && entry.hasMoveCredit(&l.policy.settings):
+		return l.hostUntilMove(entry, replicas)
 	}
-	// The region's first replica belongs on the gateway, whose connection to the origin is warm. The
-	// redirect costs little then, because it overlaps the copy.
-	return len(replicas) > 0 && l.appliesHostingRule(replicas)
+	return Decision{}
 }
 
 // hostAtEntryServer returns a decision without a target if there is no entry server, or it must not host.

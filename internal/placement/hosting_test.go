@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,55 @@ func TestSmallRaidIsPackedAfterItHasArrived(t *testing.T) {
 	f.checkReplicaCount(30, 40)
 	f.advanceTime(time.Minute)
 	f.checkReplicaCount(2, 3)
+}
+
+func TestViewerOfASmallStreamIsServedAtItsEntryAndThenMoved(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	f.joinViewers(1, 1)
+	for _, entry := range f.servers {
+		if entry.replica != nil {
+			continue
+		}
+		f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
+		if replica := entry.replica; replica == nil || replica.ViewerCount != 1 || !replica.Draining || f.findServer(replica.Source) == nil {
+			t.Fatalf("replica on %s = %+v, expected a draining one with one viewer and a source in the region", entry.id, replica)
+		}
+		f.advanceTime(holdDuration + time.Second)
+		f.checkReplicaCount(1, 1)
+	}
+}
+
+func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	f.joinViewers(1, 1)
+	entry := f.findServerWithoutReplica()
+	servedCount := 0
+	for range 30 {
+		if f.lookUp(RouteRequest{EntryServer: entry.id, CanMove: true}).Target == entry.id {
+			servedCount++
+		}
+		f.advanceTime(time.Second)
+	}
+	if expected := maxMoveCredits / shareScale; servedCount != expected {
+		t.Fatalf("the entry server served %d of 30 viewers, expected %d", servedCount, expected)
+	}
+	f.advanceTime(2 * time.Minute)
+	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
+}
+
+func (f *fixture) findServerWithoutReplica() *fakeServer {
+	return f.servers[slices.IndexFunc(f.servers, func(server *fakeServer) bool { return server.replica == nil })]
+}
+
+func TestReplicaThatRestartsBeforeItsEndIsReportedHasASourceInTheRegion(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	f.joinViewers(1, 1)
+	entry := f.findServerWithoutReplica()
+	request := RouteRequest{EntryServer: entry.id, CanMove: true}
+	f.joinViewer(request)
+	if sources := f.lookUp(request).Commands[0].Sources; len(sources) == 0 || f.findServer(sources[0]) == nil {
+		t.Fatalf("sources = %q, expected a server of the region first", sources)
+	}
 }
 
 func TestEntryLookupsWithoutViewersLeaveNoReplica(t *testing.T) {

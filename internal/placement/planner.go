@@ -84,6 +84,7 @@ func (r *planningRound) measureRegion() {
 			replicaCount += len(server.replicas)
 			staleCount += server.staleCount
 			viewerCount += server.load.ViewerCount
+			server.earnMoveCredits(&r.policy.settings)
 			server.degraded.Store(!r.areReportsLate && server.staleCount >= minDegradedReplicas && isMostlyStale(server.staleCount, len(server.replicas)))
 		}
 	}
@@ -200,7 +201,6 @@ func (r *planningRound) drainReplicas(stream *streamState, location *cluster.Str
 		if spareBps <= 0 {
 			return
 		}
-		stream.setDraining(r.now, leaf, true)
-		r.commands = append(r.commands, Command{Kind: CommandDrain, Server: leaf.server.id, Stream: stream.name})
+		r.commands = append(r.commands, stream.drainReplica(r.now, leaf))
 	}
 }

@@ -74,6 +74,9 @@ type RouteRequest struct {
 	// EntryServer is the server that has received the join and has capacity for it, but lacks the
 	// stream. If it is the target, it hosts the stream. It is "" for any other lookup.
 	EntryServer cluster.NodeID
+	// CanMove is true if a planned move from EntryServer costs the viewer only one handshake. Some
+	// HLS players keep sending every request to their first server.
+	CanMove bool
 	// ExcludedServer is the server that the viewer leaves, or "".
 	ExcludedServer cluster.NodeID
 	// MayReturn is true if the viewer itself asks, and not ExcludedServer on its behalf. The target

@@ -57,8 +57,8 @@ func DrawRetryAfter(random *rand.Rand, kind ViewerKind) time.Duration {
 }
 
 func (l *lookup) chooseTarget() Decision {
-	if l.EntryServer != "" && l.isHostedByRule() {
-		if decision := l.hostAtEntryServer(); decision.Target != "" {
+	if l.EntryServer != "" {
+		if decision := l.routeEntry(); decision.Target != "" {
 			return decision
 		}
 	}

@@ -23,6 +23,9 @@ type Settings struct {
 	// SurgeViewersPerServer is the growth of an audience within about 2 s, for each server of the
 	// region and beyond 5 viewers, from which entry servers host the stream.
 	SurgeViewersPerServer float64
+	// MoveCopyShare is the share by which a server may receive more copies, to send a viewer the first
+	// segments of a stream that it will not host. Beyond that, it redirects such joins.
+	MoveCopyShare float64
 	// SmallStreamReserve is the share of each server's capacity that streams with several replicas
 	// leave to small streams while another region has capacity.
 	SmallStreamReserve float64
@@ -57,6 +60,7 @@ func DefaultSettings() Settings {
 		MaxSpeculativeReplicas: 48,
 		HostingRule:            HostOnSurge,
 		SurgeViewersPerServer:  0.2,
+		MoveCopyShare:          0.08,
 		SmallStreamReserve:     0.01,
 		Prefetch:               true,
 		MaxFanOut:              8,
@@ -102,6 +106,9 @@ func (s Settings) ValidateValues() error {
 	}
 	if rules := []HostingRule{HostOnSurge, HostOnJoinRate, HostBelowTarget}; !slices.Contains(rules, s.HostingRule) {
 		return fmt.Errorf("setting HostingRule is %q, expected one of %q", s.HostingRule, rules)
+	}
+	if !(s.MoveCopyShare >= 0 && s.MoveCopyShare <= 1) {
+		return fmt.Errorf("setting MoveCopyShare is %v, expected 0 to 1", s.MoveCopyShare)
 	}
 	if !(s.SurgeViewersPerServer >= 0) {
 		return fmt.Errorf("setting SurgeViewersPerServer is %v, expected at least 0", s.SurgeViewersPerServer)

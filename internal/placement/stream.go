@@ -139,3 +139,8 @@ func (s *streamState) setDraining(now instant, replica *replicaState, draining b
 		s.publishServingReplicas()
 	}
 }
+
+func (s *streamState) drainReplica(now instant, replica *replicaState) Command {
+	s.setDraining(now, replica, true)
+	return Command{Kind: CommandDrain, Server: replica.server.id, Stream: s.name}
+}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -12,7 +13,9 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
 )
 
 const chessLivePath = "/v1/streams/chess/live"
@@ -40,22 +43,36 @@ func TestEntryServersPackSingleViewersAndHostARaid(t *testing.T) {
 			t.Errorf("watch page of %s = %s, expected 200", node.ID, response.Status)
 		}
 	}
-	startBroadcast(t, c, "chess", broadcastOptions{})
-	countServingServers := func(interval time.Duration) int {
+	broadcast := startBroadcast(t, c, "chess", broadcastOptions{})
+	var viewers []*testViewer
+	for _, entry := range list.Servers[:4] {
+		viewers = append(viewers, startViewer(t, []string{entry.URL}, "chess", ""))
+		time.Sleep(500 * time.Millisecond) // It sets the join rate.
+	}
+	// The planner would pack them only after placement.Settings.ShrinkDelay.
+	testwait.WaitUntil(t, placement.DefaultSettings().ShrinkDelay*2/3, func() error {
+		firstServers, currentServers := make(map[string]bool), make(map[string]bool)
+		for _, viewer := range viewers {
+			currentServers[viewer.waitForMore(t, 1).Server] = true
+			firstServers[viewer.listEvents()[0].Server] = true
+		}
+		if len(firstServers) < 3 || len(currentServers) != 1 {
+			return fmt.Errorf("4 viewers began at %d servers and are served by %d, expected at least 3 and then 1", len(firstServers), len(currentServers))
+		}
+		return nil
+	})
+	checkViewersContinue(t, broadcast, viewers...)
+	countServingServers := func() int {
 		servers := make(map[string]bool)
 		for _, entry := range list.Servers[:4] {
 			servers[joinAt(t, entry.URL).Header.Get(api.HeaderServer)] = true
-			time.Sleep(interval) // It sets the join rate.
 		}
 		return len(servers)
 	}
-	if actual := countServingServers(500 * time.Millisecond); actual != 1 {
-		t.Errorf("4 viewers are served by %d servers, expected 1", actual)
-	}
 	for range 20 {
-		countServingServers(0)
+		countServingServers()
 	}
-	if actual := countServingServers(0); actual != 4 {
+	if actual := countServingServers(); actual != 4 {
 		t.Errorf("4 viewers of a raid are served by %d servers, expected each by its entry server", actual)
 	}
 }

@@ -65,7 +65,9 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 // newSessionRequest takes a missing or malformed hop count in query as 0.
 func newSessionRequest(stream, signedToken, region string, query url.Values) delivery.SessionRequest {
 	hops, _ := strconv.ParseUint(query.Get(api.QueryHops), 10, 8)
-	return delivery.SessionRequest{Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale)}
+	return delivery.SessionRequest{
+		Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale), IsPlayer: true,
+	}
 }
 
 // buildRedirectURL returns the URL of path at the target of redirect. It modifies query.

@@ -45,9 +45,11 @@ func (m *monitor) sampleRaidStream(ctx context.Context) []result.RaidSample {
 		if err != nil {
 			continue
 		}
-		sample := result.RaidSample{Second: int(at/time.Second) - 1, ReplicaCount: len(status.Replicas)}
+		sample := result.RaidSample{Second: int(at/time.Second) - 1}
 		for _, replica := range status.Replicas {
-			sample.ViewerCount += replica.ViewerCount
+			if sample.ViewerCount += replica.ViewerCount; !replica.Draining {
+				sample.ReplicaCount++
+			}
 		}
 		samples = append(samples, sample)
 		m.mu.Lock()

@@ -19,7 +19,7 @@ func (s *server) handleJoin(at time.Duration, q *request) {
 	if route.EntryServer = s.member.ID; route.ExcludedServer == s.member.ID {
 		route.ExcludedServer = ""
 	}
-	if hasSlot {
+	if route.CanMove = !q.viewer.isHLS; hasSlot {
 		route.Kind = placement.ViewerMoving
 	}
 	roundTrip := r.getRoundTrip(r)

@@ -70,8 +70,9 @@ func (s *simulation) sampleCluster() report.ClusterSample {
 			sample.ReplicaCount += len(candidate.replicas)
 			sample.BusiestServerShare = max(sample.BusiestServerShare, float64(load.ViewerBps)/float64(candidate.member.CapacityBps))
 			if held := candidate.replicas[raidStream]; held != nil {
-				sample.RaidReplicaCount++
-				sample.RaidViewerCount += len(held.slots)
+				if sample.RaidViewerCount += len(held.slots); !held.isDraining {
+					sample.RaidReplicaCount++
+				}
 			}
 		}
 	}

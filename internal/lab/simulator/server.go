@@ -18,6 +18,9 @@ const (
 	earlyReportAdmissionCount = 8
 )
 
+// replicaRemovalDelay is the mean time until a server's periodic check removes an unused replica.
+const replicaRemovalDelay = 50 * time.Millisecond
+
 type server struct {
 	node
 	// directoryIndex is the directory node that the server asks first.
@@ -128,7 +131,7 @@ func (s *server) runCommand(at time.Duration, command placement.Command) {
 	case command.Kind == placement.CommandDrain:
 		target.setDraining(true)
 		target.heldUntil = at
-		target.removeIfUnused(at)
+		target.holdUntil(at + replicaRemovalDelay)
 	case command.Kind == placement.CommandSetSources && !target.isOrigin:
 		target.setSources(at, command.Sources)
 	}

@@ -161,9 +161,9 @@ func TestJoinsPassAPausedServerInAFewRoundTrips(t *testing.T) {
 
 func TestSpilledViewersReturnOnceWhenTheirRegionHasRoom(t *testing.T) {
 	const raid = "  - {at: 1s, type: raid, to: {rank: 1}, viewers: 1600, over: 2s, viewer_weights: [1, 0, 0]}\n"
-	full := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy, PolicySetting: map[string]string{"shrink_delay": "1h"}}, raid)
-	result := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy, PolicySetting: map[string]string{"shrink_delay": "1h"}},
-		raid+"  - {at: 5s, type: leave, stream: {rank: 1}, share: 0.6, over: 1s}\n")
+	withoutPacking := baseline.Flags{Policy: baseline.ProductPolicy, PolicySetting: map[string]string{"shrink_delay": "1h", "move_copy_share": "0"}}
+	full := simulateEvents(t, withoutPacking, raid)
+	result := simulateEvents(t, withoutPacking, raid+"  - {at: 5s, type: leave, stream: {rank: 1}, share: 0.6, over: 1s}\n")
 	remainingCount := result.SpilledJoinAboveFloor.Count * 4 / 10
 	if actual := result.MovedViewerCount; actual < remainingCount*6/10 || actual > remainingCount*12/10 || full.MovedViewerCount >= actual/4 {
 		t.Errorf("%d of about %d spilled viewers moved, and %d while the region stayed full, expected nearly all and few", actual, remainingCount, full.MovedViewerCount)

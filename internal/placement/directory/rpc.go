@@ -79,6 +79,7 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 		ViewerID:       request.ViewerId,
 		EntryServer:    cluster.NodeID(request.EntryServer),
 		ExcludedServer: cluster.NodeID(request.ExcludedServer),
+		CanMove:        request.CanMove,
 		IsRefused:      request.Refused,
 		IsReturning:    request.Returning,
 	}

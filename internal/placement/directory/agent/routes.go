@@ -47,6 +47,7 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		ExcludedServer: string(request.ExcludedServer),
 		Refused:        request.IsRefused,
 		EntryServer:    string(request.EntryServer),
+		CanMove:        request.CanMove,
 		Returning:      request.IsReturning,
 	}}
 	select {

@@ -584,6 +584,7 @@ type RouteRequest struct {
 	Refused       bool            `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
 	EntryServer   string          `protobuf:"bytes,8,opt,name=entry_server,json=entryServer,proto3" json:"entry_server,omitempty"`
 	Returning     bool            `protobuf:"varint,9,opt,name=returning,proto3" json:"returning,omitempty"`
+	CanMove       bool            `protobuf:"varint,10,opt,name=can_move,json=canMove,proto3" json:"can_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +678,13 @@ func (x *RouteRequest) GetEntryServer() string {
 func (x *RouteRequest) GetReturning() bool {
 	if x != nil {
 		return x.Returning
+	}
+	return false
+}
+
+func (x *RouteRequest) GetCanMove() bool {
+	if x != nil {
+		return x.CanMove
 	}
 	return false
 }
@@ -1259,7 +1267,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06server\x18\x02 \x01(\tR\x06server\"i\n" +
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asources\"\xaa\x02\n" +
+	"\asources\x18\x02 \x03(\tR\asources\"\xc5\x02\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1269,7 +1277,9 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x05batch\x18\x06 \x03(\v2\x1f.bitlark.directory.RouteRequestR\x05batch\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12!\n" +
 	"\fentry_server\x18\b \x01(\tR\ventryServer\x12\x1c\n" +
-	"\treturning\x18\t \x01(\bR\treturning\"\x80\x02\n" +
+	"\treturning\x18\t \x01(\bR\treturning\x12\x19\n" +
+	"\bcan_move\x18\n" +
+	" \x01(\bR\acanMove\"\x80\x02\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
