@@ -19,19 +19,36 @@ type connection struct {
 	server     *server
 	socket     net.Conn
 	acceptedAt time.Time
-	// ctx ends with the connection, and if unwatch is set, when the peer disconnects.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	unwatch   func()
-	bodyWatch *bodyWatch
-	tlsState  *tls.ConnectionState
-	unread    []byte // Bytes that were read before net/http adopted the connection.
-	entry     tableEntry
-	closeOnce sync.Once
+	// ctx ends with the connection, and if the poller has it, when the peer disconnects.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	events      connectionEvents
+	nextInQueue *connection
+	bodyWatch   bodyWatch
+	entry       tableEntry
+	closeOnce   sync.Once
+
+	// The fields below belong to the goroutine that serves the connection.
+	pollerID      int32
+	isPolled      bool // The poller reports input, so a read does not wait for it.
+	isLastRequest bool
+	continuation  Continuation // Of the suspended request.
+	remoteAddress string
+	tlsState      *tls.ConnectionState
+	unread        []byte // Bytes that were read before net/http adopted the connection.
+}
+
+type connectionKey struct{}
+
+// getConnection returns the connection of the request with ctx, or nil for a request of another server.
+func getConnection(ctx context.Context) *connection {
+	c, _ := ctx.Value(connectionKey{}).(*connection)
+	return c
 }
 
 func (s *server) newConnection(socket net.Conn) *connection {
-	c := &connection{server: s, socket: socket, acceptedAt: time.Now(), bodyWatch: newBodyWatch(socket)}
+	c := &connection{server: s, socket: socket, acceptedAt: time.Now()}
+	c.bodyWatch.sender, c.bodyWatch.connection = getSender(socket), c
 	if s.TLSConfig != nil {
 		c.Conn = newTLSConn(c)
 	} else {
@@ -39,29 +56,39 @@ func (s *server) newConnection(socket net.Conn) *connection {
 	}
 	// httputil.ReverseProxy aborts a broken response only if the context names a server.
 	ctx := context.WithValue(context.Background(), http.ServerContextKey, &s.standard.Server)
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(attachCorkable(ctx, c.Conn), bodyWatchKey{}, c.bodyWatch))
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, connectionKey{}, c))
 	s.open.Add(1)
 	return c
 }
 
+// startConnection serves c until it is first parked.
 func (c *connection) startConnection() {
-	// Without a watch net/http serves the connection, and detects its end by reading.
-	c.unwatch, _ = c.server.disconnects.watchSocket(c.socket, c.cancel)
-	_ = c.SetDeadline(c.acceptedAt.Add(readHeaderTimeout)) // A closed socket fails the first read.
-	encrypted, isTLS := c.Conn.(*tlsConn)
-	if !isTLS {
-		c.serveRequests()
+	_ = c.server.poller.watchDisconnect(c) // After a failure, watchInput fails too.
+	if encrypted, isTLS := c.Conn.(*tlsConn); isTLS && !c.runHandshake(encrypted) {
+		c.Close()
 		return
 	}
+	if c.isPolled = c.server.poller.watchInput(c, true) == nil; !c.isPolled {
+		c.server.standard.adoptConnection(c)
+		return
+	}
+	c.remoteAddress = c.RemoteAddr().String()
+	reused := exchanges.Get().(*exchange)
+	defer exchanges.Put(reused)
+	c.serveRequests(reused)
+}
+
+func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {
+	_ = c.SetDeadline(c.acceptedAt.Add(readHeaderTimeout)) // A closed socket fails the first read.
 	if err := encrypted.Handshake(); err != nil {
 		if header, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && header.Conn != nil {
 			_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port expects HTTPS.\n")
 		}
-		c.Close()
-		return
+		return false
 	}
 	c.tlsState = new(encrypted.ConnectionState())
-	go c.serveRequests() // The handshake has grown this goroutine's stack.
+	// If c has just expired, this has cleared the deadline of expireConnection.
+	return c.SetDeadline(time.Time{}) == nil && time.Since(c.acceptedAt) < readHeaderTimeout
 }
 
 func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) {
@@ -70,10 +97,22 @@ func (c *connection) callHandler(writer http.ResponseWriter, request *http.Reque
 	c.server.handler.ServeHTTP(writer, request)
 }
 
+// cancelConnection ends c.ctx, and gives a parked connection to a worker.
+func (c *connection) cancelConnection() {
+	c.cancel()
+	c.signalEvents(eventEnd)
+}
+
 // abortConnection never blocks. The goroutine that serves c then calls Close.
 func (c *connection) abortConnection() {
 	c.socket.Close()
-	c.cancel()
+	c.cancelConnection()
+}
+
+// expireConnection is abortConnection for a connection without a request. It lets TLS send its closing alert.
+func (c *connection) expireConnection() {
+	_ = c.socket.SetReadDeadline(time.Now()) // A closed socket fails the read too.
+	c.cancelConnection()
 }
 
 // Close keeps the socket of a watched body that is still in flight, as after "Connection: close",
@@ -99,9 +138,7 @@ func (c *connection) closeSocket() error {
 	c.bodyWatch.finishBody()
 	err := c.Conn.Close()
 	c.cancel()
-	if c.unwatch != nil {
-		c.unwatch()
-	}
+	c.server.poller.removeConnection(c)
 	c.server.Connections.setState(c, stateClosed)
 	c.server.open.Done()
 	return err

@@ -1,12 +1,14 @@
 package httpserver
 
 import (
-	"container/list"
+	"context"
 	"fmt"
 	"math"
 	"sync"
 	"syscall"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -33,16 +35,47 @@ type ConnectionTable struct {
 	maxCount    int
 	minIdleTime time.Duration
 
-	mu         sync.Mutex             // Guards the fields below, and the table entry of each connection.
-	byState    [stateClosed]list.List // Of *connection, in the order of their last change of state.
+	mu         sync.Mutex // Guards the fields below, and the table entry of each connection.
+	byState    [stateClosed]connectionList
 	isDraining bool
 }
 
 // tableEntry is a connection's position in a ConnectionTable.
 type tableEntry struct {
-	state     connectionState
-	changedAt time.Time
-	element   *list.Element
+	state          connectionState
+	changedAt      time.Time
+	previous, next *connection
+}
+
+// connectionList has the connections of one state, ascending by changedAt. Unlike container/list it never allocates.
+type connectionList struct {
+	first, last *connection
+	length      int
+}
+
+func (l *connectionList) appendConnection(c *connection) {
+	if c.entry.previous = l.last; l.last == nil {
+		l.first = c
+	} else {
+		l.last.entry.next = c
+	}
+	l.last = c
+	l.length++
+}
+
+func (l *connectionList) removeConnection(c *connection) {
+	previous, next := c.entry.previous, c.entry.next
+	if previous == nil {
+		l.first = next
+	} else {
+		previous.entry.next = next
+	}
+	if next == nil {
+		l.last = previous
+	} else {
+		next.entry.previous = previous
+	}
+	l.length--
 }
 
 // NewConnectionTable derives the limit from that of open files. A connection that has been idle for
@@ -61,33 +94,32 @@ func (t *ConnectionTable) IsFull() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	missingCount := t.countConnections() + t.maxCount/reservedConnectionDivisor + 1 - t.maxCount
-	for element := t.byState[stateIdle].Front(); missingCount > 0 && t.isReplaceable(element); element = element.Next() {
+	for c := t.byState[stateIdle].first; missingCount > 0 && t.isReplaceable(c); c = c.entry.next {
 		missingCount--
 	}
 	return missingCount > 0
 }
 
 func (t *ConnectionTable) countConnections() int {
-	return t.byState[stateNew].Len() + t.byState[stateActive].Len() + t.byState[stateIdle].Len()
+	return t.byState[stateNew].length + t.byState[stateActive].length + t.byState[stateIdle].length
 }
 
-func (t *ConnectionTable) isReplaceable(idle *list.Element) bool {
-	return idle != nil && time.Since(idle.Value.(*connection).entry.changedAt) >= t.minIdleTime
+func (t *ConnectionTable) isReplaceable(idle *connection) bool {
+	return idle != nil && time.Since(idle.entry.changedAt) >= t.minIdleTime
 }
 
 // addConnection returns the connection that the caller must close: nil, a replaced one, or added.
 func (t *ConnectionTable) addConnection(added *connection) (evicted *connection) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	added.entry.element = t.byState[stateNew].PushBack(added)
+	added.entry.changedAt = added.acceptedAt
+	t.byState[stateNew].appendConnection(added)
 	if t.countConnections() <= t.maxCount {
 		return nil
 	}
-	oldest := t.byState[stateIdle].Front()
-	if !t.isReplaceable(oldest) {
-		oldest = t.byState[stateNew].Front()
+	if evicted = t.byState[stateIdle].first; !t.isReplaceable(evicted) {
+		evicted = t.byState[stateNew].first
 	}
-	evicted = oldest.Value.(*connection)
 	t.moveConnection(evicted, stateClosed)
 	return evicted
 }
@@ -104,10 +136,10 @@ func (t *ConnectionTable) setState(c *connection, state connectionState) bool {
 }
 
 func (t *ConnectionTable) moveConnection(c *connection, state connectionState) {
-	t.byState[c.entry.state].Remove(c.entry.element)
+	t.byState[c.entry.state].removeConnection(c)
 	c.entry = tableEntry{state: state, changedAt: time.Now()}
 	if state != stateClosed {
-		c.entry.element = t.byState[state].PushBack(c)
+		t.byState[state].appendConnection(c)
 	}
 }
 
@@ -117,12 +149,33 @@ func (t *ConnectionTable) drainConnections(states ...connectionState) {
 	t.isDraining = true
 	var connections []*connection
 	for _, state := range states {
-		for element := t.byState[state].Front(); element != nil; element = element.Next() {
-			connections = append(connections, element.Value.(*connection))
+		for c := t.byState[state].first; c != nil; c = c.entry.next {
+			connections = append(connections, c)
 		}
 	}
 	t.mu.Unlock()
 	for _, c := range connections {
 		c.abortConnection()
 	}
+}
+
+// expireConnections closes each connection whose request does not begin in time, until ctx ends.
+func (t *ConnectionTable) expireConnections(ctx context.Context) {
+	for delay := readHeaderTimeout; timing.SleepFor(ctx, delay); {
+		delay = min(t.expireState(stateNew, readHeaderTimeout), t.expireState(stateIdle, idleTimeout))
+	}
+}
+
+// expireState returns the time until the next connection in state can expire.
+func (t *ConnectionTable) expireState(state connectionState, timeout time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for c := t.byState[state].first; c != nil; c = t.byState[state].first {
+		if remaining := timeout - time.Since(c.entry.changedAt); remaining > 0 {
+			return remaining
+		}
+		t.moveConnection(c, stateClosed)
+		c.expireConnection()
+	}
+	return timeout
 }

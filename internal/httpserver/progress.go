@@ -41,7 +41,8 @@ type BodyObserver interface {
 
 // bodyWatch follows the watched body of one connection.
 type bodyWatch struct {
-	sender sender
+	sender     sender // nil if the socket has no view of its progress.
+	connection *connection
 
 	mu            sync.Mutex // Guards the fields below.
 	timer         *time.Timer
@@ -52,15 +53,12 @@ type bodyWatch struct {
 	startBusyTime time.Duration
 }
 
-type bodyWatchKey struct{}
-
-// newBodyWatch returns nil if connection, which is below TLS, has no view of its progress.
-func newBodyWatch(connection net.Conn) *bodyWatch {
-	switch connection := connection.(type) {
+func getSender(socket net.Conn) sender {
+	switch socket := socket.(type) {
 	case sender:
-		return &bodyWatch{sender: connection}
+		return socket
 	case tcpSocket:
-		return &bodyWatch{sender: tcpSender{connection}}
+		return tcpSender{socket}
 	}
 	return nil
 }
@@ -69,10 +67,11 @@ func newBodyWatch(connection net.Conn) *bodyWatch {
 // after its handler has returned. At deadline it resets the connection if the peer's host has not
 // acknowledged what was written. observer may be nil, which saves the system calls of a measurement.
 func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyObserver) {
-	w, _ := ctx.Value(bodyWatchKey{}).(*bodyWatch)
-	if w == nil {
+	c := getConnection(ctx)
+	if c == nil || c.bodyWatch.sender == nil {
 		return
 	}
+	w := &c.bodyWatch
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.size, w.deadline, w.observer = size, deadline, observer; observer != nil {
@@ -85,11 +84,8 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 	}
 }
 
-// getPendingDeadline returns the deadline of a body that is in flight, or the zero Time. w may be nil.
+// getPendingDeadline returns the deadline of a body that is in flight, or the zero Time.
 func (w *bodyWatch) getPendingDeadline() time.Time {
-	if w == nil {
-		return time.Time{}
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.deadline.IsZero() {
@@ -101,11 +97,8 @@ func (w *bodyWatch) getPendingDeadline() time.Time {
 	return time.Time{}
 }
 
-// finishBody ends the watch at the connection's next request, or at its end. w may be nil.
+// finishBody ends the watch at the connection's next request, or at its end.
 func (w *bodyWatch) finishBody() {
-	if w == nil {
-		return
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.deadline.IsZero() {
@@ -134,6 +127,7 @@ func (w *bodyWatch) endWatch(isAtDeadline bool) {
 	}
 	receivedBytes, isReset := w.size, isAtDeadline && pendingBytes > 0
 	if isReset {
+		defer w.connection.cancelConnection()
 		defer w.sender.ResetConnection() // The client's next request must find the measurement.
 	}
 	if pendingBytes > 0 {

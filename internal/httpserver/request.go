@@ -1,108 +1,94 @@
 package httpserver
 
 import (
-	"bufio"
 	"bytes"
-	"context"
+	"errors"
 	"net/http"
 	"runtime/debug"
 	"sync"
-	"time"
-
-	"golang.org/x/net/http/httpguts"
+	"syscall"
 )
 
-// maxSimpleRequestBytes covers a browser's request with a token.
-const maxSimpleRequestBytes = 2 << 10
+// errWouldBlock is a temporary net.Error, so crypto/tls continues after it, even within a record.
+var errWouldBlock error = syscall.EAGAIN
 
-// requestParser holds the readers that http.ReadRequest needs.
-type requestParser struct {
-	source   bytes.Reader
-	buffered bufio.Reader
+// exchange is the memory of a running request. It belongs to a goroutine, and not to a connection.
+type exchange struct {
+	input    [maxSimpleRequestBytes]byte
+	parser   requestParser
+	response response
 }
 
-var requestParsers = sync.Pool{New: func() any { return new(requestParser) }}
+var exchanges = sync.Pool{New: func() any { return &exchange{response: response{header: make(http.Header)}} }}
 
-// requestBuffers lets a request that waits for a segment hold no buffer.
-var requestBuffers = sync.Pool{New: func() any { return new([maxSimpleRequestBytes]byte) }}
-
-// parseSimpleRequest returns nil unless data is exactly one valid HTTP/1.1 request that has no body
-// and needs no special response. net/http handles every other input, errors included.
-func parseSimpleRequest(data []byte) *http.Request {
-	if !bytes.HasSuffix(data, []byte("\r\n\r\n")) {
-		return nil
-	}
-	parser := requestParsers.Get().(*requestParser)
-	defer requestParsers.Put(parser)
-	parser.source.Reset(data)
-	parser.buffered.Reset(&parser.source)
-	request, err := http.ReadRequest(&parser.buffered)
-	if err != nil || parser.buffered.Buffered()+parser.source.Len() > 0 || request.Body != http.NoBody ||
-		request.Proto != "HTTP/1.1" || request.RequestURI[0] != '/' || request.Header["Expect"] != nil ||
-		request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
-		return nil
-	}
-	for name := range request.Header {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return nil
+// serveRequests answers simple requests until c is parked, closed, or adopted by net/http.
+func (c *connection) serveRequests(e *exchange) {
+	for isOpen := true; isOpen; {
+		if c.continuation != nil {
+			if c.parkConnection(eventResume) {
+				return
+			}
+			c.takeEvent(eventResume)
+			isOpen = c.serveRequest(&e.response, nil)
+			continue
 		}
-	}
-	if request.Method != http.MethodGet && request.Method != http.MethodDelete && request.Method != http.MethodOptions {
-		return nil
-	}
-	return request
-}
-
-// serveRequests answers simple requests until c closes or net/http adopts it. Unlike net/http it
-// starts no goroutine for a request and keeps no write buffer (journal/delivery-cost.md).
-func (c *connection) serveRequests() {
-	remoteAddress := c.RemoteAddr().String()
-	writer := &response{connection: c, header: make(http.Header)}
-	for c.unwatch != nil {
-		request, isOpen := c.readRequest()
-		if !isOpen {
-			c.Close()
-			return
+		// An error that comes with bytes is returned again by the next read.
+		size, err := c.readPlaintext(e.input[:])
+		if size == 0 && errors.Is(err, errWouldBlock) {
+			if c.parkConnection(eventInput) {
+				return
+			}
+			continue
 		}
-		if request == nil {
+		if size == 0 || !c.server.Connections.setState(c, stateActive) {
 			break
 		}
-		request.RemoteAddr = remoteAddress
-		if !c.serveRequest(writer, request) || !c.server.Connections.setState(c, stateIdle) {
-			c.Close()
+		request := e.parser.parseSimpleRequest(e.input[:size])
+		if request == nil {
+			c.unread, c.isPolled = bytes.Clone(e.input[:size]), false
+			_ = c.server.poller.watchInput(c, false) // It fails only for a closed socket.
+			c.server.standard.adoptConnection(c)
 			return
 		}
-		_ = c.SetReadDeadline(time.Now().Add(idleTimeout)) // A closed socket fails the read.
+		isOpen = c.serveRequest(&e.response, request)
 	}
-	c.server.standard.adoptConnection(c)
+	c.Close()
 }
 
-// readRequest returns the next request if it is simple. Otherwise it leaves the bytes in c.unread.
-func (c *connection) readRequest() (request *http.Request, isOpen bool) {
-	buffer := requestBuffers.Get().(*[maxSimpleRequestBytes]byte)
-	defer requestBuffers.Put(buffer)
-	// An error that comes with bytes is returned again by the next read.
-	size, _ := c.Conn.Read(buffer[:])
-	if size == 0 || !c.server.Connections.setState(c, stateActive) {
-		return nil, false
+func (c *connection) readPlaintext(buffer []byte) (int, error) {
+	if c.server.TLSConfig != nil {
+		return c.Conn.Read(buffer) // It returns any buffered records, and then calls readSocket.
 	}
-	if request = parseSimpleRequest(buffer[:size]); request == nil {
-		c.unread = bytes.Clone(buffer[:size])
-	}
-	return request, true
+	return c.readSocket(buffer)
 }
 
-// serveRequest reports whether the connection can carry another request.
-func (c *connection) serveRequest(writer *response, request *http.Request) (isReusable bool) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
+// readSocket makes no system call for a polled connection without input.
+func (c *connection) readSocket(buffer []byte) (int, error) {
+	if c.isPolled && !c.takeEvent(eventInput) {
+		return 0, errWouldBlock
+	}
+	size, err := c.socket.Read(buffer)
+	if c.isPolled && size == len(buffer) {
+		c.signalEvents(eventInput) // The poller does not report remaining bytes. Without any, the next read blocks.
+	}
+	return size, err
+}
+
+// serveRequest continues the suspended request if request is nil. It returns false if c must be closed.
+func (c *connection) serveRequest(writer *response, request *http.Request) (isOpen bool) {
 	defer func() {
 		if value := recover(); value != nil && value != http.ErrAbortHandler { //nolint:errorlint // As in net/http.
 			c.server.Logger.Error("HTTP handler panicked", "value", value, "stack", string(debug.Stack()))
 		}
 	}()
-	writer.startResponse(request.Close)
-	*request = *request.WithContext(ctx) // The copy stays on the stack.
-	c.callHandler(writer, request)
-	return writer.finishResponse()
+	writer.startResponse(c)
+	if continuation := c.continuation; continuation != nil {
+		c.continuation = nil
+		continuation.ContinueRequest(c.ctx, writer)
+	} else {
+		*request = *request.WithContext(c.ctx) // The copy stays on the stack.
+		request.RemoteAddr, c.isLastRequest = c.remoteAddress, request.Close
+		c.callHandler(writer, request)
+	}
+	return c.continuation != nil || writer.finishResponse() && c.server.Connections.setState(c, stateIdle)
 }

@@ -19,11 +19,22 @@ const (
 )
 
 // responseBuffers holds the bytes that a response has not sent yet.
-type responseBuffers struct{ output, body bytes.Buffer }
+type responseBuffers struct {
+	output, body bytes.Buffer
+	dateField    []byte
+	dateSecond   int64
+}
+
+func (b *responseBuffers) getDateField() []byte {
+	if now := time.Now(); now.Unix() != b.dateSecond {
+		b.dateField, b.dateSecond = now.UTC().AppendFormat(append(b.dateField[:0], "Date: "...), http.TimeFormat), now.Unix()
+	}
+	return b.dateField
+}
 
 var responseBufferPool = sync.Pool{New: func() any { return new(responseBuffers) }}
 
-// response is the http.ResponseWriter of a simple request. It sends no 1xx responses and no trailers.
+// response is the http.ResponseWriter of a simple request. It sends no trailers, and no fields in a 1xx response.
 type response struct {
 	connection *connection
 	header     http.Header
@@ -40,9 +51,9 @@ type response struct {
 	err            error // The first write error.
 }
 
-func (r *response) startResponse(isLast bool) {
+func (r *response) startResponse(c *connection) {
 	clear(r.header)
-	*r = response{connection: r.connection, header: r.header, isLast: isLast, declaredLength: unknownLength}
+	*r = response{connection: c, header: r.header, declaredLength: unknownLength}
 }
 
 func (r *response) Header() http.Header { return r.header }
@@ -52,32 +63,55 @@ func (r *response) allowsBody() bool {
 }
 
 func (r *response) WriteHeader(status int) {
-	if r.status != 0 || status < http.StatusOK {
+	if r.status != 0 {
+		return
+	}
+	if status < http.StatusOK {
+		r.sendBytes(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status)))
 		return
 	}
 	r.status, r.buffers = status, responseBufferPool.Get().(*responseBuffers)
-	if !r.allowsBody() {
-		r.declaredLength = 0
-	} else if values := r.header["Content-Length"]; len(values) > 0 {
-		if length, err := strconv.ParseUint(values[0], 10, 63); err == nil {
-			r.declaredLength = int64(length)
+	r.isLast = r.connection.isLastRequest || notify.IsClosed(r.connection.server.stopping)
+	lines := strconv.AppendInt(append(r.buffers.output.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
+	lines = append(append(append(lines, ' '), http.StatusText(status)...), "\r\n"...)
+	for name, values := range r.header {
+		r.hasContentType = r.hasContentType || name == "Content-Type"
+		for _, value := range values {
+			lines = r.appendField(lines, name, value)
 		}
 	}
-	_, r.hasContentType = r.header["Content-Type"]
-	r.isLast = r.isLast || r.header.Get("Connection") == "close" || notify.IsClosed(r.connection.server.stopping)
-	for _, name := range [...]string{"Connection", "Content-Length", "Date", "Transfer-Encoding"} {
-		delete(r.header, name) // endHeader writes these.
+	if r.buffers.output.Write(lines); !r.allowsBody() {
+		r.declaredLength = 0
 	}
-	output := &r.buffers.output
-	line := strconv.AppendInt(append(output.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
-	output.Write(append(append(append(line, ' '), http.StatusText(status)...), "\r\n"...))
-	_ = r.header.Write(output) // A bytes.Buffer never fails.
+}
+
+// appendField only records the fields that endHeader writes.
+func (r *response) appendField(lines []byte, name, value string) []byte {
+	switch name {
+	case "Content-Length":
+		if length, err := strconv.ParseUint(value, 10, 63); err == nil {
+			r.declaredLength = int64(length)
+		}
+	case "Connection":
+		r.isLast = r.isLast || value == "close"
+	case "Date", "Transfer-Encoding":
+	default:
+		start := len(lines)
+		lines = append(append(append(lines, name...), ": "...), value...)
+		for _, lineBreak := range [...]byte{'\r', '\n'} {
+			for index := bytes.IndexByte(lines[start:], lineBreak); index >= 0; index = bytes.IndexByte(lines[start:], lineBreak) {
+				lines[start+index] = ' '
+			}
+		}
+		lines = append(lines, "\r\n"...)
+	}
+	return lines
 }
 
 // endHeader writes the fields that depend on the start of the body.
 func (r *response) endHeader(bodyStart []byte) {
 	r.isHeaderEnded, r.isChunked = true, r.declaredLength == unknownLength
-	fields := time.Now().UTC().AppendFormat(append(r.buffers.output.AvailableBuffer(), "Date: "...), http.TimeFormat)
+	fields := append(r.buffers.output.AvailableBuffer(), r.buffers.getDateField()...)
 	if r.isChunked {
 		fields = append(fields, "\r\nTransfer-Encoding: chunked"...)
 	} else if r.allowsBody() {

@@ -114,7 +114,7 @@ func TestRequestsAreReadAsByStandardServer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { compareWithStandardServer(t, echoRequest, input) })
 	}
-	if parseSimpleRequest([]byte(simpleRequest)) == nil {
+	if new(requestParser).parseSimpleRequest([]byte(simpleRequest)) == nil {
 		t.Error("parseSimpleRequest(simpleRequest) = nil")
 	}
 }

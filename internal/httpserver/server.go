@@ -1,5 +1,8 @@
 // Package httpserver runs the HTTP/1.1 servers of a node. It admits TLS handshakes, answers simple
-// requests on the connection's own goroutine, and passes any other connection to net/http.
+// requests on shared workers, and passes any other connection to net/http.
+//
+// Unlike net/http it reuses a Request and its Header once the handler has returned, and a request's
+// context may last as long as its connection.
 package httpserver
 
 import (
@@ -51,14 +54,15 @@ type Options struct {
 // server is the state of one call of Serve.
 type server struct {
 	Options
-	handler     http.Handler
-	stopping    <-chan struct{}
-	handshakes  *handshakeQueue
-	disconnects *disconnectWatcher
-	standard    *standardServer
-	files       *fileCache
-	open        sync.WaitGroup // Counts the connections.
-	warningLog  rate.Sometimes
+	handler    http.Handler
+	stopping   <-chan struct{}
+	handshakes *handshakeQueue
+	poller     *poller
+	workers    workerQueue
+	standard   *standardServer
+	files      *fileCache
+	open       sync.WaitGroup // Counts the connections.
+	warningLog rate.Sometimes
 }
 
 // Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
@@ -79,7 +83,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
 	}
-	if s.disconnects, err = newDisconnectWatcher(); err != nil {
+	if s.poller, err = newPoller(); err != nil {
 		return err
 	}
 	s.standard = newStandardServer(s, listener.Addr())
@@ -91,7 +95,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		defer s.handshakes.closeAbandoned()
 		return s.CPUQueue.Run(loopContext)
 	})
-	loops.Go(func() error { s.disconnects.reportDisconnects(loopContext); return nil })
+	loops.Go(func() error { s.poller.reportEvents(loopContext); return nil })
+	loops.Go(func() error { s.Connections.expireConnections(loopContext); return nil })
 	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	context.AfterFunc(loopContext, func() { listener.Close() })

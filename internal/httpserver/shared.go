@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net"
 )
 
 // minSharedSize is the body size from which a memory file is worth its huge page.
@@ -19,16 +18,6 @@ type sharedReader struct {
 // corkable is a connection that can hold back partial packets.
 type corkable interface{ SetCork(isCorked bool) }
 
-type corkableKey struct{}
-
-// attachCorkable implements http.Server.ConnContext.
-func attachCorkable(ctx context.Context, connection net.Conn) context.Context {
-	if socket, isCorkable := connection.(corkable); isCorkable {
-		return context.WithValue(ctx, corkableKey{}, socket)
-	}
-	return ctx
-}
-
 // WriteShared writes body, which must never change, to the response of the request with ctx. On a
 // plain TCP connection a body that many responses send is not copied for each.
 func WriteShared(ctx context.Context, writer io.Writer, body []byte) error {
@@ -37,10 +26,12 @@ func WriteShared(ctx context.Context, writer io.Writer, body []byte) error {
 		_, err := writer.Write(body)
 		return err
 	}
-	if socket, isCorkable := ctx.Value(corkableKey{}).(corkable); isCorkable {
-		// The headers are written by themselves, which would cost a packet.
-		socket.SetCork(true)
-		defer socket.SetCork(false)
+	if c := getConnection(ctx); c != nil {
+		if socket, isCorkable := c.Conn.(corkable); isCorkable {
+			// The headers are written by themselves, which would cost a packet.
+			socket.SetCork(true)
+			defer socket.SetCork(false)
+		}
 	}
 	reader := &sharedReader{body: body}
 	reader.Reset(body)

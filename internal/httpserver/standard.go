@@ -19,16 +19,14 @@ type handoffListener struct {
 	closed      chan struct{}
 }
 
-type connectionKey struct{}
-
 func newStandardServer(s *server, address net.Addr) *standardServer {
 	return &standardServer{listener: handoffListener{address, make(chan *connection), make(chan struct{})}, Server: http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			request.Context().Value(connectionKey{}).(*connection).callHandler(writer, request)
+			getConnection(request.Context()).callHandler(writer, request)
 		}),
 		// An upload stays readable after its sender has closed the connection.
 		ConnContext: func(_ context.Context, accepted net.Conn) context.Context {
-			return context.WithValue(context.WithoutCancel(accepted.(*connection).ctx), connectionKey{}, accepted)
+			return context.WithoutCancel(accepted.(*connection).ctx)
 		},
 		ConnState: func(accepted net.Conn, state http.ConnState) {
 			c := accepted.(*connection)

@@ -115,6 +115,8 @@ type batchingConn struct {
 	batch []byte // nil outside a batch.
 }
 
+func (c *batchingConn) Read(buffer []byte) (int, error) { return c.owner.readSocket(buffer) }
+
 func (c *batchingConn) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

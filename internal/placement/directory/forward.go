@@ -110,6 +110,8 @@ func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Req
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 		ErrorLog:     slog.NewLogLogger(f.options.Logger.Handler(), slog.LevelDebug),
 	}
-	proxy.ServeHTTP(writer, request)
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	proxy.ServeHTTP(writer, request.WithContext(ctx))
 	return err
 }

@@ -1,0 +1,92 @@
+package httpserver
+
+import "sync"
+
+// eventSet has the reasons for which a connection needs a worker.
+type eventSet uint8
+
+const (
+	eventInput  eventSet = 1 << iota // The socket is readable.
+	eventResume                      // The suspended request may continue.
+	eventEnd                         // The connection's context has ended. This event is never cleared.
+)
+
+// connectionEvents lets a connection wait without a goroutine.
+type connectionEvents struct {
+	mu      sync.Mutex
+	pending eventSet
+	awaited eventSet // Empty while a goroutine serves the connection.
+}
+
+// signalEvents never blocks.
+func (c *connection) signalEvents(events eventSet) {
+	c.events.mu.Lock()
+	defer c.events.mu.Unlock()
+	if c.events.pending |= events; c.events.awaited&events != 0 {
+		c.events.awaited = 0
+		c.server.workers.addConnection(c)
+	}
+}
+
+// takeEvent clears event, and reports whether it or eventEnd was pending.
+func (c *connection) takeEvent(event eventSet) bool {
+	c.events.mu.Lock()
+	defer c.events.mu.Unlock()
+	wasPending := c.events.pending&(event|eventEnd) != 0
+	c.events.pending &^= event
+	return wasPending
+}
+
+// parkConnection returns false if event or eventEnd is pending. Otherwise the caller must not use c
+// again: a worker continues with it after one of them.
+func (c *connection) parkConnection(event eventSet) bool {
+	c.events.mu.Lock()
+	defer c.events.mu.Unlock()
+	if c.events.pending&(event|eventEnd) == 0 {
+		c.events.awaited = event | eventEnd
+	}
+	return c.events.awaited != 0
+}
+
+// workerQueue serves connections in the order of their events. One goroutine serves a whole batch, with
+// a stack and buffers that stay in the CPU's caches. While a connection waits, one more goroutine is
+// always runnable, so a handler that blocks delays no other (journal/delivery-cost.md).
+type workerQueue struct {
+	mu                sync.Mutex // Guards the fields below, and connection.nextInQueue.
+	first, last       *connection
+	hasStartingWorker bool
+}
+
+func (q *workerQueue) addConnection(c *connection) {
+	q.mu.Lock()
+	if q.first == nil {
+		q.first = c
+	} else {
+		q.last.nextInQueue = c
+	}
+	q.last = c
+	q.unlockAndStartWorker()
+}
+
+func (q *workerQueue) unlockAndStartWorker() {
+	needsWorker := q.first != nil && !q.hasStartingWorker
+	q.hasStartingWorker = q.hasStartingWorker || needsWorker
+	q.mu.Unlock()
+	if needsWorker {
+		go q.runWorker()
+	}
+}
+
+func (q *workerQueue) runWorker() {
+	reused := exchanges.Get().(*exchange)
+	defer exchanges.Put(reused)
+	q.mu.Lock()
+	q.hasStartingWorker = false
+	for c := q.first; c != nil; c = q.first {
+		q.first, c.nextInQueue = c.nextInQueue, nil
+		q.unlockAndStartWorker()
+		c.serveRequests(reused)
+		q.mu.Lock()
+	}
+	q.mu.Unlock()
+}
