@@ -13,11 +13,17 @@ const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontin
 	HeaderServer + ", " + HeaderBodyTimeout + ", " + HeaderStandby + ", " + HeaderRedirectReason + ", " +
 	HeaderDigest + ", Link, Location, Retry-After"
 
+// Header values that all responses share. They are never modified.
+var (
+	anyOriginValue      = []string{"*"}
+	exposedHeadersValue = []string{exposedHeaders}
+	noSniffValue        = []string{"nosniff"}
+)
+
 // SetPlaybackHeaders sets the CORS headers that every playback response carries.
 func SetPlaybackHeaders(header http.Header) {
-	values := []string{"*", exposedHeaders}
-	header["Access-Control-Allow-Origin"] = values[0:1:1]
-	header["Access-Control-Expose-Headers"] = values[1:2:2]
+	header["Access-Control-Allow-Origin"] = anyOriginValue
+	header["Access-Control-Expose-Headers"] = exposedHeadersValue
 }
 
 // FormatDigest returns the RFC 9530 Repr-Digest value of digest.

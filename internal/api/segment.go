@@ -15,11 +15,11 @@ const defaultContentType = "application/octet-stream"
 // SetSegmentHeaders sets the headers that describe a segment in a 200 response.
 func SetSegmentHeaders(header http.Header, info segment.Info) {
 	contentType := cmp.Or(info.ContentType, defaultContentType)
-	values := []string{strconv.FormatUint(info.Number, 10), FormatDigest(info.Digest), contentType, "nosniff"}
+	values := []string{strconv.FormatUint(info.Number, 10), FormatDigest(info.Digest), contentType}
 	header[HeaderSegment] = values[0:1:1]
 	header[HeaderDigest] = values[1:2:2]
 	header["Content-Type"] = values[2:3:3]
-	header["X-Content-Type-Options"] = values[3:4:4]
+	header["X-Content-Type-Options"] = noSniffValue
 	isInert := contentType == defaultContentType || strings.HasPrefix(contentType, "video/") || strings.HasPrefix(contentType, "audio/")
 	if !isInert || strings.ContainsAny(contentType, ",+") {
 		// The broadcaster chose the type. A browser must not run the body as a page of this origin.

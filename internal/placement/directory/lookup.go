@@ -56,9 +56,8 @@ func (s *Service) writeLookup(writer http.ResponseWriter, location string, err e
 		api.WriteError(writer, err)
 		return
 	}
-	header["Location"] = []string{location}
-	header["Cache-Control"] = []string{"no-store"}
-	header[api.HeaderRedirectReason] = []string{api.RedirectReasonLookup}
+	values := []string{location, "no-store", api.RedirectReasonLookup}
+	header["Location"], header["Cache-Control"], header[api.HeaderRedirectReason] = values[0:1:1], values[1:2:2], values[2:3:3]
 	writer.WriteHeader(http.StatusTemporaryRedirect)
 }
 

@@ -74,7 +74,7 @@ func New(options Options) *Agent {
 	return &Agent{
 		options:    options,
 		pool:       wire.NewPool(options.Network),
-		routeCalls: make(chan *routeCall),
+		routeCalls: make(chan *routeCall, maxBatchSize),
 		routed:     make(chan struct{}, 1),
 		holds:      admissionhold.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{

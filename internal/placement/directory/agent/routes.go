@@ -51,8 +51,12 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		Returning:      request.IsReturning,
 	}}
 	select {
-	case a.routeCalls <- call:
-	case <-ctx.Done():
+	case a.routeCalls <- call: // This does not lock the channel of ctx.
+	default:
+		select {
+		case a.routeCalls <- call:
+		case <-ctx.Done():
+		}
 	}
 	select {
 	case <-call.done:
@@ -91,8 +95,9 @@ func (r *reporter) sendRouteBatches(ctx context.Context) {
 				hasMore = false
 			}
 		}
-		for len(calls) > 0 {
-			calls = slices.DeleteFunc(r.sendRouteBatch(ctx, calls), func(call *routeCall) bool { return notify.IsClosed(call.canceled) })
+		isCanceled := func(call *routeCall) bool { return notify.IsClosed(call.canceled) }
+		for calls = slices.DeleteFunc(calls, isCanceled); len(calls) > 0; {
+			calls = slices.DeleteFunc(r.sendRouteBatch(ctx, calls), isCanceled)
 		}
 	}
 }
