@@ -11,17 +11,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"bitlark.example/bitlark/internal/idle"
+	"bitlark.example/bitlark/internal/notify"
 )
 
 // oldestStartPeriod gives one start in so many to the oldest connection. Otherwise a short queue that
 // never empties would starve it.
 const oldestStartPeriod = 32
 
+// acceptsPerStep connections are accepted for each step of a handshake. That is enough to find the newest
+// of a burst. While handshakes get no CPU time, connections stay in the kernel's backlog, where they cost none.
+const acceptsPerStep = 16
+
 // handshakeQueue admits a TLS handshake only when a processor is idle, so at most GOMAXPROCS run
 // at once and open connections come first. The newest is admitted first, because its client is the
 // least likely to give up (journal/handshake-admission.md).
 type handshakeQueue struct {
 	cpuQueue                      *idle.Queue
+	stepped                       chan struct{}
 	admittedCount, abandonedCount prometheus.Counter
 
 	mu sync.Mutex // Guards the fields below. The lists are oldest first.
@@ -39,6 +45,7 @@ func newHandshakeQueue(cpuQueue *idle.Queue, registerer prometheus.Registerer) *
 	}, []string{"outcome"})
 	q := &handshakeQueue{
 		cpuQueue:      cpuQueue,
+		stepped:       make(chan struct{}, 1),
 		admittedCount: outcomes.WithLabelValues("admitted"), abandonedCount: outcomes.WithLabelValues("abandoned"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -83,8 +90,17 @@ func (q *handshakeQueue) waitForAdmission(ctx context.Context, deadline time.Tim
 	return fmt.Errorf("wait for CPU time for a TLS handshake: %w", ctx.Err())
 }
 
+func (q *handshakeQueue) waitForStep(ctx context.Context) {
+	q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
+	select {
+	case <-q.stepped:
+	case <-ctx.Done():
+	}
+}
+
 // runStep is the task of idle.ClassHandshake.
 func (q *handshakeQueue) runStep() {
+	notify.SendSignal(q.stepped)
 	q.closeAbandoned()
 	if q.admitNext(); q.countWaiters() > 0 {
 		q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)

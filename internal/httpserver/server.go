@@ -110,7 +110,10 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 }
 
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
-	for {
+	for acceptCount := uint(1); ; acceptCount++ {
+		if acceptCount%acceptsPerStep == 0 {
+			s.handshakes.waitForStep(ctx)
+		}
 		socket, err := listener.Accept()
 		if err != nil {
 			if errors.Is(err, net.ErrClosed) || !timing.SleepFor(ctx, acceptRetryDelay) {
