@@ -1,88 +1,50 @@
 package delivery
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 )
 
-// admitViewer attaches the session to a new or switched slot, or sends the viewer elsewhere.
+// admitViewer starts the replica if necessary, and attaches the session to a new slot.
 func (s *Session) admitViewer(ctx context.Context) error {
 	service, options := s.service, &s.service.options
-	hasAdmissionHold := s.viewer.kind == placement.ViewerNew && options.Router.HasWaitingViewers(cmp.Or(s.viewer.region, options.Self.Region))
-	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.viewer.kind)) {
-		return s.redirectOrRefuse(ctx, causeFull)
+	hasAdmissionHold := s.kind == placement.ViewerNew && options.Router.HasWaitingViewers(s.getRegion())
+	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.kind)) {
+		return causeFull
 	}
-	if s.request.Hops == 0 && !options.Hub.HasReplica(s.request.Stream) {
-		if redirect := s.routeEntry(ctx); redirect != nil {
-			return redirect
+	if s.Hops == 0 && !options.Hub.HasReplica(s.Stream) {
+		if target := s.routeEntry(ctx); target.ID != "" {
+			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}
 	}
-	var err error
-	switch s.attachment, err = service.acquireSlot(ctx, &s.viewer, s.getHoldDeadline()); {
-	case err == nil:
-		service.metrics.countAdmission(s.viewer.kind, s.hasSlot)
-		return nil
-	case errors.Is(err, cluster.ErrStreamUnknown):
-		return api.NewOfflineProblem(s.request.Stream)
-	case errors.Is(err, errAddressLimit):
-		return s.redirectOrRefuse(ctx, causeAddressLimit)
-	case errors.Is(err, errServerFull):
-		return s.redirectOrRefuse(ctx, causeFull)
-	default:
-		return s.redirectOrRefuse(ctx, causeStale)
+	ctx, cancel := context.WithDeadline(ctx, s.getHoldDeadline())
+	defer cancel()
+	source, err := options.Hub.AcquireReplica(ctx, s.Stream)
+	if errors.Is(err, cluster.ErrStreamUnknown) {
+		return api.NewOfflineProblem(s.Stream)
+	} else if err != nil {
+		return causeStale
 	}
+	if err = service.slots.insertSlot(s, source); err == nil {
+		service.metrics.countAdmission(s)
+	}
+	return err
 }
 
 // routeEntry asks the directory whether this server, which has capacity, should start a replica for
-// the viewer. It returns nil unless the answer is another node.
-func (s *Session) routeEntry(ctx context.Context) *Redirect {
+// the viewer. It returns the zero Member unless the answer is another node.
+func (s *Session) routeEntry(ctx context.Context) cluster.Member {
 	request := s.newRouteRequest()
-	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.request.IsPlayer
+	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.IsPlayer
 	if s.hasSlot {
 		request.Kind = placement.ViewerMoving
-	} else if s.isResume() && s.viewer.claims.Server != request.EntryServer {
-		request.ExcludedServer = s.viewer.claims.Server // The viewer may know of its failure before the directory.
+	} else if s.isResume() && s.claims.Server != request.EntryServer {
+		request.ExcludedServer = s.claims.Server // The viewer may know of its failure before the directory.
 	}
-	if target, _ := s.service.routeViewer(ctx, request); target.ID != "" {
-		return s.newRedirect(target, api.RedirectReasonPlacement)
-	}
-	return nil
-}
-
-// acquireSlot starts the replica if necessary, and attaches to a slot for it.
-func (s *Service) acquireSlot(ctx context.Context, viewer *admissionRequest, deadline time.Time) (attachment, error) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	source, err := s.options.Hub.AcquireReplica(ctx, viewer.stream)
-	if err != nil {
-		return attachment{}, fmt.Errorf("acquire replica of stream %s: %w", viewer.stream, err)
-	}
-	return s.slots.admitViewer(time.Now(), viewer, source)
-}
-
-// followBitrate admits the viewer again if a new broadcast has declared more than its slot reserves.
-func (s *Session) followBitrate(ctx context.Context, declaredBps int64) error {
-	if declaredBps <= s.bitrateBps {
-		return nil
-	}
-	slots, isAdmitted := s.service.slots, true
-	slots.updateSlot(s.slot.viewerID, func(raised *slot) {
-		if raised.audience == s.audience {
-			if isAdmitted = slots.canRaise(raised, declaredBps); isAdmitted {
-				slots.setBitrate(raised, declaredBps)
-			}
-		}
-	})
-	if !isAdmitted {
-		return s.redirectOrRefuse(ctx, causeFull)
-	}
-	s.bitrateBps = declaredBps
-	return nil
+	target, _ := s.service.routeViewer(ctx, request)
+	return target
 }

@@ -238,12 +238,16 @@ func (f *fixture) sendRequest(method, url string) reply {
 	f.servers[cluster.NodeID(request.Host)].mux.ServeHTTP(&result, request)
 	header := result.Header()
 	result.elapsed = time.Since(startedAt)
-	result.next = header.Get("Location") + strings.TrimSuffix(strings.TrimPrefix(header.Get("Link"), "<"), `>; rel="next"`)
+	result.next = header.Get("Location") + getLink(header)
 	_, _ = fmt.Sscan(header.Get(api.HeaderSegment), &result.number) // An absent header leaves 0.
 	if header.Get("Access-Control-Allow-Origin") != "*" || (result.Code == 503) != (header.Get("Retry-After") != "") {
 		f.t.Errorf("status %d has headers %v, expected CORS, and Retry-After exactly on 503", result.Code, header)
 	}
 	return result
+}
+
+func getLink(header http.Header) string {
+	return strings.TrimSuffix(strings.TrimPrefix(header.Get("Link"), "<"), `>; rel="next"`)
 }
 
 func (f *fixture) expectStatus(url string, status int) reply {

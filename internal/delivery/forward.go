@@ -3,7 +3,9 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/deliverypb"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -13,38 +15,51 @@ type forward struct {
 	expiresAt time.Time
 }
 
-// renewForward returns the server that has the viewer's slot, or "". Each use extends the
-// forward, because some HLS players return to their first server for every request.
-func (t *slotTable) renewForward(now time.Time, viewerID uint64) cluster.NodeID {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	target := t.forwards[viewerID].target
+// followForward returns a *Redirect if the token names this server and the slot has gone to another. Each
+// use extends the forward, because some HLS players return to their first server for every request.
+func (s *Session) followForward() error {
+	if s.claims.Server != s.service.options.Self.ID || s.Hops >= api.MaxHops {
+		return nil
+	}
+	slots := s.service.slots
+	slots.mu.Lock()
+	target := slots.forwards[s.claims.ViewerID].target
 	if target != "" {
-		t.forwards[viewerID] = forward{target, now.Add(token.Lifetime)}
+		slots.forwards[s.claims.ViewerID] = forward{target, s.receivedAt.Add(token.Lifetime)}
 	}
-	return target
+	slots.mu.Unlock()
+	return s.redirectToSlot(target, api.RedirectReasonForward)
 }
 
-// relocateSlot records that the viewer's only slot is on server, or that the viewer has left if
-// server is "". It returns another server that may still hold a slot for the viewer, or "".
-func (t *slotTable) relocateSlot(now time.Time, viewerID uint64, server cluster.NodeID) cluster.NodeID {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	other := t.forwards[viewerID].target
-	if relocated := t.lockSlot(viewerID); relocated != nil {
-		defer relocated.mu.Unlock()
-		other = relocated.lease.GetMoveTarget(now)
-		t.removeSlot(relocated)
-	}
-	if delete(t.forwards, viewerID); server != "" {
-		t.forwards[viewerID] = forward{server, now.Add(token.Lifetime)}
-	}
-	return other
-}
-
-// relocateViewer drops every slot of the viewer that this server knows of, except that on server.
+// relocateViewer records that the viewer's only slot is on server, or that the viewer has left if server
+// is "". It drops the slot here, and any other one that this server knows of.
 func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
-	if other := s.slots.relocateSlot(time.Now(), viewerID, server); other != "" && other != server {
-		s.sendRelocated(other, viewerID, server)
+	now, slots := time.Now(), s.slots
+	slots.mu.Lock()
+	other := slots.forwards[viewerID].target
+	if relocated := slots.getSlot(viewerID); relocated != nil {
+		relocated.mu.Lock()
+		other = relocated.lease.GetMoveTarget(now)
+		slots.removeSlot(relocated)
+		relocated.mu.Unlock()
 	}
+	if delete(slots.forwards, viewerID); server != "" {
+		slots.forwards[viewerID] = forward{server, now.Add(token.Lifetime)}
+	}
+	slots.mu.Unlock()
+	s.sendRelocated(other, viewerID, server)
+}
+
+// sendRelocated calls relocateViewer on previous, if that is a third server.
+func (s *Service) sendRelocated(previous cluster.NodeID, viewerID uint64, server cluster.NodeID) {
+	if previous != "" && previous != server && previous != s.options.Self.ID {
+		relocated := &deliverypb.Relocated{Server: string(server)}
+		s.sendMessage(previous, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Relocated{Relocated: relocated}})
+	}
+}
+
+// ReleaseSlot frees the slot of the viewer with the authentic claims, on whichever server it is.
+func (s *Service) ReleaseSlot(claims token.Claims) {
+	s.relocateViewer(claims.ViewerID, "")
+	s.sendRelocated(claims.Server, claims.ViewerID, "")
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -49,6 +50,9 @@ type shapedViewer struct {
 	// isAdequate forbids resets and refusals, and mustNotSkip forbids markers.
 	isAdequate, mustNotSkip bool
 	trace                   []string
+	getRateBps              func() int64
+	// faults, unless nil, draws failures of the viewer's server, and the server of each resume.
+	faults *rand.Rand
 
 	lastNumber uint64
 	// owedNumber is the next segment that must arrive or be covered, or 0 while the viewer is not served.
@@ -56,6 +60,8 @@ type shapedViewer struct {
 	hasMarker     bool
 	deliveryCount int
 	maxLag        time.Duration
+	// replayedUntil is when lastNumber arrives in the replay that defines what is owed, or zero after a refusal or a failure.
+	replayedUntil, deliveredAt time.Time
 }
 
 func (v *shapedViewer) reportFailure(format string, arguments ...any) {
@@ -73,10 +79,55 @@ func (v *shapedViewer) checkLag() {
 	}
 }
 
+// checkSkip advances the replay to segment number, and fails if the successor of lastNumber was owed and is skipped.
+func (v *shapedViewer) checkSkip(number uint64) {
+	v.f.mu.Lock()
+	defer v.f.mu.Unlock()
+	saved, rateBps, startAt := v.f.streams[shapedStream].segments, min(v.getRateBps(), shapedBitrateBps), time.Now()
+	if !v.replayedUntil.IsZero() {
+		successor := saved[v.lastNumber]
+		if startAt = successor.SavedAt; v.deliveredAt.After(startAt) {
+			startAt = timing.GetLater(startAt, v.replayedUntil)
+		}
+		if age := startAt.Sub(successor.SavedAt) + timing.ComputeTransferTime(successor.Size, rateBps); number != successor.Number && age <= 4*time.Second {
+			v.reportFailure("segment %d is skipped at age %v, but arrives at age %v in the replay", successor.Number, time.Since(successor.SavedAt), age)
+		}
+	}
+	v.replayedUntil = timing.GetLater(startAt, saved[number-1].SavedAt).Add(timing.ComputeTransferTime(saved[number-1].Size, rateBps))
+}
+
+func drawServer(random *rand.Rand) cluster.NodeID {
+	return []cluster.NodeID{"a", "b", "c"}[random.IntN(3)]
+}
+
+// injectFault may restart or crash the server of link, or replace the viewer by a new one. It returns the next URL.
+func (v *shapedViewer) injectFault(link string) string {
+	draw := v.faults.IntN(12)
+	if draw > 2 {
+		return link
+	}
+	v.trace = append(v.trace, []string{"the server has restarted", "the server has crashed", "another viewer has joined instead"}[draw])
+	v.f.sendRequest(http.MethodDelete, link)
+	switch v.replayedUntil = (time.Time{}); draw {
+	case 0:
+		_, signed, _ := strings.Cut(link, "token=")
+		if claims, _ := v.f.servers["a"].options.Signer.VerifyToken(signed, time.Now()); claims.TransferBytes == 0 {
+			v.owedNumber = 0 // The only measurement is lost, and an unmeasured link must get a body.
+		}
+		return link
+	case 1: // Promise 4 bounds the time to resume only for the client package.
+		time.Sleep(time.Duration(v.faults.Int64N(int64(12 * time.Second))))
+	case 2:
+		link, v.lastNumber = shapedJoinURL, 0
+	}
+	v.owedNumber = 0
+	return replaceServer(link, string(drawServer(v.faults)))
+}
+
 func (v *shapedViewer) watchStream(ctx context.Context) {
 	defer v.transport.CloseIdleConnections()
 	var report api.TransferReport
-	for url := "http://a/v1/streams/" + shapedStream + "/live"; ctx.Err() == nil && !v.f.t.Failed(); {
+	for url := shapedJoinURL; ctx.Err() == nil && !v.f.t.Failed(); {
 		requestContext, cancel := context.WithCancel(v.f.t.Context())
 		request, _ := http.NewRequestWithContext(requestContext, http.MethodGet, url, nil)
 		if v.kind == measuringClient {
@@ -91,16 +142,28 @@ func (v *shapedViewer) watchStream(ctx context.Context) {
 		v.trace = append(v.trace, fmt.Sprintf("%s %.8s %d segment %q, gap %q, timeout %q", time.Now().Format("04:05.000"), url, response.StatusCode,
 			response.Header.Get(api.HeaderSegment), response.Header.Get(api.HeaderGap), response.Header.Get(api.HeaderBodyTimeout)))
 		v.checkLag()
-		link := strings.TrimSuffix(strings.TrimPrefix(response.Header.Get("Link"), "<"), `>; rel="next"`)
+		link := getLink(response.Header)
 		switch {
 		case response.StatusCode == http.StatusNoContent || (response.StatusCode == http.StatusOK && v.readBody(response, cancel, &report)):
-			url = link
+			if url = link; v.faults != nil {
+				url = v.injectFault(link)
+			}
+		case response.StatusCode == http.StatusTemporaryRedirect:
+			if url = response.Header.Get("Location"); url == replaceServer(url, request.Host) {
+				v.reportFailure("a redirect to the same server")
+			}
+			if response.Header.Get(api.HeaderRedirectReason) == api.RedirectReasonMove {
+				v.owedNumber = 0
+			}
 		case v.isAdequate:
 			v.reportFailure("an adequate link is reset or refused")
 		case response.StatusCode == http.StatusServiceUnavailable:
-			v.owedNumber, v.hasMarker, report = 0, false, api.TransferReport{}
-			time.Sleep(time.Second)
+			v.owedNumber, v.hasMarker, v.replayedUntil, report = 0, false, time.Time{}, api.TransferReport{}
+			if time.Sleep(time.Second); v.faults != nil {
+				url = replaceServer(url, string(drawServer(v.faults)))
+			}
 		default:
+			v.replayedUntil = time.Time{}
 			if v.kind == tokenKeepingClient || v.kind == measuringClient {
 				url = regexp.MustCompile(`after=\d+`).ReplaceAllString(link, fmt.Sprint("after=", v.lastNumber))
 			}
@@ -122,7 +185,7 @@ func (v *shapedViewer) readBody(response *http.Response, abandon func(), report 
 	if gap := response.Header.Get(api.HeaderGap); number <= v.lastNumber || gap != expectedGap || (v.mustNotSkip && gap != "") {
 		v.reportFailure("segment %d with gap %q follows segment %d", number, gap, v.lastNumber)
 	}
-	if v.owedNumber == 0 {
+	if v.checkSkip(number); v.owedNumber == 0 {
 		v.owedNumber, v.hasMarker = number+1, true
 	} else if !v.hasMarker && number > v.owedNumber { // A marker counts only if its own body, or a refusal, follows.
 		v.owedNumber, v.hasMarker = number, true
@@ -137,7 +200,7 @@ func (v *shapedViewer) readBody(response *http.Response, abandon func(), report 
 		return false
 	}
 	v.checkLag()
-	v.lastNumber, v.owedNumber, v.hasMarker = number, number+1, false
+	v.lastNumber, v.owedNumber, v.hasMarker, v.deliveredAt = number, number+1, false, time.Now()
 	v.deliveryCount++
 	return true
 }
@@ -167,12 +230,13 @@ func TestViewersOnShapedLinksMeetEveryDeadline(t *testing.T) {
 				for index, ratios := range [][2]float64{{.15, .15}, {.3, .3}, {.38, .38}, {.5, .5}, {.7, .7}, {.85, .85}, {.95, .95}, {1.02, 1.02}, {1.2, 1.2}, {16, 16}, {16, .2}, {.1, .1}} {
 					for kind := range clientKindCount {
 						viewer := &shapedViewer{f: f, kind: kind, isAdequate: ratios[1] > 1, mustNotSkip: ratios[1] > 10, trace: []string{fmt.Sprint("link ", ratios)}}
-						viewer.transport = network.newTransport(byte(index*int(clientKindCount)+int(kind)), func() int64 {
+						viewer.getRateBps = func() int64 {
 							if time.Now().Before(slowsDownAt) {
 								return int64(ratios[0] * shapedBitrateBps)
 							}
 							return int64(ratios[1] * shapedBitrateBps)
-						})
+						}
+						viewer.transport = network.newTransport(byte(index*int(clientKindCount)+int(kind)), viewer.getRateBps)
 						viewers.Go(func() {
 							if viewer.watchStream(ctx); ratios[1] >= .5 && viewer.deliveryCount < 8 && !t.Failed() {
 								viewer.reportFailure("%d deliveries, expected at least 8", viewer.deliveryCount)
@@ -181,6 +245,47 @@ func TestViewersOnShapedLinksMeetEveryDeadline(t *testing.T) {
 					}
 				}
 				f.runStallingBroadcast(ctx, rand.New(rand.NewPCG(seed, 0)))
+				viewers.Wait()
+				time.Sleep(time.Second) // The links finish their last packets.
+			})
+		})
+	}
+}
+
+// TestStockViewersMeetEveryDeadline varies the links, segment sizes, stalls, egress queues, moves and faults.
+func TestStockViewersMeetEveryDeadline(t *testing.T) {
+	for seed := range uint64(max(*scheduleCount, 6)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			const capacityBps = 100 * shapedBitrateBps
+			runScenarioWithCapacity(t, capacityBps, func(t *testing.T, f *fixture) {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+				defer cancel()
+				random, duration, hasQueues := rand.New(rand.NewPCG(seed, 0)), time.Second<<(seed%3), seed%2 == 1
+				saveSegment := func() {
+					f.saveSegmentOfSize(shapedStream, shapedBitrateBps, duration, int(duration.Seconds()*shapedBitrateBps/8*(0.8+random.Float64()/5)))
+				}
+				saveSegment()
+				network := f.startNetwork()
+				var viewers sync.WaitGroup
+				for index, ratio := range []float64{0.02, 0.1, 0.15, 0.19, 0.3, 0.35, 0.4, 0.5, 0.6, 0.7, 0.8, 1.2, 50} {
+					viewer := &shapedViewer{
+						f: f, isAdequate: ratio >= max(1, duration.Seconds()/2), trace: []string{fmt.Sprint("link ", ratio)},
+						getRateBps: func() int64 { return int64(ratio * shapedBitrateBps) }, faults: rand.New(rand.NewPCG(seed, uint64(index+1))),
+					}
+					viewer.transport = network.newTransport(byte(index), viewer.getRateBps)
+					viewers.Go(func() { viewer.watchStream(ctx) })
+				}
+				for timing.SleepFor(ctx, duration) {
+					if random.IntN(15) == 0 {
+						time.Sleep(time.Duration(random.Int64N(int64(40 * time.Second))))
+					}
+					if scheduler := f.servers[drawServer(random)].options.Scheduler; hasQueues && scheduler.GetBacklog() < time.Second {
+						scheduler.ChargeBytes(random.IntN(6 * capacityBps / 8))
+					}
+					saveSegment()
+					f.setRouteTarget(drawServer(random))
+					f.servers[drawServer(random)].options.Hub.SetDraining(shapedStream, random.IntN(5) == 0)
+				}
 				viewers.Wait()
 				time.Sleep(time.Second) // The links finish their last packets.
 			})
@@ -201,7 +306,8 @@ func TestHostileViewersDoNotDelayAFastOne(t *testing.T) {
 				viewers.Go(func() { runHostileViewer(ctx, transport, index%4) })
 			}
 			fast := &shapedViewer{f: f, isAdequate: true, mustNotSkip: true, trace: []string{"fast link"}}
-			fast.transport = network.newTransport(0, func() int64 { return 16 * shapedBitrateBps })
+			fast.getRateBps = func() int64 { return 16 * shapedBitrateBps }
+			fast.transport = network.newTransport(0, fast.getRateBps)
 			viewers.Go(func() { fast.watchStream(ctx) })
 			f.runStallingBroadcast(ctx, rand.New(rand.NewPCG(1, 0)))
 			viewers.Wait()
@@ -219,7 +325,7 @@ func TestHostileViewersDoNotDelayAFastOne(t *testing.T) {
 // lacks, and with 3 it reports a false transfer time.
 func runHostileViewer(ctx context.Context, transport *http.Transport, behavior int) {
 	defer transport.CloseIdleConnections()
-	for url := "http://a/v1/streams/" + shapedStream + "/live"; timing.SleepFor(ctx, 10*time.Millisecond); {
+	for url := shapedJoinURL; timing.SleepFor(ctx, 10*time.Millisecond); {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 		if behavior == 3 {
 			request.Header.Set(api.HeaderTransfer, api.FormatTransferReport(api.TransferReport{Time: 4900 * time.Millisecond, Size: shapedSegmentSize}))
@@ -229,7 +335,7 @@ func runHostileViewer(ctx context.Context, transport *http.Transport, behavior i
 			continue
 		}
 		if response.StatusCode < http.StatusMultipleChoices {
-			url = strings.TrimSuffix(strings.TrimPrefix(response.Header.Get("Link"), "<"), `>; rel="next"`)
+			url = getLink(response.Header)
 		}
 		if behavior == 2 {
 			url = regexp.MustCompile(`after=\d+`).ReplaceAllString(url, "after=999999")

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/segment"
@@ -19,16 +21,19 @@ import (
 // poll is a Session of api.RouteLive, in which the server chooses the segment.
 type poll struct {
 	Session
-	// after is the viewer's last segment, or 0.
-	after uint64
-	// progress is a copy of the slot's.
-	progress viewerProgress
-	// joinKey identifies a plain client that has no token, or is 0.
-	joinKey uint64
-	// hasReport is true if the client has sent a measurement.
-	hasReport   bool
-	hasLostBody bool
-	hasFetched  bool
+	// viewerProgress is a copy of the slot's.
+	viewerProgress
+	report     api.TransferReport
+	requestKey uint64
+	// isFirst is selection.State.IsFirst.
+	isFirst bool
+	// hasFetched is true once findSuccessor has asked another server.
+	hasFetched bool
+	// body is the chosen segment, or nil for a 204.
+	body   *segment.Segment
+	choice selection.Choice
+	// linkValue and timeoutValue save the allocation of two header values.
+	linkValue, timeoutValue [1]string
 }
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
@@ -36,7 +41,9 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 	s.setLiveHeaders(header)
 	query, err := parseLiveQuery(request)
 	if err == nil {
-		err = s.serveLive(writer, request, &query)
+		p := &poll{Session: s.newSession(query), report: api.ParseTransferReport(request.Header.Get(api.HeaderTransfer))}
+		err = p.redirectOrRefuse(request.Context(), p.serveRequest(writer, request))
+		query = p.SessionRequest
 	}
 	if redirect, isRedirect := errors.AsType[*Redirect](err); isRedirect {
 		query.Token, query.Hops, query.FollowsStale = redirect.Token, redirect.Hops, redirect.FollowsStale
@@ -52,36 +59,48 @@ func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) 
 	}
 }
 
-// serveLive returns an error only if it has sent nothing.
-func (s *Service) serveLive(writer http.ResponseWriter, request *http.Request, query *liveQuery) error {
-	p := poll{Session: s.newSession(query.SessionRequest)}
+// serveRequest returns an error only if it has sent nothing.
+func (p *poll) serveRequest(writer http.ResponseWriter, request *http.Request) error {
 	if p.isSwitch() {
-		query.after = 0 // The number belongs to the previous stream.
+		p.after = 0 // The number belongs to the previous stream.
 	}
-	reportValue := request.Header.Get(api.HeaderTransfer)
-	if p.after = query.after; reportValue == "" && p.request.Token == "" {
-		p.joinKey = computeJoinKey(s.options.GetClientAddress(request), query.Stream)
+	var joinAddress netip.Addr
+	if p.Token == "" && request.Header[api.HeaderTransfer] == nil {
+		joinAddress = p.service.options.GetClientAddress(request)
 	}
-	if err := p.checkReset(); err != nil {
+	p.requestKey = p.computeRequestKey(joinAddress)
+	if err := p.refuseLostRequest(); err != nil {
 		return err
 	}
 	if err := p.openSlot(request); err != nil {
 		return err
 	}
 	defer p.Close()
-	p.loadProgress(api.ParseTransferReport(reportValue))
-	if err := p.checkLostBody(); err != nil { // This refusal is due, so no redirect may precede it.
+	if err := p.loadProgress(); err != nil { // This refusal is due, so no redirect may precede it.
 		return err
 	}
 	if redirect := p.completeMove(); redirect != nil {
 		return redirect
 	}
-	for {
-		if err := p.sendNext(request.Context(), writer, query); !errors.Is(err, egress.ErrExpired) {
+	for ctx, header := request.Context(), writer.Header(); ; {
+		err := p.waitForNext(ctx)
+		if notice := p.GetRaidNotice(); notice.SetHeaders(header, err != nil && p.slot.audience.replica.GetSnapshot().Ended) {
+			p.slot.applyUpdate(func(notified *slot) { notified.dueRaid = notice })
+		}
+		if err != nil {
 			return err
 		}
-		clear(writer.Header())
-		s.setLiveHeaders(writer.Header())
+		if p.body == nil {
+			p.commitResponse(header)
+			header[api.HeaderServer] = p.service.serverValue
+			writer.WriteHeader(http.StatusNoContent)
+			return nil
+		}
+		if !errors.Is(p.sendBody(ctx, writer), egress.ErrExpired) {
+			return nil // The response has begun.
+		}
+		clear(header)
+		p.service.setLiveHeaders(header)
 	}
 }
 
@@ -90,101 +109,67 @@ func (s *Service) setLiveHeaders(header http.Header) {
 	header["Cache-Control"] = s.noStoreValue
 }
 
-// sendNext returns an error only if it has sent nothing.
-func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter, query *liveQuery) error {
-	s := p.service
-	body, err := p.waitForNext(ctx)
-	if notice := p.GetRaidNotice(); notice.SetHeaders(writer.Header(), err != nil && p.audience.replica.GetSnapshot().Ended) {
-		p.slot.updateProgress(func(progress *viewerProgress) { progress.dueRaid = notice })
-	}
-	if err != nil {
-		return err
-	}
-	header, link := writer.Header(), *query
-	if link.Token, link.Hops = p.signTokenFor(s.options.Self.ID), 0; body.segment != nil {
-		link.after = body.segment.Number
-	}
-	buffer := link.appendURL(append(make([]byte, 0, 256), '<'), s.options.Self.PublicURL)
-	header["Link"] = []string{string(append(buffer, `>; rel="next"`...))}
-	if body.segment == nil {
-		p.commitResponse(header)
-		header[api.HeaderServer] = s.serverValue
-		writer.WriteHeader(http.StatusNoContent)
-		return nil
-	}
-	if err := p.sendBody(ctx, writer, body); errors.Is(err, egress.ErrExpired) {
-		return err
-	}
-	return nil // The response has begun.
-}
-
-func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, body plannedBody) error {
-	header, sent := writer.Header(), body.segment
-	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: body.LatestStart, FlushAt: p.getHoldDeadline(), GrantedBytes: body.grantedBytes}
-	// A link without headroom never recovers time that its body spends in the queue, and causes no burst.
-	if body.isFirst || p.progress.estimate.Size > 0 && p.progress.estimate.PredictTransferTime(len(sent.Body)) >= sent.Duration {
-		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(body.LatestStart, transfer.FlushAt)
+func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
+	header := writer.Header()
+	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHoldDeadline()}
+	if p.hasFirstPriority() {
+		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)
 	}
 	if !p.service.options.IsSaturated() { // In a shortage, a second choice would be as late.
-		transfer.ExpiresAt = body.Deadline
+		transfer.ExpiresAt = p.choice.Deadline
 	}
-	hasGap := p.after > 0 && sent.Number > p.after+1
+	hasGap := p.after > 0 && p.body.Number > p.after+1
 	if hasGap {
-		header[api.HeaderGap] = []string{strconv.FormatUint(p.after+1, 10) + "-" + strconv.FormatUint(sent.Number-1, 10)}
+		header[api.HeaderGap] = []string{strconv.FormatUint(p.after+1, 10) + "-" + strconv.FormatUint(p.body.Number-1, 10)}
 		p.service.metrics.gaps.Inc()
 	}
 	if hasGap || p.isResume() { // These headers have an earlier deadline than the body.
 		transfer.FlushAt = p.receivedAt
 	}
 	// A switch may have been redirected or answered with 204, so its token may name this stream already.
-	if followsSwitch := p.after == 0 && p.request.Token != ""; hasGap || sent.Discontinuity || followsSwitch {
+	if followsSwitch := p.after == 0 && p.Token != ""; hasGap || p.body.Discontinuity || followsSwitch {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	chunkDeadline := transfer.Deadline
 	transfer.PrepareHeaders = func(startAt time.Time) time.Time {
 		p.commitResponse(header)
-		p.startDeadline(ctx, header, body, startAt)
+		p.startDeadline(ctx, header, startAt)
 		return chunkDeadline
 	}
-	return p.sendSegment(ctx, writer, sent, transfer)
+	return p.sendSegment(ctx, writer, p.body, transfer)
 }
 
 // commitResponse directly precedes the headers, so a request that is cancelled in the egress queue
 // leaves no slot here, and takes none from another server.
 func (p *poll) commitResponse(header http.Header) {
-	p.CommitSlot()
+	next := p.SessionRequest
+	if next.Token, next.Hops = p.SignToken(), 0; p.body != nil {
+		next.after = p.body.Number
+	}
+	link := next.appendURL(append(make([]byte, 0, 256), '<'), p.service.options.Self.PublicURL)
+	p.linkValue[0] = string(append(link, `>; rel="next"`...))
+	header["Link"] = p.linkValue[:]
 	p.setStandbyHeader(header)
 }
 
-// startDeadline tells the client and the connection when body, which starts by startAt, must end.
-func (p *poll) startDeadline(ctx context.Context, header http.Header, body plannedBody, startAt time.Time) {
+// startDeadline tells the client and the connection when the body, which starts by startAt, must end.
+func (p *poll) startDeadline(ctx context.Context, header http.Header, startAt time.Time) {
 	// A reset for this server's own delay would only add a handshake to its load.
-	deadline := body.Deadline.Add(max(startAt.Sub(body.LatestStart), 0))
+	deadline := p.choice.Deadline.Add(max(startAt.Sub(p.choice.LatestStart), 0))
 	if p.service.options.IsSaturated() {
 		deadline = startAt.Add(timeouts.BodyDeadline)
 	}
-	now, size := time.Now(), len(body.segment.Body)
-	header[api.HeaderBodyTimeout] = []string{strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)}
+	now := time.Now()
+	p.timeoutValue[0] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
+	header[api.HeaderBodyTimeout] = p.timeoutValue[:]
 	var observer httpserver.BodyObserver
-	if !p.hasReport {
-		observer = &bodyObserver{service: p.service, slot: p.slot, size: size, joinKey: p.joinKey, region: p.request.Region}
+	if p.report.Size == 0 {
+		observer = p
 	}
-	httpserver.WatchBody(ctx, size, deadline, observer)
-	if !body.isFirst {
-		p.service.metrics.segmentAge.Observe(now.Sub(body.segment.SavedAt).Seconds())
+	httpserver.WatchBody(ctx, len(p.body.Body), deadline, observer)
+	if !p.isFirst {
+		p.service.metrics.segmentAge.Observe(now.Sub(p.body.SavedAt).Seconds())
 	}
-}
-
-func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) error {
-	header := writer.Header()
-	api.SetSegmentHeaders(header, sent.Info)
-	header[api.HeaderServer] = s.service.serverValue
-	if err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body); err != nil {
-		s.service.metrics.failedDeliveries.Inc()
-		return err
-	}
-	s.service.metrics.deliveries.Inc()
-	return nil
 }
 
 func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request) {
@@ -201,12 +186,4 @@ func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request)
 	}
 	s.ReleaseSlot(claims)
 	writer.WriteHeader(http.StatusNoContent)
-}
-
-// ReleaseSlot frees the slot of the viewer with the authentic claims, on whichever server it is.
-func (s *Service) ReleaseSlot(claims token.Claims) {
-	s.relocateViewer(claims.ViewerID, "")
-	if claims.Server != s.options.Self.ID {
-		s.sendRelocated(claims.Server, claims.ViewerID, "")
-	}
 }

@@ -44,6 +44,8 @@ func TestJoinPollAndEnd(t *testing.T) {
 		f.expectStatus(formatJoinURL("a"), http.StatusNotFound)
 		f.expectViewerCounts(1, 0, 0)
 
+		f.isDirectoryDown.Store(true) // Otherwise its answer proves the end.
+		time.Sleep(time.Millisecond)
 		time.AfterFunc(10*time.Millisecond, func() { f.saveSegment(testStream, testBitrateBps) })
 		f.expectSegment(formatJoinURL("a"), 4, "")
 		if f.expectSegment(last.next, 4, "").Header().Get(api.HeaderDiscontinuity) != "1" {

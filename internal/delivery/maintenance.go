@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"context"
 	"maps"
 	"time"
 
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -17,85 +19,89 @@ const (
 	returnRoundCount = 31
 )
 
-// visitSlots calls visit for each slot, with its lock held. The caller holds slotTable.mu.
-func (a *audience) visitSlots(visit func(*slot)) {
-	for visited := range a.slots {
-		visited.mu.Lock()
-		visit(visited)
-		visited.mu.Unlock()
-	}
-}
-
-// refreshSlots removes what has expired at now, and makes reservations follow the measured bitrates.
-// It returns the number of removed slots, and the sum of the declared bitrates of the others.
-func (t *slotTable) refreshSlots(now time.Time) (expiredCount int, declaredBps int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.budget.UpdateDisplacedDemand(now)
-	maps.DeleteFunc(t.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
-	for _, watching := range t.audiences {
-		streamBps, reservedBps := watching.getDeclaredBitrate(), watching.computeReservedBitrate()
-		watching.visitSlots(func(visited *slot) {
-			if t.removeIfExpired(now, visited) {
-				expiredCount++
-			} else if visited.bitrateBps != reservedBps && visited.bitrateBps >= streamBps { // See followBitrate.
-				t.setBitrate(visited, reservedBps)
-			}
-		})
-		declaredBps += int64(len(watching.slots)) * streamBps
-	}
-	return expiredCount, declaredBps
-}
-
-// startMoves returns the lookups for the viewers that should move in this round: all of a draining
-// server, enough to end an excess of reservations, those of draining replicas, and some of other
-// regions. A move costs a handshake, so a server that lacks CPU time starts only those of its own drain.
-func (t *slotTable) startMoves(now time.Time, round uint64) (moves []placement.RouteRequest) {
-	self := t.options.Self
-	hasAdmissionHold := t.options.Router.HasWaitingViewers(self.Region)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	isServerDraining, excessBps := t.budget.GetLoad().Draining, t.budget.GetExcessBps()
-	if !isServerDraining && t.options.IsSaturated() {
-		return nil
-	}
-	if hasAdmissionHold { // Viewers without a slot need the capacity more.
-		excessBps = 0
-	} else if excessBps > 0 {
-		excessBps -= t.sumMovingBps(now)
-	}
-	for _, watching := range t.audiences {
-		watching.visitSlots(func(visited *slot) {
-			isUrgent := isServerDraining || excessBps > 0
-			isReturning := !isUrgent && !watching.replica.IsDraining()
-			if isReturning && (visited.region == "" || visited.region == self.Region || (visited.viewerID+round)%returnRoundCount != 0) {
-				return
-			}
-			if len(moves) == maxMovesPerRound || !visited.lease.CanMove(now) {
-				return
-			}
-			move := placement.RouteRequest{
-				Stream: watching.stream, Region: visited.region, Kind: placement.ViewerMoving, ViewerID: visited.viewerID,
-				ExcludedServer: self.ID, IsReturning: isReturning,
-			}
-			if isUrgent {
-				move.Kind = placement.ViewerDisplaced
-			}
-			excessBps -= visited.bitrateBps
-			visited.lease.RequestMove(now)
-			moves = append(moves, move)
-		})
-	}
-	return moves
-}
-
-func (t *slotTable) sumMovingBps(now time.Time) (movingBps int64) {
-	for _, watching := range t.audiences {
-		watching.visitSlots(func(visited *slot) {
-			if visited.lease.IsMoving(now) {
+// maintainSlots removes what has expired at now, makes reservations follow the measured bitrates, starts
+// planned moves and repeats the notices of lost bodies.
+func (s *Service) maintainSlots(now time.Time, round uint64) {
+	load, table, lost := s.GetLoad(), s.slots, lostBodies{}
+	defer s.announceLostBodies(lost)
+	hasAdmissionHold := s.options.Router.HasWaitingViewers(s.options.Self.Region)
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	table.budget.UpdateDisplacedDemand(now)
+	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
+	liveBps, movingBps := s.options.GetCopyBps(), int64(0)
+	for _, watching := range table.audiences {
+		declaredBps, reservedBps := watching.getDeclaredBitrate(), watching.computeReservedBitrate()
+		for visited := range watching.slots {
+			visited.mu.Lock()
+			if table.removeIfExpired(now, visited) {
+				s.metrics.expiredSlots.Inc()
+			} else if visited.lease.IsMoving(now) {
 				movingBps += visited.bitrateBps
+			} else if visited.bitrateBps != reservedBps && visited.isValid() {
+				table.budget.ForceBitrate(visited.bitrateBps, reservedBps)
+				table.addresses.AddUsage(visited.address, 0, reservedBps-visited.bitrateBps)
+				visited.bitrateBps = reservedBps
 			}
-		})
+			lost.addSlot(visited)
+			visited.mu.Unlock()
+		}
+		liveBps += int64(len(watching.slots)) * declaredBps
 	}
-	return movingBps
+	s.options.Scheduler.SetLiveBps(liveBps)
+	excessBps := table.budget.GetExcessBps() - movingBps
+	if load.Draining {
+		excessBps = load.ViewerBps + 1
+	} else if hasAdmissionHold { // Viewers without a slot need the capacity more.
+		excessBps = 0
+	}
+	// A move costs a handshake, so a server that lacks CPU time starts only those of its own drain.
+	if load.Draining || !s.options.IsSaturated() {
+		s.startMoves(now, round, excessBps)
+	}
+}
+
+// removeIfExpired requires t.mu and the lock of candidate.
+func (t *slotTable) removeIfExpired(now time.Time, candidate *slot) bool {
+	isExpired := candidate.lease.GetState(now) == admission.LeaseExpired
+	if isExpired {
+		t.removeSlot(candidate)
+	}
+	return isExpired
+}
+
+// startMoves moves viewers with excessBps, those of draining replicas, and some of other regions. It requires s.slots.mu.
+func (s *Service) startMoves(now time.Time, round uint64, excessBps int64) {
+	self, moveCount := &s.options.Self, 0
+	startMove := func(visited *slot) {
+		move := placement.RouteRequest{
+			Stream: visited.audience.stream, Region: visited.region, Kind: placement.ViewerMoving, ViewerID: visited.viewerID,
+			ExcludedServer: self.ID, IsReturning: excessBps <= 0 && !visited.audience.replica.IsDraining(),
+		}
+		isReturnDue := visited.region != self.Region && (visited.viewerID+round)%returnRoundCount == 0
+		if move.IsReturning && !isReturnDue || moveCount == maxMovesPerRound || !visited.lease.CanMove(now) {
+			return
+		}
+		if excessBps > 0 {
+			move.Kind = placement.ViewerDisplaced
+		}
+		moveCount++
+		excessBps -= visited.bitrateBps
+		visited.lease.RequestMove(now)
+		s.requestMove(move, visited.address)
+	}
+	for _, watching := range s.slots.audiences {
+		for visited := range watching.slots {
+			visited.applyUpdate(startMove)
+		}
+	}
+}
+
+// queueMoveStep makes Run call step. If the queue is full, the move is retried after timeouts.MoveTimeout.
+func (s *Service) queueMoveStep(step func(context.Context)) {
+	select {
+	case s.moveSteps <- step:
+	default:
+		s.metrics.droppedMessages.Inc()
+	}
 }

@@ -52,11 +52,14 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 	}
 }
 
-func (m *metrics) countAdmission(kind placement.ViewerKind, isSwitch bool) {
+func (m *metrics) countAdmission(session *Session) {
 	label := "new"
-	if isSwitch {
+	switch {
+	case session.isReservation:
+		label = "moved"
+	case session.hasSlot:
 		label = "switched"
-	} else if kind == placement.ViewerDisplaced {
+	case session.isResume():
 		label = "displaced"
 	}
 	m.admissions.WithLabelValues(label).Inc()

@@ -14,22 +14,22 @@ import (
 )
 
 // PrefetchPredecessors lets a replica that is starting receive the segments of an HLS join together.
-func (s *Session) PrefetchPredecessors() { s.audience.replica.PrefetchPredecessors() }
+func (s *Session) PrefetchPredecessors() { s.slot.audience.replica.PrefetchPredecessors() }
 
 // FetchSegment returns a segment of the session's stream, from memory or from another server. It
 // returns within timeouts.HoldTime of the request.
 func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {
-	for _, retained := range s.audience.replica.GetSnapshot().Segments {
+	for _, retained := range s.slot.audience.replica.GetSnapshot().Segments {
 		if retained.Number == number {
 			return retained, nil
 		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getHoldDeadline())
 	defer cancel()
-	fetched, err := s.audience.replica.FetchSegment(ctx, number)
+	fetched, err := s.slot.audience.replica.FetchSegment(ctx, number)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica,
-			"server %s lacks segment %d of stream %s, and no other server has sent it in time", s.service.options.Self.ID, number, s.request.Stream)
+			"server %s lacks segment %d of stream %s, and no other server has sent it in time", s.service.options.Self.ID, number, s.Stream)
 	}
 	return fetched, err
 }
@@ -40,36 +40,49 @@ func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 // sent; after another error the caller must not write.
 func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
 	transfer := egress.Transfer{Class: egress.ClassWindow}
-	s.slot.updateProgress(func(progress *viewerProgress) {
-		isFirst := progress.history.GetHighestNumber() == 0
-		if s.slot.audience == s.audience && progress.history.ClaimSegment(time.Now(), requested.Number) {
+	var reservedBps int64
+	s.slot.applyUpdate(func(served *slot) {
+		isFirst := served.history.GetHighestNumber() == 0
+		if reservedBps = served.bitrateBps; served.isValid() && served.history.ClaimSegment(time.Now(), requested.Number) {
 			if transfer.Class = egress.ClassLive; isFirst {
 				transfer.Class = egress.ClassFirst
 			}
 		}
 	})
-	if transfer.Class == egress.ClassLive && s.waitForAllowance(ctx, len(requested.Body)) {
-		transfer.GrantedBytes = len(requested.Body)
+	for transfer.Class == egress.ClassLive && ctx.Err() == nil &&
+		!s.waitForCapacity(ctx, len(requested.Body), reservedBps, time.Now().Add(timeouts.HoldTime)) {
 	}
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
 	transfer.Deadline = timing.GetLater(requested.SavedAt.Add(timeouts.BodyDeadline-timeouts.PathAllowance), time.Now().Add(timeouts.HoldTime))
 	return s.sendSegment(ctx, writer, requested, transfer)
 }
 
-// waitForAllowance returns once size bytes have been charged to the viewer's reserved rate, or have a
-// grant of spare capacity, or ctx has ended.
-func (s *Session) waitForAllowance(ctx context.Context, size int) (isGranted bool) {
-	for ctx.Err() == nil && !isGranted {
-		now, readyAt := time.Now(), time.Time{}
-		s.slot.updateProgress(func(progress *viewerProgress) {
-			if readyAt = progress.allowance.GetReadyTime(); !now.Before(readyAt) {
-				progress.allowance.ChargeBody(now, size, s.bitrateBps)
-			}
-		})
-		if !now.Before(readyAt) {
-			break
+// waitForCapacity reports whether size bytes may be sent now: at the viewer's reserved rateBps, on spare
+// capacity, or because limit has passed. It returns false after a wait in which it got no spare capacity.
+func (s *Session) waitForCapacity(ctx context.Context, size int, rateBps int64, limit time.Time) bool {
+	now := time.Now()
+	s.slot.applyUpdate(func(served *slot) {
+		if limit = timing.GetEarlier(limit, served.allowance.GetReadyTime()); !now.Before(limit) {
+			served.allowance.ChargeBody(now, size, rateBps)
 		}
-		isGranted = s.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, readyAt) == nil
+	})
+	if now.Before(limit) {
+		if s.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, limit) != nil {
+			return false
+		}
+		s.grantedBytes = size
 	}
-	return isGranted
+	return true
+}
+
+func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) error {
+	header := writer.Header()
+	api.SetSegmentHeaders(header, sent.Info)
+	header[api.HeaderServer], transfer.GrantedBytes = s.service.serverValue, s.grantedBytes
+	if err := s.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, sent.Body); err != nil {
+		s.service.metrics.failedDeliveries.Inc()
+		return err
+	}
+	s.service.metrics.deliveries.Inc()
+	return nil
 }

@@ -76,10 +76,7 @@ func (c *shapedConn) ReadSendProgress() (uint64, int, time.Duration, error) {
 	return c.acknowledgedBytes, len(c.pending), c.busyTime + time.Since(c.busySince), nil
 }
 
-// ResetConnection takes the time of one packet, so a message between servers is faster.
-func (c *shapedConn) ResetConnection() {
-	time.AfterFunc(timing.ComputeTransferTime(packetSize, c.getRateBps()), func() { c.Close() })
-}
+func (c *shapedConn) ResetConnection() { c.Close() }
 
 type pipeListener struct {
 	connections chan net.Conn

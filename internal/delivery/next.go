@@ -15,112 +15,98 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// plannedBody is the response to a poll. Its segment is nil for a 204.
-type plannedBody struct {
-	selection.Choice
-	segment *segment.Segment
-	isFirst bool
-	// grantedBytes need no further grant. isSpare is true if they are spare capacity.
-	grantedBytes int
-	isSpare      bool
-}
-
-// waitForNext returns the viewer's next body, or none if the hold ends first.
-func (p *poll) waitForNext(ctx context.Context) (plannedBody, error) {
-	after, holdDeadline := p.after, p.getHoldDeadline()
-	isFirst := after == 0 || p.request.Token == "" || p.progress.isRefused
-	for grantedBytes := 0; ; {
-		proven, err := p.waitForProof(ctx, isFirst)
+// waitForNext sets p.body to the viewer's next segment, or to nil if the hold ends first.
+func (p *poll) waitForNext(ctx context.Context) error {
+	scheduler, after := p.service.options.Scheduler, p.after
+	for p.grantedBytes = 0; ctx.Err() == nil; {
+		proven, err := p.waitForProof(ctx, p.isFirst)
 		if err != nil {
-			return plannedBody{}, err
+			return err
 		}
-		wakeAt := holdDeadline
-		newest := proven.GetNewest()
+		newest, holdDeadline, wakeAt := proven.GetNewest(), p.getHoldDeadline(), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
-		if hasNext && (isFirst || proven.Ended || newest.Number > after+1 || !p.wouldDelayRaid()) {
-			body := p.chooseBody(ctx, proven, after, isFirst, grantedBytes)
-			if body.Action == selection.Refuse {
-				return plannedBody{}, p.refuseSlowLink(newest)
-			}
-			if body.segment != nil {
-				if p.waitForCapacity(ctx, &body) && p.claimBody(body, &after) {
-					return body, nil
-				}
-				if ctx.Err() != nil {
-					return plannedBody{}, ctx.Err()
-				}
-				continue
-			}
-			wakeAt = timing.GetEarlier(wakeAt, body.Deadline)
-		} else if proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt) {
-			if after > 0 && (newest != nil || p.request.Token != "") {
-				return plannedBody{}, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded,
-					"the broadcast of stream %s has ended and has no segment after %d", p.request.Stream, after)
-			}
-			if wakeAt = p.receivedAt.Add(timeouts.RestartWait); !time.Now().Before(wakeAt) {
-				return plannedBody{}, api.NewOfflineProblem(p.request.Stream)
-			}
-		} else if p.isResume() && !proven.Ended {
-			return plannedBody{}, nil // The viewer needs to know that this server runs.
+		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid {
+			// The viewer switches on this connection, so no body may occupy it then. A viewer that stays
+			// gets that body after the 204 that ends the countdown.
+			holdDeadline = timing.GetEarlier(holdDeadline, notice.SwitchAt)
+			hasTime := time.Until(notice.SwitchAt) >= scheduler.GetBacklog()+timeouts.PathAllowance
+			hasNext = hasNext && (hasTime || p.isFirst || proven.Ended || newest.Number > after+1)
 		}
-		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.progress.dueRaid && notice.SwitchAt.Before(holdDeadline) {
-			holdDeadline, wakeAt = notice.SwitchAt, timing.GetEarlier(wakeAt, notice.SwitchAt) // The viewer switches on this connection.
+		switch p.body = nil; {
+		case hasNext:
+			p.chooseBody(ctx, proven, after)
+			if p.choice.Action == selection.Refuse {
+				return p.refuseSlowLink(newest)
+			}
+			wakeAt = timing.GetEarlier(wakeAt, p.choice.Deadline)
+		case proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt):
+			if after == 0 || newest == nil && p.Token == "" {
+				return api.NewOfflineProblem(p.Stream)
+			}
+			return api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded, "the broadcast of stream %s has ended and has no segment after %d", p.Stream, after)
+		case p.isResume() && !proven.Ended:
+			return nil // The viewer needs to know that this server runs.
+		}
+		if p.body != nil {
+			limit := timing.GetEarlier(p.getHoldDeadline(), p.choice.LatestHeaders)
+			if (p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)) && p.claimBody(&after) {
+				return nil
+			}
+			continue
 		}
 		if time.Until(holdDeadline) <= 0 {
-			return plannedBody{}, nil
+			return nil
 		}
-		wakeAt = timing.GetEarlier(wakeAt, proven.expiresAt)
+		wakeAt = timing.GetEarlier(wakeAt, holdDeadline)
 		grantFrom := wakeAt
-		if !isFirst && newest != nil && newest.Number == after && p.canWaitForGrant() {
-			grantFrom = p.progress.allowance.GetReadyTime()
+		if newest != nil && newest.Number == after && p.canWaitForGrant() {
+			grantFrom = p.allowance.GetReadyTime()
 		}
-		if grantedBytes, err = p.service.options.Scheduler.WaitForChange(ctx, proven.Changed, wakeAt, grantFrom); err != nil {
-			return plannedBody{}, err
+		if p.grantedBytes, err = scheduler.WaitForChange(ctx, proven.Changed, wakeAt, grantFrom); err != nil {
+			return err
 		}
 	}
+	return ctx.Err()
+}
+
+// hasFirstPriority is also true on a new slot without a measurement, whose link may be unable to make up for a wait.
+func (p *poll) hasFirstPriority() bool {
+	return p.isFirst || p.estimate.Size == 0 && p.history.GetHighestNumber() == 0
 }
 
 // canWaitForGrant reports whether the next segment will be an ordinary live
 // body. The concurrent requests of a replayed token would not use their grants.
 func (p *poll) canWaitForGrant() bool {
-	return p.isOnlyRequest && p.progress.estimate.Time <= egress.MaxParkedTransferTime && p.GetRaidNotice().To == ""
+	return p.isOnlyRequest && !p.hasFirstPriority() && p.estimate.Time <= egress.MaxParkedTransferTime && p.GetRaidNotice().To == ""
 }
 
-// wouldDelayRaid reports whether a body that is queued now might still occupy the connection at the
-// viewer's announced switch. A viewer that stays gets that body after the 204 that ends the countdown.
-func (p *poll) wouldDelayRaid() bool {
-	notice := p.GetRaidNotice()
-	return notice.To != "" && notice != p.progress.dueRaid &&
-		time.Until(notice.SwitchAt) < p.service.options.Scheduler.GetBacklog()+timeouts.PathAllowance
+func describeSegment(described *segment.Segment) selection.Candidate {
+	return selection.Candidate{SavedAt: described.SavedAt, Size: len(described.Body), Duration: described.Duration}
 }
 
 // chooseBody runs selection.ChooseSegment. proven must have a segment above after.
-func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, isFirst bool, grantedBytes int) plannedBody {
+func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64) {
 	newest := proven.GetNewest()
 	state := selection.State{
-		CurrentAt: proven.currentAt, IsFirst: isFirst, IsBehind: newest.Number > after+1,
-		Newest: selection.Candidate{SavedAt: newest.SavedAt, Size: len(newest.Body)}, Estimate: p.progress.estimate,
-		IsNewPath: p.progress.history.GetHighestNumber() == 0,
+		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
+		Estimate: p.estimate, IsNewPath: p.history.GetHighestNumber() == 0,
 	}
 	var successor *segment.Segment
-	if state.IsBehind && !isFirst {
-		successor = p.findSuccessor(ctx, proven.Snapshot, after)
-	}
-	if successor != nil {
-		state.Successor = selection.Candidate{SavedAt: successor.SavedAt, Size: len(successor.Body)}
-		if grantedBytes == 0 {
+	if state.IsBehind && !p.isFirst {
+		if successor = p.findSuccessor(ctx, proven.Snapshot, after); successor != nil {
+			state.Successor = describeSegment(successor)
+		}
+		if p.grantedBytes == 0 {
 			state.QueueDelay = p.service.options.Scheduler.GetBacklog()
 		}
 	}
 	state.Now = time.Now()
-	body := plannedBody{Choice: selection.ChooseSegment(state), isFirst: isFirst, grantedBytes: grantedBytes}
-	switch body.Action {
+	switch p.choice = selection.ChooseSegment(state); p.choice.Action {
 	case selection.SendSuccessor:
-		body.segment = successor
+		p.body = successor
 	case selection.SendNewest:
-		body.segment = newest
+		p.body = newest
 	}
-	return body
 }
 
 // findSuccessor returns segment after+1, or nil. A replica starts with the newest segment, so a viewer
@@ -130,54 +116,28 @@ func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, af
 	if oldest.Number == after+1 {
 		return oldest
 	}
-	isRepeat := after < p.progress.history.GetHighestNumber()
+	isRepeat := after < p.history.GetHighestNumber()
 	if p.hasFetched || isRepeat || oldest.PreviousNumber <= after || time.Since(oldest.SavedAt)+oldest.Duration > timeouts.BodyDeadline {
 		return nil
 	}
 	p.hasFetched = true
 	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
 	defer cancel()
-	successor, err := p.FetchSegment(ctx, after+1)
-	if err != nil {
-		p.service.options.Logger.Debug("backfill failed", "stream", p.request.Stream, "number", after+1, "error", err)
-		return nil
-	}
+	successor, _ := p.FetchSegment(ctx, after+1) // After an error, a marker covers the segment.
 	return successor
 }
 
-// waitForCapacity reports whether body may be sent now: on the viewer's reserved rate, on spare
-// capacity, or because it can wait no longer. After false, time has passed and the choice is outdated.
-func (p *poll) waitForCapacity(ctx context.Context, body *plannedBody) bool {
-	limit := timing.GetEarlier(p.progress.allowance.GetReadyTime(), timing.GetEarlier(p.getHoldDeadline(), body.LatestStart))
-	if !body.LatestMarker.IsZero() {
-		limit = timing.GetEarlier(limit, body.LatestMarker)
+// claimBody records that the slot receives p.body, or makes the response a 204 if the slot is no longer
+// valid. If the token has been replayed too often, it raises after to the slot's last segment and returns false.
+func (p *poll) claimBody(after *uint64) bool {
+	p.slot.mu.Lock()
+	defer p.slot.mu.Unlock()
+	if !p.slot.isValid() {
+		p.body = nil
+	} else if !p.slot.history.ClaimSegment(time.Now(), p.body.Number) {
+		*after = p.slot.history.GetHighestNumber()
+		return false
 	}
-	if body.isFirst || !time.Now().Before(limit) {
-		return true
-	}
-	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, len(body.segment.Body), limit) == nil {
-		body.grantedBytes, body.isSpare = len(body.segment.Body), true
-	}
-	return body.isSpare
-}
-
-// claimBody reports whether the slot may receive body, and records it if so. Otherwise the token has
-// been replayed too often, and it raises after to the last segment that the slot has had.
-func (p *poll) claimBody(body plannedBody, after *uint64) (isClaimed bool) {
-	now, number := time.Now(), body.segment.Number
-	p.slot.updateProgress(func(progress *viewerProgress) {
-		if p.slot.audience != p.audience { // The slot was removed or switched since this request arrived.
-			isClaimed, *after = progress.history.ClaimSwitch(now), number
-			return
-		}
-		if isClaimed = progress.history.ClaimSegment(now, number); !isClaimed {
-			*after = progress.history.GetHighestNumber()
-			return
-		}
-		progress.pendingNumber, progress.isRefused = number, false
-		if !body.isFirst && !body.isSpare {
-			progress.allowance.ChargeBody(now, len(body.segment.Body), p.audience.getDeclaredBitrate())
-		}
-	})
-	return isClaimed
+	p.slot.isRefused = false
+	return true
 }

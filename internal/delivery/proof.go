@@ -23,34 +23,31 @@ type provenSnapshot struct {
 func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
 	for {
 		proven, err := s.waitForProof(ctx, !s.hasSlot)
-		if err != nil || !proven.IsEndUnconfirmed(s.receivedAt) {
-			return proven.Snapshot, err
+		if err == nil && proven.IsEndUnconfirmed(s.receivedAt) {
+			if err = s.waitForReplica(ctx, proven.Snapshot, s.getHoldDeadline()); err == nil {
+				continue
+			}
 		}
-		if err := s.waitForReplica(ctx, proven.Snapshot, s.getHoldDeadline()); err != nil {
-			return nil, err
-		}
+		return proven.Snapshot, s.redirectOrRefuse(ctx, err)
 	}
 }
 
 func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSnapshot, error) {
-	for {
-		proven := provenSnapshot{currentAt: s.audience.replica.GetCurrentAt()} // Read first: it holds for any later snapshot.
-		proven.Snapshot = s.audience.replica.GetSnapshot()
-		proofAge := time.Since(proven.currentAt)
-		releaseAge := s.getReleaseAge(proofAge)
-		maxAge := releaseAge
-		if isFirstBody {
-			maxAge = timeouts.MaxFirstProofAge
+	for source := s.slot.audience.replica; ; {
+		// The proof is read first, because it holds for any later snapshot.
+		proven := provenSnapshot{currentAt: source.GetCurrentAt(), Snapshot: source.GetSnapshot()}
+		releaseAt := proven.currentAt.Add(s.getReleaseAge(time.Since(proven.currentAt)))
+		if proven.expiresAt = releaseAt; isFirstBody {
+			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
 		}
-		if proofAge < maxAge && (len(proven.Segments) > 0 || proven.Ended) {
-			proven.expiresAt = proven.currentAt.Add(maxAge)
-			return proven, s.followBitrate(ctx, proven.Location.BitrateBps)
+		if time.Until(proven.expiresAt) > 0 && (len(proven.Segments) > 0 || proven.Ended) {
+			return proven, nil
 		}
 		deadline := s.getHoldDeadline()
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
 		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
 			renewalDueAt := s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime)
-			deadline = timing.GetEarlier(deadline, timing.GetLater(proven.currentAt.Add(releaseAge), renewalDueAt))
+			deadline = timing.GetEarlier(deadline, timing.GetLater(releaseAt, renewalDueAt))
 		}
 		if err := s.waitForReplica(ctx, proven.Snapshot, deadline); err != nil {
 			return provenSnapshot{}, err
@@ -58,20 +55,20 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 	}
 }
 
-// waitForReplica waits for the successor of snapshot until deadline. Called after deadline, it gives the viewer up.
+// waitForReplica waits for the successor of snapshot until deadline. Called after deadline, it returns causeStale.
 func (s *Session) waitForReplica(ctx context.Context, snapshot *replica.Snapshot, deadline time.Time) error {
-	if time.Until(deadline) > 0 {
-		_, err := s.service.options.Scheduler.WaitForChange(ctx, snapshot.Changed, deadline, deadline)
-		return err
+	if time.Until(deadline) <= 0 {
+		return causeStale
 	}
-	return s.redirectOrRefuse(ctx, causeStale)
+	_, err := s.service.options.Scheduler.WaitForChange(ctx, snapshot.Changed, deadline, deadline)
+	return err
 }
 
 // getReleaseAge returns the proof age at which the viewer is given up, as far as is known at
 // proofAge. An isolated region spreads its viewers evenly from MinEvacuationAge to MaxProofAge,
 // so that their reconnections do not overload the other regions.
 func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
-	evacuationAge := timeouts.MinEvacuationAge + time.Duration(s.viewer.claims.ViewerID%uint64(timeouts.MaxProofAge-timeouts.MinEvacuationAge))
+	evacuationAge := timeouts.MinEvacuationAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-timeouts.MinEvacuationAge))
 	if proofAge < evacuationAge || s.service.options.Router.IsIsolated() {
 		return evacuationAge
 	}

@@ -10,18 +10,30 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
-// liveQuery is the validated URL of a request to api.RouteLive.
-type liveQuery struct {
-	SessionRequest
+// SessionRequest is the viewer's part of one HTTP request.
+type SessionRequest struct {
+	// Stream is a validated name.
+	Stream string
+	// Token may be empty, invalid or expired: the viewer is then new, unless its slot is in use.
+	Token string
+	// Region is the viewer's region, or "" for the region of this server.
+	Region string
+	// Hops is the Hops of the Redirect that led here, or 0.
+	Hops int
+	// FollowsStale is true if the first of those redirects came from a stale replica.
+	FollowsStale bool
+	// IsPlayer is true for an HLS player.
+	IsPlayer bool
+	// after is the viewer's last segment, or 0.
 	after uint64
 	// signature is opaque here. The node checks it before the request reaches this package.
 	signature string
 }
 
 // parseLiveQuery allocates nothing for a usual request, unlike url.ParseQuery.
-func parseLiveQuery(request *http.Request) (query liveQuery, err error) {
+func parseLiveQuery(request *http.Request) (query SessionRequest, err error) {
 	if query.Stream, err = api.GetStreamName(request); err != nil {
-		return liveQuery{}, err
+		return SessionRequest{}, err
 	}
 	// The parameters are applied from right to left, so the first of several with one name counts.
 	for remainder := request.URL.RawQuery; remainder != ""; {
@@ -31,17 +43,17 @@ func parseLiveQuery(request *http.Request) (query liveQuery, err error) {
 		name, nameErr := url.QueryUnescape(name)
 		value, err := url.QueryUnescape(escaped)
 		if err = cmp.Or(nameErr, err); err != nil {
-			return liveQuery{}, api.NewInvalidRequest("query is malformed: %v", err)
+			return SessionRequest{}, api.NewInvalidRequest("query is malformed: %v", err)
 		}
 		if err := query.setParameter(name, value); err != nil {
-			return liveQuery{}, err
+			return SessionRequest{}, err
 		}
 	}
 	query.FollowsStale = query.FollowsStale && query.Hops > 0
 	return query, nil
 }
 
-func (q *liveQuery) setParameter(name, value string) (err error) {
+func (q *SessionRequest) setParameter(name, value string) (err error) {
 	switch name {
 	case api.QueryToken:
 		q.Token = value
@@ -74,7 +86,7 @@ func parseCount(name, value string, bitSize int) (uint64, error) {
 }
 
 // appendURL appends the URL of q on the node at baseURL.
-func (q liveQuery) appendURL(buffer []byte, baseURL string) []byte {
+func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	buffer = append(append(append(append(buffer, baseURL...), "/v1/streams/"...), q.Stream...), "/live"...)
 	separator := byte('?')
 	appendParameter := func(name, value string) {

@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -34,8 +35,10 @@ type Redirect struct {
 
 func (r *Redirect) Error() string { return fmt.Sprintf("viewer continues at node %s", r.Target.ID) }
 
-// cause is why this server cannot serve a viewer. It is a redirect's reason and a metric label.
+// cause is the error for a viewer that this server cannot serve. It is a redirect's reason and a metric label.
 type cause string
+
+func (c cause) Error() string { return string(c) }
 
 const (
 	causeFull         cause = api.RedirectReasonFull
@@ -45,28 +48,32 @@ const (
 
 func (s *Session) newRefusal(reason cause) *api.Problem {
 	s.service.metrics.refusals.WithLabelValues(string(reason)).Inc()
-	problemType, detail := api.ProblemNoCapacity, "has no capacity for another viewer of stream "+s.request.Stream
+	problemType, detail := api.ProblemNoCapacity, "has no capacity for another viewer of stream "+s.Stream
 	switch reason {
 	case causeAddressLimit:
-		detail = "has given its share of the capacity to address " + s.viewer.address.String()
+		detail = "has given its share of the capacity to address " + s.address.String()
 	case causeStale:
-		problemType, detail = api.ProblemStaleReplica, "cannot prove that it has the newest segment of stream "+s.request.Stream
+		problemType, detail = api.ProblemStaleReplica, "cannot prove that it has the newest segment of stream "+s.Stream
 	}
-	if s.request.FollowsStale && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
+	if s.FollowsStale && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
 		problemType, detail = api.ProblemStaleReplica, detail+", and the viewer's own server has no recent freshness proof"
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, problemType, "server %s %s", s.service.options.Self.ID, detail)
 }
 
-// redirectOrRefuse returns a *Redirect or a refusal. Every replica may be stale, so after causeStale
-// the viewer's slot stays until another server has served the viewer.
-func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
+// redirectOrRefuse turns a cause into a *Redirect or a refusal, and returns any other err unchanged. Every
+// replica may be stale, so after causeStale the viewer's slot stays until another server has served the viewer.
+func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
+	reason, isCause := errors.AsType[cause](err)
+	if !isCause {
+		return err
+	}
 	service, request := s.service, s.newRouteRequest()
 	request.ExcludedServer = service.options.Self.ID
 	isSaturated := service.options.IsSaturated()
 	// A resume that has waited here has no time for the same wait elsewhere. A shortage makes all
 	// replicas stale at once, and their viewers' handshakes would prolong it.
-	mayRedirect := s.request.Hops < api.MaxHops && ctx.Err() == nil &&
+	mayRedirect := s.Hops < api.MaxHops && ctx.Err() == nil &&
 		(!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2) && (reason != causeStale || !isSaturated)
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
 	request.IsRefused = !mayRedirect && reason == causeFull && request.Kind == placement.ViewerDisplaced
@@ -92,16 +99,15 @@ func (s *Session) redirectOrRefuse(ctx context.Context, reason cause) error {
 }
 
 func (s *Session) newRouteRequest() placement.RouteRequest {
-	request := placement.RouteRequest{Stream: s.request.Stream, Region: s.request.Region, Kind: s.viewer.kind}
+	request := placement.RouteRequest{Stream: s.Stream, Region: s.getRegion(), Kind: s.kind}
 	if request.Kind != placement.ViewerNew {
-		request.ViewerID = s.viewer.claims.ViewerID
+		request.ViewerID = s.claims.ViewerID
 	}
 	return request
 }
 
 // routeViewer returns the zero Member if the Router refuses, fails or names this server.
 func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest) (cluster.Member, time.Duration) {
-	request.Region = cmp.Or(request.Region, s.options.Self.Region)
 	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
 	defer cancel()
 	target, retryAfter, err := s.options.Router.RouteViewer(ctx, request)
@@ -116,42 +122,22 @@ func (s *Service) routeViewer(ctx context.Context, request placement.RouteReques
 
 func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {
 	s.service.metrics.redirects.WithLabelValues(reason).Inc()
-	redirect := &Redirect{Target: target, Token: s.request.Token, Hops: s.request.Hops + 1, Reason: reason}
-	redirect.FollowsStale = s.request.FollowsStale || reason == api.RedirectReasonStale
+	redirect := &Redirect{Target: target, Token: s.Token, Hops: s.Hops + 1, Reason: reason}
+	redirect.FollowsStale = s.FollowsStale || reason == api.RedirectReasonStale
 	if s.hasSlot { // The token of a slot in use may have expired.
 		redirect.Token = s.signTokenFor(s.service.options.Self.ID)
 	}
 	return redirect
 }
 
-// followForward returns a Redirect if the token names this server and the slot has gone to another.
-func (s *Session) followForward() *Redirect {
-	if s.viewer.claims.Server != s.service.options.Self.ID || s.request.Hops >= api.MaxHops {
-		return nil
-	}
-	return s.redirectToSlot(s.service.slots.renewForward(s.receivedAt, s.viewer.claims.ViewerID), api.RedirectReasonForward)
-}
-
-// completeMove returns a Redirect if another server has reserved a slot for a planned move.
-func (s *Session) completeMove() *Redirect {
-	redirect := s.redirectToSlot(s.moveTarget, api.RedirectReasonMove)
-	if redirect != nil {
-		s.service.slots.relocateSlot(s.receivedAt, s.slot.viewerID, s.moveTarget)
-	}
-	return redirect
-}
-
-// redirectToSlot returns nil if server is "" or is not live.
-func (s *Session) redirectToSlot(server cluster.NodeID, reason string) *Redirect {
-	if server == "" {
-		return nil
-	}
+// redirectToSlot returns a *Redirect, or nil if server is "" or is not live.
+func (s *Session) redirectToSlot(server cluster.NodeID, reason string) error {
 	target, _ := s.service.options.Roster.GetRoster().GetMember(server)
 	if !target.Live {
 		return nil
 	}
 	redirect := s.newRedirect(target, reason)
-	redirect.Moved, redirect.Token = true, s.request.Token // The target must see a switch too.
+	redirect.Moved, redirect.Token = true, s.Token // The target must see a switch too.
 	if !s.isSwitch() {
 		redirect.Token = s.signTokenFor(target.ID)
 	}

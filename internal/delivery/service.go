@@ -60,12 +60,13 @@ type Options struct {
 
 // Service serves the live endpoint of one server.
 type Service struct {
-	options      Options
-	slots        *slotTable
-	messenger    *peer.Messenger
-	reservations chan moveRequest
-	// resetViewers maps the keys of recordReset to the time of their latest reset.
-	resetViewers sync.Map
+	options   Options
+	slots     *slotTable
+	messenger *peer.Messenger
+	// moveSteps has the lookups and reservations of planned moves that wait for a goroutine.
+	moveSteps chan func(context.Context)
+	// lostRequests maps a key of lostBodies to the *token.Claims of its slot.
+	lostRequests sync.Map
 	metrics      *metrics
 	// noStoreValue and serverValue are read-only header values that all responses share.
 	noStoreValue, serverValue []string
@@ -75,12 +76,15 @@ type Service struct {
 func New(options Options) *Service {
 	service := &Service{
 		options:      options,
-		reservations: make(chan moveRequest, maxPendingReservations),
+		moveSteps:    make(chan func(context.Context), 2*maxMovesPerRound),
 		noStoreValue: []string{"no-store"},
 		serverValue:  []string{string(options.Self.ID)},
 	}
-	service.slots = newSlotTable(&service.options)
-	service.messenger = peer.NewMessenger(options.Network, slotProtocol, slotMessageHandler{service})
+	service.slots = &slotTable{
+		options: &service.options, budget: admission.NewBudget(options.Self.CapacityBps),
+		addresses: admission.AddressTable{}, audiences: map[string]*audience{}, forwards: map[uint64]forward{},
+	}
+	service.messenger = peer.NewMessenger(options.Network, slotProtocol, service)
 	service.metrics = newMetrics(options.Metrics, service.GetLoad)
 	return service
 }
@@ -94,19 +98,22 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 // Run returns after ctx ends and the goroutines of the Service have exited.
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cap(s.moveSteps))
 	group.Go(func() error { return s.messenger.Run(ctx) })
-	group.Go(func() error { return s.serveReservations(ctx) })
 	group.Go(func() error {
 		for round := uint64(0); timing.SleepFor(ctx, maintenanceInterval); round++ {
-			s.GetLoad() // Updates the reservations of other traffic.
-			expiredCount, declaredBps := s.slots.refreshSlots(time.Now())
-			s.metrics.expiredSlots.Add(float64(expiredCount))
-			s.options.Scheduler.SetLiveBps(s.options.GetCopyBps() + declaredBps)
-			s.requestMoves(ctx, s.slots.startMoves(time.Now(), round))
+			s.maintainSlots(time.Now(), round)
 		}
 		return nil
 	})
-	return group.Wait()
+	for {
+		select {
+		case step := <-s.moveSteps:
+			group.Go(func() error { step(ctx); return nil })
+		case <-ctx.Done():
+			return group.Wait()
+		}
+	}
 }
 
 // GetLoad returns the admission state, after reserving what copies, window fetches and repair now need.

@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -14,33 +16,29 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
-// SessionRequest is the viewer's part of one HTTP request.
-type SessionRequest struct {
-	// Stream is a validated name.
-	Stream string
-	// Token may be empty, invalid or expired: the viewer is then new, unless its slot is in use.
-	Token string
-	// Region is the viewer's region, or "" for the region of this server.
-	Region string
-	// Hops is the Hops of the Redirect that led here, or 0.
-	Hops int
-	// FollowsStale is true if the first of those redirects came from a stale replica.
-	FollowsStale bool
-	// IsPlayer is true for an HLS player.
-	IsPlayer bool
-}
-
 // Session is one request of an admitted viewer. It is not safe for concurrent use, but a slot
-// may have several sessions. An error of its methods is a *Redirect, an *api.Problem, or means
+// may have several sessions. An error of its exported methods is a *Redirect, an *api.Problem, or means
 // that the request failed.
 type Session struct {
+	SessionRequest
 	service    *Service
-	request    SessionRequest
-	viewer     admissionRequest
 	receivedAt time.Time
-	// hasSlot is true if the viewer had a slot on this server before this request.
+	// claims has only ViewerID if the viewer has no authentic token.
+	claims token.Claims
+	kind   placement.ViewerKind
+	// address is set only if the viewer needs admission.
+	address netip.Addr
+	// isReservation is true if another server asks, ahead of a planned move.
+	isReservation bool
+	// hasSlot is true if the viewer had a slot on this server before this request, for any stream.
 	hasSlot bool
-	attachment
+
+	slot *slot
+	// moveTarget and isOnlyRequest are the state of the slot's lease at the start of the request.
+	moveTarget    cluster.NodeID
+	isOnlyRequest bool
+	// grantedBytes of the response need no further grant of the egress scheduler.
+	grantedBytes int
 }
 
 // OpenSession finds the viewer's slot, switches its stream, or admits the viewer. The caller must
@@ -48,7 +46,7 @@ type Session struct {
 func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest) (*Session, error) {
 	session := s.newSession(request)
 	if err := session.openSlot(httpRequest); err != nil {
-		return nil, err
+		return nil, session.redirectOrRefuse(httpRequest.Context(), err)
 	}
 	if redirect := session.completeMove(); redirect != nil {
 		session.Close()
@@ -58,64 +56,89 @@ func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest)
 }
 
 func (s *Service) newSession(request SessionRequest) Session {
-	now := time.Now()
-	viewer := admissionRequest{kind: placement.ViewerNew, stream: request.Stream, region: request.Region}
+	session := Session{SessionRequest: request, service: s, receivedAt: time.Now(), kind: placement.ViewerNew}
 	var err error
-	if viewer.claims, err = s.options.Signer.VerifyToken(request.Token, now); err == nil {
-		viewer.kind = placement.ViewerDisplaced
+	if session.claims, err = s.options.Signer.VerifyToken(request.Token, session.receivedAt); err == nil {
+		session.kind = placement.ViewerDisplaced
 	} else if !errors.Is(err, token.ErrExpired) {
 		// The signature protects the ID, so it need not be unpredictable.
-		viewer.claims.ViewerID, request.Token = rand.Uint64()|1, ""
+		session.claims.ViewerID, session.Token = rand.Uint64()|1, ""
 	}
-	return Session{service: s, request: request, viewer: viewer, receivedAt: now}
+	return session
 }
 
 func (s *Session) openSlot(httpRequest *http.Request) error {
-	slots := s.service.slots
-	if s.attachment, s.hasSlot = slots.resumeSlot(s.receivedAt, &s.viewer); s.hasSlot {
-		s.viewer.kind = placement.ViewerDisplaced
+	existing := s.service.slots.getSlot(s.claims.ViewerID)
+	if s.hasSlot = existing != nil; s.hasSlot {
+		s.kind = placement.ViewerDisplaced
 	} else if redirect := s.followForward(); redirect != nil {
 		return redirect
 	}
-	if !s.address.IsValid() {
-		s.viewer.address = s.service.options.GetClientAddress(httpRequest)
+	if s.attachSlot(existing) {
+		return nil
 	}
-	if s.slot == nil {
-		return s.admitViewer(httpRequest.Context())
+	s.address = s.service.options.GetClientAddress(httpRequest)
+	return s.admitViewer(httpRequest.Context())
+}
+
+// attachSlot begins the request on candidate, which may be nil, if that is a valid slot for the stream.
+func (s *Session) attachSlot(candidate *slot) (isAttached bool) {
+	if candidate == nil || candidate.audience.stream != s.Stream {
+		return false
 	}
-	if s.viewer.address.IsValid() { // A slot that was reserved for a move has no address yet.
-		slots.updateSlot(s.slot.viewerID, func(arrived *slot) {
-			slots.addresses.AddUsage(arrived.address, -1, -arrived.bitrateBps)
-			arrived.address = s.viewer.address
-			slots.addresses.AddUsage(arrived.address, 1, arrived.bitrateBps)
-		})
+	candidate.mu.Lock()
+	defer candidate.mu.Unlock()
+	if isAttached = candidate.isValid(); isAttached {
+		s.beginRequest(candidate)
 	}
-	return nil
+	return isAttached
+}
+
+// beginRequest requires exclusive access to attached.
+func (s *Session) beginRequest(attached *slot) {
+	s.slot, s.isOnlyRequest, attached.region = attached, !attached.lease.HasRequests(), s.getRegion()
+	if s.isReservation {
+		attached.lease.BeginReservation()
+	} else {
+		s.moveTarget = attached.lease.BeginRequest(s.receivedAt)
+	}
+}
+
+// Close ends the request, and with it a slot that was never committed.
+func (s *Session) Close() {
+	now, slots := time.Now(), s.service.slots
+	s.slot.mu.Lock()
+	s.slot.lease.EndRequest(now)
+	isExpired := s.slot.lease.GetState(now) == admission.LeaseExpired
+	s.slot.mu.Unlock()
+	if isExpired {
+		slots.updateSlot(s.slot.viewerID, func(current *slot) { slots.removeIfExpired(now, current) })
+	}
 }
 
 // isSwitch reports whether the viewer's token is for another stream.
-func (s *Session) isSwitch() bool {
-	return s.viewer.claims.Stream != "" && s.viewer.claims.Stream != s.request.Stream
-}
+func (s *Session) isSwitch() bool { return s.claims.Stream != "" && s.claims.Stream != s.Stream }
 
 // isResume reports whether the viewer has lost its slot, and has a valid token.
-func (s *Session) isResume() bool { return !s.hasSlot && s.viewer.kind == placement.ViewerDisplaced }
+func (s *Session) isResume() bool { return !s.hasSlot && s.kind == placement.ViewerDisplaced }
+
+func (s *Session) getRegion() string { return cmp.Or(s.Region, s.service.options.Self.Region) }
 
 // getHoldDeadline returns when every wait of the request ends.
 func (s *Session) getHoldDeadline() time.Time { return s.receivedAt.Add(timeouts.HoldTime) }
 
 // GetRaidNotice returns the announced raid that applies to the viewer, if any.
 func (s *Session) GetRaidNotice() raid.Notice {
-	return s.service.options.Raids.GetNotice(s.request.Stream, s.slot.viewerID, s.enteredAt)
+	return s.service.options.Raids.GetNotice(s.Stream, s.slot.viewerID, s.slot.enteredAt)
 }
-
-// Close ends the request.
-func (s *Session) Close() { s.service.slots.detachRequest(time.Now(), s.slot) }
 
 // CommitSlot makes the slot outlive the request, and makes it the viewer's only slot.
 func (s *Session) CommitSlot() {
-	if previousServer := s.slot.commitLease(admission.LeaseActive); previousServer != "" {
-		s.service.sendRelocated(previousServer, s.slot.viewerID, s.service.options.Self.ID)
+	s.slot.mu.Lock()
+	wasTentative := s.slot.lease.CommitState(admission.LeaseActive)
+	s.slot.mu.Unlock()
+	if wasTentative {
+		s.service.sendRelocated(s.claims.Server, s.slot.viewerID, s.service.options.Self.ID)
 	}
 }
 
@@ -126,8 +149,8 @@ func (s *Session) SignToken() string {
 }
 
 func (s *Session) signTokenFor(server cluster.NodeID) string {
-	claims := s.viewer.claims
-	claims.Stream, claims.Server = s.request.Stream, server
+	claims := s.claims
+	claims.Stream, claims.Server = s.Stream, server
 	claims.RenewExpiry(time.Now())
 	return s.service.options.Signer.SignToken(claims)
 }

@@ -43,22 +43,16 @@ func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, 
 
 func isAvailable(member cluster.Member) bool { return member.Live && member.AcceptsClients() }
 
-// setStandbyHeader names the viewer's standby servers, unless it has been sent some that are still available.
+// setStandbyHeader names the viewer's standby servers in its first response, and after a change of the membership.
 func (p *poll) setStandbyHeader(header http.Header) {
 	self, roster := &p.service.options.Self, p.service.options.Roster.GetRoster()
-	p.slot.mu.Lock()
-	defer p.slot.mu.Unlock()
-	if p.slot.standbys != nil && !slices.ContainsFunc(p.slot.standbys, func(id cluster.NodeID) bool {
-		member, _ := roster.GetMember(id)
-		return !isAvailable(member)
-	}) {
+	if p.slot.standbyRoster.Swap(roster) == roster {
 		return
 	}
 	standbys := SelectStandbys(roster, self.Region, token.Claims{ViewerID: p.slot.viewerID, Server: self.ID}, 1)
 	urls := make([]string, len(standbys))
-	p.slot.standbys = make([]cluster.NodeID, len(standbys))
 	for index, standby := range standbys {
-		p.slot.standbys[index], urls[index] = standby.ID, standby.PublicURL
+		urls[index] = standby.PublicURL
 	}
 	if len(urls) > 0 {
 		header[api.HeaderStandby] = []string{strings.Join(urls, ", ")}

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"net/http"
+	"net/netip"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -10,67 +11,57 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// loadProgress updates the slot's throughput estimate with report, which is the client's, and copies
-// the result to the poll and to the claims of its next token.
-func (p *poll) loadProgress(report api.TransferReport) {
-	claims, isSaturated := &p.viewer.claims, p.service.options.IsSaturated()
-	p.hasReport = report.Size > 0
-	p.progress = p.slot.updateProgress(func(progress *viewerProgress) {
-		switch {
-		case p.hasReport && !isSaturated: // Otherwise the time of a body measures this server.
-			progress.estimate = selection.Estimate(report)
-		case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused:
-			progress.estimate = selection.Estimate{Time: claims.TransferTime, Size: claims.TransferBytes}
-		}
-		p.hasLostBody, progress.pendingNumber = p.after < progress.pendingNumber, 0
-	})
-	claims.TransferTime, claims.TransferBytes = p.progress.estimate.Time, p.progress.estimate.Size
-}
-
-// checkLostBody refuses the request that follows a lost body on an inadequate link.
-func (p *poll) checkLostBody() error {
-	if !p.hasLostBody {
-		return nil
+// loadProgress updates the slot's throughput estimate with the client's report, and copies the result to the
+// poll and to the claims of its next token. It refuses the request that follows a lost body on a link without headroom.
+func (p *poll) loadProgress() error {
+	p.slot.mu.Lock()
+	switch progress := &p.slot.viewerProgress; {
+	case p.report.Size > 0 && !p.service.options.IsSaturated(): // Otherwise the time of a body measures this server.
+		progress.estimate = selection.Estimate(p.report)
+	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused:
+		progress.estimate = selection.Estimate{Time: p.claims.TransferTime, Size: p.claims.TransferBytes}
 	}
-	if newest := p.audience.replica.GetSnapshot().GetNewest(); newest != nil && !p.progress.estimate.IsAdequate(len(newest.Body)) {
-		return p.refuseSlowLink(newest)
+	p.viewerProgress, p.slot.lostKeys = p.slot.viewerProgress, nil
+	p.slot.mu.Unlock()
+	p.claims.TransferTime, p.claims.TransferBytes = p.estimate.Time, p.estimate.Size
+	p.isFirst = p.after == 0 || p.Token == "" || p.isRefused
+	if hasLostBody := p.after < p.history.GetHighestNumber() && !p.isRefused && !p.isSwitch(); hasLostBody {
+		if newest := p.slot.audience.replica.GetSnapshot().GetNewest(); newest != nil && !p.estimate.HasHeadroom(describeSegment(newest)) {
+			return p.refuseSlowLink(newest)
+		}
 	}
 	return nil
 }
 
 // refuseSlowLink discards the throughput estimate, so that the viewer's retry measures its link again.
 func (p *poll) refuseSlowLink(newest *segment.Segment) error {
-	if p.request.Token != "" {
+	if p.Token != "" {
 		p.CommitSlot()
 	}
-	p.slot.updateProgress(func(progress *viewerProgress) { progress.estimate, progress.isRefused = selection.Estimate{}, true })
-	return p.service.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline",
-		newest.Number, p.progress.estimate.PredictTransferTime(len(newest.Body)).Round(time.Millisecond))
+	p.slot.applyUpdate(func(refused *slot) { refused.estimate, refused.isRefused = selection.Estimate{}, true })
+	return p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline",
+		newest.Number, p.estimate.PredictTransferTime(len(newest.Body)).Round(time.Millisecond))
 }
 
-func (s *Service) newSlowLinkProblem(format string, arguments ...any) error {
-	s.metrics.refusals.WithLabelValues("slow_link").Inc()
+func (p *poll) newSlowLinkProblem(format string, arguments ...any) error {
+	p.service.metrics.refusals.WithLabelValues("slow_link").Inc()
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink, format, arguments...)
 }
 
-// bodyObserver receives the kernel's measurement of one body, for a client that reports none. It
-// implements httpserver.BodyObserver.
-type bodyObserver struct {
-	service *Service
-	slot    *slot
-	size    int
-	joinKey uint64
-	region  string
-}
-
-func (o *bodyObserver) RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool) {
+// RecordTransfer implements httpserver.BodyObserver, for a client that reports no measurement.
+func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool) {
 	// A time beyond every deadline includes a pause of this process.
-	if transferTime > timeouts.FreshnessBound || o.service.options.IsSaturated() {
+	if transferTime > timeouts.FreshnessBound || p.service.options.IsSaturated() {
 		return
 	}
-	estimate := selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}
-	o.slot.updateProgress(func(progress *viewerProgress) { progress.estimate = estimate })
-	if isReset && !estimate.IsAdequate(o.size) {
-		o.service.announceReset(o.slot.viewerID, o.joinKey, o.region)
+	lost := lostBodies{}
+	p.slot.mu.Lock()
+	p.slot.estimate, p.slot.lostKeys = selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}, nil
+	if isIncomplete && !p.slot.estimate.HasHeadroom(describeSegment(p.body)) {
+		// The client may or may not take the token of the incomplete response.
+		p.slot.lostKeys = []uint64{p.requestKey, p.computeRequestKey(netip.Addr{})}
+		lost.addSlot(p.slot)
 	}
+	p.slot.mu.Unlock()
+	p.service.announceLostBodies(lost)
 }

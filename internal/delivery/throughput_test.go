@@ -109,19 +109,6 @@ func TestMarkerDoesNotWaitForSpareCapacityBeyondItsDeadline(t *testing.T) {
 	})
 }
 
-func TestResetAtAFormerServerDoesNotRefuseAViewerThatHasResumed(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		link := f.expectStatus(replaceServer(f.joinViewers("a", 1)[0], "b"), http.StatusNoContent).next
-		for viewerID := range f.servers["b"].slots.slots.Range {
-			f.servers["a"].announceReset(viewerID.(uint64), 0, "")
-		}
-		time.Sleep(time.Second)
-		f.saveSegment(testStream, testBitrateBps)
-		f.expectSegment(link, 2, "")
-		f.expectSlowLink(replaceServer(link, "c"))
-	})
-}
-
 func TestSlowEstimateOutlastsTheStartOfAShortage(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.joinViewers("a", 1)[0]
@@ -148,24 +135,12 @@ func TestRefusalAfterALostBodyPrecedesAnyRedirect(t *testing.T) {
 	}
 }
 
-func TestEveryResetIsAnnouncedForTheTimeOfAResume(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		links := f.joinViewers("a", 30)
-		for viewerID := range f.servers["a"].slots.slots.Range {
-			f.servers["a"].announceReset(viewerID.(uint64), 0, "unknown-region")
-		}
-		time.Sleep(4 * time.Second)
-		for _, link := range links {
-			f.expectSlowLink(replaceServer(link, "b"))
-		}
-	})
-}
-
 func TestHeadersOfAResumeDoNotWaitForTheLink(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.joinViewers("a", 1)[0]
 		f.saveSegment(testStream, testBitrateBps)
 		f.servers["b"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
+		f.reportTransferTime(segmentDuration / 4)
 		if resumed := f.expectSegment(replaceServer(link, "b"), 2, ""); !resumed.Flushed {
 			t.Errorf("the headers waited %v with the body, expected them at once", resumed.elapsed)
 		}
@@ -180,24 +155,9 @@ func TestOnlyALinkWithHeadroomWaitsInTheQueue(t *testing.T) {
 			f.saveSegment(testStream, testBitrateBps)
 			f.servers["a"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
 			f.reportTransferTime(transferTime)
-			if actual := f.expectSegment(link, 2, "").elapsed; (actual > 0) != expectsWait {
+			if actual := f.expectSegment(link, 2, "").elapsed; (actual > time.Nanosecond) != expectsWait {
 				t.Errorf("transfer time %v: the body waited %v; expected a wait: %v", transferTime, actual, expectsWait)
 			}
 		})
 	}
-}
-
-func TestResetIsRefusedByAServerThatHasOnlyReservedASlot(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		link := f.joinViewers("a", 1)[0]
-		f.setRouteTarget("b")
-		f.servers["a"].options.Hub.SetDraining(testStream, true)
-		time.Sleep(maintenanceInterval + time.Millisecond)
-		f.expectViewerCounts(1, 1, 0)
-		for viewerID := range f.servers["a"].slots.slots.Range {
-			f.servers["a"].announceReset(viewerID.(uint64), 0, "")
-		}
-		time.Sleep(time.Second)
-		f.expectSlowLink(replaceServer(link, "b"))
-	})
 }

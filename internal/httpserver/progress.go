@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // sender is the sending side of a connection: a TCP socket, or an emulation of one.
@@ -34,9 +36,10 @@ func (s tcpSender) ResetConnection() {
 
 // BodyObserver receives the measurement of a watched body.
 type BodyObserver interface {
-	// RecordTransfer is called at most once, on any goroutine: before the connection's next request is
-	// handled, at its end, or at the deadline. transferTime excludes the time in which nothing was in flight.
-	RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool)
+	// RecordTransfer is called on any goroutine: before the connection's next request is handled, at its end, or
+	// at the deadline. It is also called timeouts.ResumeAllowance before the
+	// deadline. transferTime excludes the time in which nothing was in flight.
+	RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool)
 }
 
 // bodyWatch follows the watched body of one connection.
@@ -77,10 +80,14 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 	if w.size, w.deadline, w.observer = size, deadline, observer; observer != nil {
 		w.startOffset, _, w.startBusyTime, _ = w.sender.ReadSendProgress() // After an error, the final read fails too.
 	}
+	timeout := time.Until(deadline)
+	if observer != nil {
+		timeout -= timeouts.ResumeAllowance
+	}
 	if w.timer == nil {
-		w.timer = time.AfterFunc(time.Until(deadline), w.enforceDeadline)
+		w.timer = time.AfterFunc(timeout, w.enforceDeadline)
 	} else {
-		w.timer.Reset(time.Until(deadline))
+		w.timer.Reset(timeout)
 	}
 }
 
@@ -103,38 +110,41 @@ func (w *bodyWatch) finishBody() {
 	defer w.mu.Unlock()
 	if !w.deadline.IsZero() {
 		w.timer.Stop()
-		w.endWatch(false)
+		if w.deadline = (time.Time{}); w.observer != nil {
+			w.measureBody()
+		}
+		w.observer = nil
 	}
 }
 
 func (w *bodyWatch) enforceDeadline() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.deadline.IsZero() && !time.Now().Before(w.deadline) { // Otherwise the timer was that of an earlier body.
-		w.endWatch(true)
+	if w.deadline.IsZero() {
+		return
+	}
+	remainingTime, isIncomplete := time.Until(w.deadline), w.measureBody()
+	if remainingTime > 0 {
+		w.timer.Reset(remainingTime)
+	} else if w.deadline, w.observer = (time.Time{}), nil; isIncomplete {
+		w.sender.ResetConnection()
+		w.connection.cancelConnection()
 	}
 }
 
-// endWatch requires w.mu.
-func (w *bodyWatch) endWatch(isAtDeadline bool) {
-	observer := w.observer
-	if w.deadline, w.observer = (time.Time{}), nil; observer == nil && !isAtDeadline {
-		return
-	}
+// measureBody informs the observer, if any. It requires w.mu.
+func (w *bodyWatch) measureBody() (isIncomplete bool) {
 	offset, pendingBytes, busyTime, err := w.sender.ReadSendProgress()
 	if err != nil {
-		return
+		return false
 	}
-	receivedBytes, isReset := w.size, isAtDeadline && pendingBytes > 0
-	if isReset {
-		defer w.connection.cancelConnection()
-		defer w.sender.ResetConnection() // The client's next request must find the measurement.
-	}
+	receivedBytes := w.size
 	if pendingBytes > 0 {
 		// The first bound includes the headers, and the second what has not been written yet.
 		receivedBytes = max(min(int(offset-w.startOffset), w.size-pendingBytes), 0)
 	}
-	if observer != nil {
-		observer.RecordTransfer(receivedBytes, busyTime-w.startBusyTime, isReset)
+	if w.observer != nil {
+		w.observer.RecordTransfer(receivedBytes, busyTime-w.startBusyTime, pendingBytes > 0)
 	}
+	return pendingBytes > 0
 }

@@ -12,18 +12,18 @@ import (
 type measuredTransfer struct {
 	receivedBytes int
 	transferTime  time.Duration
-	isReset       bool
+	isIncomplete  bool
 }
 
 type transferRecorder chan measuredTransfer
 
-func (r transferRecorder) RecordTransfer(receivedBytes int, transferTime time.Duration, isReset bool) {
-	r <- measuredTransfer{receivedBytes, transferTime, isReset}
+func (r transferRecorder) RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool) {
+	r <- measuredTransfer{receivedBytes, transferTime, isIncomplete}
 }
 
 // requestWatchedBody returns a response whose body exceeds a receive buffer, and fits a send buffer.
 func requestWatchedBody(t *testing.T, scheme string, closesConnection bool, timeout time.Duration) (*http.Response, transferRecorder) {
-	body, transfers := make([]byte, 400_000), make(transferRecorder, 1)
+	body, transfers := make([]byte, 400_000), make(transferRecorder, 2)
 	server := startServer(t, scheme, func(writer http.ResponseWriter, request *http.Request) {
 		WatchBody(request.Context(), len(body), time.Now().Add(timeout), transfers)
 		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
@@ -48,11 +48,14 @@ func TestOnlyAnUnacknowledgedBodyIsResetAtItsDeadline(t *testing.T) {
 				stalled, stalledTransfers := requestWatchedBody(t, scheme, closesConnection, timeout)
 				prompt, promptTransfers := requestWatchedBody(t, scheme, closesConnection, timeout)
 				size, err := io.Copy(io.Discard, prompt.Body)
-				if actual := <-promptTransfers; err != nil || actual.isReset || actual.receivedBytes != int(size) || actual.transferTime >= timeout {
+				if actual := <-promptTransfers; err != nil || actual.isIncomplete || actual.receivedBytes != int(size) || actual.transferTime >= timeout {
 					t.Errorf("prompt reader: %+v, %v; expected the whole body, and a time without the idle part", actual, err)
 				}
+				if early := <-stalledTransfers; !early.isIncomplete || early.transferTime >= timeout {
+					t.Errorf("stalled reader: first measurement %+v, expected an incomplete body before the deadline", early)
+				}
 				actual := <-stalledTransfers
-				if _, err = io.Copy(io.Discard, stalled.Body); err == nil || !actual.isReset || actual.receivedBytes >= int(size) || actual.transferTime < timeout/2 {
+				if _, err = io.Copy(io.Discard, stalled.Body); err == nil || !actual.isIncomplete || actual.receivedBytes >= int(size) || actual.transferTime < timeout/2 {
 					t.Errorf("stalled reader: %+v, %v; expected a reset after a part of the body", actual, err)
 				}
 			})

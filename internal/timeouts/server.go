@@ -17,6 +17,8 @@ const (
 	// RestartWait is how long a join waits on an ended broadcast. A directory node sends a viewer
 	// there only if it knows of a newer broadcast, whose first segment is then in flight.
 	RestartWait = 2 * ProofInterval
+	// OwedAge is the age by which a segment must arrive at the declared bitrate to be owed to the viewer.
+	OwedAge = FreshnessBound - SegmentDuration
 	// MoveTimeout bounds the wait for another server to reserve a slot.
 	MoveTimeout = HoldTime + 2*PathAllowance
 	// MoveLease is how long a server relies on a slot that another server has reserved.

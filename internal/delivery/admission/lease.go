@@ -75,10 +75,11 @@ func (l *Lease) BeginReservation() {
 }
 
 // CommitState makes a tentative lease outlive its requests, in state LeaseActive or LeaseReserved.
-func (l *Lease) CommitState(state LeaseState) {
-	if l.state == LeaseTentative {
+func (l *Lease) CommitState(state LeaseState) (wasTentative bool) {
+	if wasTentative = l.state == LeaseTentative; wasTentative {
 		l.state = state
 	}
+	return wasTentative
 }
 
 // EndRequest ends a BeginRequest or a BeginReservation.

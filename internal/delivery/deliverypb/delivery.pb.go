@@ -30,7 +30,7 @@ type SlotMessage struct {
 	//	*SlotMessage_Reserve
 	//	*SlotMessage_Reserved
 	//	*SlotMessage_Relocated
-	//	*SlotMessage_BodyReset
+	//	*SlotMessage_LostBodies
 	Kind          isSlotMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -107,10 +107,10 @@ func (x *SlotMessage) GetRelocated() *Relocated {
 	return nil
 }
 
-func (x *SlotMessage) GetBodyReset() *BodyReset {
+func (x *SlotMessage) GetLostBodies() *LostBodies {
 	if x != nil {
-		if x, ok := x.Kind.(*SlotMessage_BodyReset); ok {
-			return x.BodyReset
+		if x, ok := x.Kind.(*SlotMessage_LostBodies); ok {
+			return x.LostBodies
 		}
 	}
 	return nil
@@ -132,8 +132,8 @@ type SlotMessage_Relocated struct {
 	Relocated *Relocated `protobuf:"bytes,4,opt,name=relocated,proto3,oneof"`
 }
 
-type SlotMessage_BodyReset struct {
-	BodyReset *BodyReset `protobuf:"bytes,5,opt,name=body_reset,json=bodyReset,proto3,oneof"`
+type SlotMessage_LostBodies struct {
+	LostBodies *LostBodies `protobuf:"bytes,5,opt,name=lost_bodies,json=lostBodies,proto3,oneof"`
 }
 
 func (*SlotMessage_Reserve) isSlotMessage_Kind() {}
@@ -142,14 +142,16 @@ func (*SlotMessage_Reserved) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Relocated) isSlotMessage_Kind() {}
 
-func (*SlotMessage_BodyReset) isSlotMessage_Kind() {}
+func (*SlotMessage_LostBodies) isSlotMessage_Kind() {}
 
 // Reserve asks the receiver for a slot ahead of a planned move. A refusal has no reply.
 type Reserve struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Urgent moves may use the budget for displaced viewers.
-	Urgent        bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The viewer's IP address, or empty if it is unknown.
+	Address       []byte `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Reserve) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Reserve) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
 }
 
 // Reserved states that the sender has a slot for the viewer and a current replica of stream.
@@ -288,29 +297,29 @@ func (x *Relocated) GetServer() string {
 	return ""
 }
 
-// BodyReset states that the sender has reset a body because the viewer's link is too slow.
-type BodyReset struct {
+// LostBodies names the requests whose bodies miss their deadlines on slow links. The receiver refuses a repetition.
+type LostBodies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the viewer if it asks again without a token, or is 0.
-	JoinKey       uint64 `protobuf:"fixed64,1,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	// The viewer ID of the sender's slot, by the key of the request.
+	ViewerIds     map[uint64]uint64 `protobuf:"bytes,1,rep,name=viewer_ids,json=viewerIds,proto3" json:"viewer_ids,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BodyReset) Reset() {
-	*x = BodyReset{}
+func (x *LostBodies) Reset() {
+	*x = LostBodies{}
 	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BodyReset) String() string {
+func (x *LostBodies) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BodyReset) ProtoMessage() {}
+func (*LostBodies) ProtoMessage() {}
 
-func (x *BodyReset) ProtoReflect() protoreflect.Message {
+func (x *LostBodies) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -322,40 +331,46 @@ func (x *BodyReset) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BodyReset.ProtoReflect.Descriptor instead.
-func (*BodyReset) Descriptor() ([]byte, []int) {
+// Deprecated: Use LostBodies.ProtoReflect.Descriptor instead.
+func (*LostBodies) Descriptor() ([]byte, []int) {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *BodyReset) GetJoinKey() uint64 {
+func (x *LostBodies) GetViewerIds() map[uint64]uint64 {
 	if x != nil {
-		return x.JoinKey
+		return x.ViewerIds
 	}
-	return 0
+	return nil
 }
 
 var File_internal_delivery_deliverypb_delivery_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\x9e\x02\n" +
+	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xa1\x02\n" +
 	"\vSlotMessage\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x125\n" +
 	"\areserve\x18\x02 \x01(\v2\x19.bitlark.delivery.ReserveH\x00R\areserve\x128\n" +
 	"\breserved\x18\x03 \x01(\v2\x1a.bitlark.delivery.ReservedH\x00R\breserved\x12;\n" +
-	"\trelocated\x18\x04 \x01(\v2\x1b.bitlark.delivery.RelocatedH\x00R\trelocated\x12<\n" +
-	"\n" +
-	"body_reset\x18\x05 \x01(\v2\x1b.bitlark.delivery.BodyResetH\x00R\tbodyResetB\x06\n" +
-	"\x04kind\"9\n" +
+	"\trelocated\x18\x04 \x01(\v2\x1b.bitlark.delivery.RelocatedH\x00R\trelocated\x12?\n" +
+	"\vlost_bodies\x18\x05 \x01(\v2\x1c.bitlark.delivery.LostBodiesH\x00R\n" +
+	"lostBodiesB\x06\n" +
+	"\x04kind\"S\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
-	"\x06urgent\x18\x02 \x01(\bR\x06urgent\"\"\n" +
+	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\fR\aaddress\"\"\n" +
 	"\bReserved\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\"#\n" +
 	"\tRelocated\x12\x16\n" +
-	"\x06server\x18\x01 \x01(\tR\x06server\"&\n" +
-	"\tBodyReset\x12\x19\n" +
-	"\bjoin_key\x18\x01 \x01(\x06R\ajoinKeyB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
+	"\x06server\x18\x01 \x01(\tR\x06server\"\x96\x01\n" +
+	"\n" +
+	"LostBodies\x12J\n" +
+	"\n" +
+	"viewer_ids\x18\x01 \x03(\v2+.bitlark.delivery.LostBodies.ViewerIdsEntryR\tviewerIds\x1a<\n" +
+	"\x0eViewerIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
 
 var (
 	file_internal_delivery_deliverypb_delivery_proto_rawDescOnce sync.Once
@@ -369,24 +384,26 @@ func file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP() []byte {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescData
 }
 
-var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
 	(*SlotMessage)(nil), // 0: bitlark.delivery.SlotMessage
 	(*Reserve)(nil),     // 1: bitlark.delivery.Reserve
 	(*Reserved)(nil),    // 2: bitlark.delivery.Reserved
 	(*Relocated)(nil),   // 3: bitlark.delivery.Relocated
-	(*BodyReset)(nil),   // 4: bitlark.delivery.BodyReset
+	(*LostBodies)(nil),  // 4: bitlark.delivery.LostBodies
+	nil,                 // 5: bitlark.delivery.LostBodies.ViewerIdsEntry
 }
 var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
 	1, // 0: bitlark.delivery.SlotMessage.reserve:type_name -> bitlark.delivery.Reserve
 	2, // 1: bitlark.delivery.SlotMessage.reserved:type_name -> bitlark.delivery.Reserved
 	3, // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
-	4, // 3: bitlark.delivery.SlotMessage.body_reset:type_name -> bitlark.delivery.BodyReset
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
+	5, // 4: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_deliverypb_delivery_proto_init() }
@@ -398,7 +415,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 		(*SlotMessage_Reserve)(nil),
 		(*SlotMessage_Reserved)(nil),
 		(*SlotMessage_Relocated)(nil),
-		(*SlotMessage_BodyReset)(nil),
+		(*SlotMessage_LostBodies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -406,7 +423,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_deliverypb_delivery_proto_rawDesc), len(file_internal_delivery_deliverypb_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

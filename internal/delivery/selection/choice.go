@@ -14,6 +14,8 @@ type Candidate struct {
 	// SavedAt is a lower bound of the segment's first acknowledgement or delivery.
 	SavedAt time.Time
 	Size    int
+	// Duration is the media time.
+	Duration time.Duration
 }
 
 func (c Candidate) getDeadline() time.Time { return c.SavedAt.Add(timeouts.BodyDeadline) }
@@ -56,39 +58,43 @@ type Choice struct {
 	Action Action
 	// Deadline is when the body's last byte is due, or when a Wait ends.
 	Deadline time.Time
-	// LatestStart is when the body must leave the egress queue.
+	// LatestStart is the last instant at which the body can start and be in time.
 	LatestStart time.Time
-	// LatestMarker, unless zero, is when the headers must leave, because they have a marker.
-	LatestMarker time.Time
+	// QueueDeadline is when the body leaves the egress queue, whatever the load.
+	QueueDeadline time.Time
+	// LatestHeaders is before LatestStart if the headers have a marker that is due.
+	LatestHeaders time.Time
 }
 
-// ChooseSegment returns the successor if it is in time and leaves time for the newest, else the
-// newest. It never refuses a link that may be adequate.
+// ChooseSegment returns the successor if it is in time, and is owed or leaves time for the newest. Otherwise
+// it returns the newest. It never refuses a link that carries that within timeouts.SegmentDuration.
 func ChooseSegment(state State) Choice {
-	isAdequate := state.Estimate.IsAdequate(state.Newest.Size)
 	newestTime := state.predictTransferTime(state.Newest)
+	mayBeAdequate := newestTime <= timeouts.SegmentDuration+timeouts.PathAllowance
+	lastNewestStart := state.Newest.SavedAt.Add(timeouts.FreshnessBound - timeouts.PathAllowance - newestTime)
 	if state.IsBehind && !state.IsFirst {
-		finishBy, successorTime := state.Successor.getDeadline(), state.predictTransferTime(state.Successor)
-		if isAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
-			finishBy = timing.GetEarlier(finishBy, state.Newest.SavedAt.Add(timeouts.FreshnessBound-newestTime))
+		choice, successorTime := state.planBody(SendSuccessor, state.Successor, state.Successor.getDeadline()), state.predictTransferTime(state.Successor)
+		if mayBeAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
+			owedAt := state.Successor.SavedAt.Add(timeouts.OwedAge + timeouts.PathAllowance/2)
+			choice.limitStart(timing.GetLater(lastNewestStart, owedAt).Add(-successorTime))
 		}
-		// The queue is ordered by latest start, so a longer transfer passes that much of it.
-		latestStart := computeLatestStart(finishBy, successorTime)
-		if state.Now.Add(max(state.QueueDelay-successorTime, 0)).Before(latestStart) {
-			return Choice{Action: SendSuccessor, Deadline: state.Successor.getDeadline(), LatestStart: latestStart}
+		// The queue is ordered by deadline, so a longer transfer passes that much of it. The reserved rate bounds the wait.
+		if state.Now.Add(max(min(state.QueueDelay, state.Successor.Duration)-successorTime, 0)).Before(choice.LatestStart) {
+			return choice
 		}
 	}
 	deadline := state.Newest.getDeadline()
 	if state.IsFirst {
 		deadline = state.computeFirstDeadline()
-	} else if isAdequate && !state.Now.Before(computeLatestStart(deadline, newestTime)) {
-		// The viewer has asked too late for the newest, so it gets that at once, with the deadline of a first body.
-		return Choice{Action: SendNewest, Deadline: timing.GetLater(deadline, state.computeFirstDeadline()), LatestStart: state.Now}
 	}
+	isAdequate := newestTime <= timeouts.SegmentDuration || mayBeAdequate && (state.IsFirst || state.Now.Before(lastNewestStart))
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
-		choice := Choice{Action: SendNewest, Deadline: deadline, LatestStart: timing.GetLater(computeLatestStart(deadline, newestTime), state.Now)}
-		if state.IsBehind {
-			choice.LatestMarker = timing.GetLater(state.Successor.getDeadline(), state.Now)
+		choice := state.planBody(SendNewest, state.Newest, deadline)
+		if isAdequate && !state.Now.Before(choice.LatestStart) { // The viewer has asked too late, and gets the deadline of a first body.
+			choice.Deadline = timing.GetLater(deadline, state.computeFirstDeadline())
+		}
+		if choice.LatestStart = timing.GetLater(choice.LatestStart, state.Now); state.IsBehind {
+			choice.LatestHeaders = timing.GetEarlier(choice.LatestHeaders, state.Successor.getDeadline())
 		}
 		return choice
 	}
@@ -101,16 +107,29 @@ func ChooseSegment(state State) Choice {
 	return Choice{Action: Wait, Deadline: deadline}
 }
 
+// planBody lets sent wait in the queue only for as long as the link can make up within timeouts.OwedAge,
+// because a backlog may follow it.
+func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choice {
+	choice := Choice{Action: action, Deadline: deadline, LatestStart: deadline, QueueDeadline: deadline, LatestHeaders: deadline}
+	if !s.IsFirst {
+		idleShare := max(1-float64(s.Estimate.PredictTransferTime(sent.Size))/float64(max(sent.Duration, 1)), 0)
+		choice.QueueDeadline = sent.SavedAt.Add(time.Duration(idleShare * float64(timeouts.OwedAge)))
+	}
+	choice.limitStart(deadline.Add(-s.predictTransferTime(sent) - timeouts.PathAllowance))
+	return choice
+}
+
+func (c *Choice) limitStart(limit time.Time) {
+	c.LatestStart = timing.GetEarlier(c.LatestStart, limit)
+	c.QueueDeadline, c.LatestHeaders = timing.GetEarlier(c.QueueDeadline, limit), c.LatestStart
+}
+
 func (s State) predictTransferTime(sent Candidate) time.Duration {
 	transferTime := s.Estimate.PredictTransferTime(sent.Size)
 	if s.IsNewPath { // Slow start to a distant region takes this long on any link.
 		return max(transferTime, timeouts.ResumeAllowance)
 	}
 	return transferTime
-}
-
-func computeLatestStart(deadline time.Time, transferTime time.Duration) time.Time {
-	return deadline.Add(-transferTime - timeouts.PathAllowance)
 }
 
 // computeFirstDeadline returns the deadline of the segment that will follow Newest. It assumes a save

@@ -20,28 +20,31 @@ func TestChooseSegment(t *testing.T) {
 		expected                                                    Action
 		expectedTimeout                                             float64
 	}{
-		"current viewer":                      {transferTime: 0.1, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
-		"successor in time":                   {transferTime: 1, successorAge: 3.5, newestAge: 1, expected: SendSuccessor, expectedTimeout: 1.5},
-		"successor too old":                   {transferTime: 1, successorAge: 3.7, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
-		"successor behind a queue":            {transferTime: 1, successorAge: 2, newestAge: 1, queueDelay: 3, expected: SendNewest, expectedTimeout: 4},
-		"slow successor passes a queue":       {transferTime: 1.8, successorAge: 2, newestAge: 1, queueDelay: 1.5, expected: SendSuccessor, expectedTimeout: 3},
-		"successor in slow start":             {transferTime: 0.1, successorAge: 4, newestAge: 2, isNewPath: true, expected: SendNewest, expectedTimeout: 3},
-		"successor leaves no time":            {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendNewest, expectedTimeout: 3},
-		"adequate link that asks late":        {transferTime: 2, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
-		"unmeasured link that asks late":      {successorAge: 11, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
-		"first body":                          {transferTime: 4, newestAge: 1.9, isFirst: true, expected: SendNewest, expectedTimeout: 5},
-		"first body with an old proof":        {newestAge: 3, proofAge: 2, isFirst: true, expected: SendNewest, expectedTimeout: 3.6},
-		"first body on a link that is slower": {transferTime: 5.1, isFirst: true, expected: Refuse},
-		"slow link and a fresh segment":       {transferTime: 4, successorAge: 3, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
-		"slow link and an older segment":      {transferTime: 4, successorAge: 3.5, newestAge: 1.5, expected: Wait, expectedTimeout: 1.5},
-		"slow link whose marker is due":       {transferTime: 4, successorAge: 5, newestAge: 3, expected: Refuse},
-		"link that fits no segment":           {transferTime: 5.1, expected: Refuse},
+		"current viewer":                          {transferTime: 0.1, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
+		"successor in time":                       {transferTime: 1, successorAge: 3.5, newestAge: 1, expected: SendSuccessor, expectedTimeout: 1.5},
+		"successor too old":                       {transferTime: 1, successorAge: 3.7, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
+		"owed successor behind a queue":           {transferTime: 1, successorAge: 2, newestAge: 1, queueDelay: 3, expected: SendSuccessor, expectedTimeout: 3},
+		"successor behind a queue":                {transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendNewest, expectedTimeout: 4},
+		"slow successor passes a queue":           {transferTime: 1.8, successorAge: 2, newestAge: 1, queueDelay: 1.5, expected: SendSuccessor, expectedTimeout: 3},
+		"successor in slow start":                 {transferTime: 0.1, successorAge: 4, newestAge: 2, isNewPath: true, expected: SendNewest, expectedTimeout: 3},
+		"owed successor leaves no time":           {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendSuccessor, expectedTimeout: 3},
+		"successor leaves no time":                {transferTime: 2, successorAge: 2.3, newestAge: 2.3, expected: SendNewest, expectedTimeout: 2.7},
+		"nearly adequate link that would be late": {transferTime: 2.2, newestAge: 5, expected: Refuse},
+		"adequate link that asks late":            {transferTime: 2, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
+		"unmeasured link that asks late":          {successorAge: 11, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
+		"first body":                              {transferTime: 4, newestAge: 1.9, isFirst: true, expected: SendNewest, expectedTimeout: 5},
+		"first body with an old proof":            {newestAge: 3, proofAge: 2, isFirst: true, expected: SendNewest, expectedTimeout: 3.6},
+		"first body on a link that is slower":     {transferTime: 5.1, isFirst: true, expected: Refuse},
+		"slow link and a fresh segment":           {transferTime: 4, successorAge: 3, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
+		"slow link and an older segment":          {transferTime: 4, successorAge: 3.5, newestAge: 1.5, expected: Wait, expectedTimeout: 1.5},
+		"slow link whose marker is due":           {transferTime: 4, successorAge: 5, newestAge: 3, expected: Refuse},
+		"link that fits no segment":               {transferTime: 5.1, expected: Refuse},
 	} {
 		state := State{
 			Now: now, CurrentAt: now.Add(-toDuration(testCase.proofAge)), QueueDelay: toDuration(testCase.queueDelay),
 			IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, IsBehind: testCase.successorAge > 0,
-			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize},
-			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize},
+			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize, 2 * time.Second},
+			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize, 2 * time.Second},
 		}
 		if testCase.transferTime > 0 {
 			state.Estimate = Estimate{toDuration(testCase.transferTime), testSize}
@@ -57,10 +60,10 @@ func TestChooseSegment(t *testing.T) {
 }
 
 func TestRoundTripOfASmallBodyIsNoSlowLink(t *testing.T) {
-	if estimate := (Estimate{300 * time.Millisecond, 100}); !estimate.IsAdequate(testSize) {
+	if estimate := (Estimate{300 * time.Millisecond, 100}); !estimate.HasHeadroom(Candidate{Size: testSize, Duration: 2 * time.Second}) {
 		t.Errorf("prediction from %+v = %v, expected an adequate link", estimate, estimate.PredictTransferTime(testSize))
 	}
-	if estimate := (Estimate{2 * time.Second, testSize / 2}); estimate.IsAdequate(testSize) {
+	if estimate := (Estimate{2 * time.Second, testSize / 2}); estimate.HasHeadroom(Candidate{Size: testSize, Duration: 2 * time.Second}) {
 		t.Errorf("prediction from %+v = %v, expected an inadequate link", estimate, estimate.PredictTransferTime(testSize))
 	}
 }

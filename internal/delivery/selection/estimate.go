@@ -23,8 +23,7 @@ func (e Estimate) PredictTransferTime(size int) time.Duration {
 	return latency + api.ExtrapolateTransferTime(e.Time-latency, e.Size, size)
 }
 
-// IsAdequate reports whether the link may carry size bytes within timeouts.SegmentDuration. An
-// unmeasured link may.
-func (e Estimate) IsAdequate(size int) bool {
-	return e.PredictTransferTime(size) <= timeouts.SegmentDuration+timeouts.PathAllowance
+// HasHeadroom reports whether the link may carry sent faster than it plays, and within timeouts.SegmentDuration.
+func (e Estimate) HasHeadroom(sent Candidate) bool {
+	return e.Size == 0 || e.PredictTransferTime(sent.Size) < min(sent.Duration, timeouts.SegmentDuration)
 }

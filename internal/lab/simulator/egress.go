@@ -35,7 +35,7 @@ func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer)
 	if class == egress.ClassFirst {
 		previousNumber = noSegment
 	}
-	deadline := t.chooseSegment(at, previousNumber, t.number).LatestStart.Sub(convertTime(r.simulation.startAt))
+	deadline := t.chooseSegment(at, previousNumber, t.number).QueueDeadline.Sub(convertTime(r.simulation.startAt))
 	*item = egress.Item[transfer]{Class: class, Bytes: int(t.segmentBytes), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
 	s.queue.Push(now, item)
 	s.startGrants(at)

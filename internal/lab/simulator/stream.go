@@ -48,7 +48,7 @@ func (s segmentSchedule) getNewestNumber(at time.Duration) int32 {
 // or noSegment.
 func (s segmentSchedule) chooseSegment(at time.Duration, number, newestNumber int32) selection.Choice {
 	describeSegment := func(number int32) selection.Candidate {
-		return selection.Candidate{SavedAt: convertTime(s.getSaveTime(number)), Size: int(s.segmentBytes)}
+		return selection.Candidate{SavedAt: convertTime(s.getSaveTime(number)), Size: int(s.segmentBytes), Duration: workload.SegmentDuration}
 	}
 	now := convertTime(at)
 	state := selection.State{Now: now, CurrentAt: now, IsFirst: number == noSegment, Newest: describeSegment(newestNumber)}

@@ -1,0 +1,77 @@
+package delivery
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/deliverypb"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// minNoticeCount is the least number of servers that learn of a lost body. The smaller a region is,
+// the more often it sends a viewer to another one.
+const minNoticeCount = 32
+
+// lostBodies maps a viewer's region, and then the key of a request, to the viewer's ID.
+//
+// A plain client takes a reset for a failure, and repeats its request at any server. Only a refusal tells
+// it the cause. So its server announces the request from before the reset until its slot ends, and the
+// server that refuses the repetition ends that slot. If the body completes, the request is not repeated.
+type lostBodies map[string]map[uint64]uint64
+
+// addSlot requires added.mu.
+func (l lostBodies) addSlot(added *slot) {
+	for _, key := range added.lostKeys {
+		if l[added.region] == nil {
+			l[added.region] = make(map[uint64]uint64)
+		}
+		l[added.region][key] = added.viewerID
+	}
+}
+
+// computeRequestKey identifies the request by its viewer and position. Without a token, joinAddress stands
+// for the viewer, unless it is loopback, which is the address of every client behind a local proxy.
+func (p *poll) computeRequestKey(joinAddress netip.Addr) uint64 {
+	if joinAddress = joinAddress.Unmap(); joinAddress.IsValid() && !joinAddress.IsLoopback() {
+		return xxh3.Hash(append(joinAddress.AsSlice(), p.Stream...))
+	}
+	return p.claims.ViewerID + p.after
+}
+
+// announceLostBodies tells the servers that are nearest to each region, including all of that region.
+func (s *Service) announceLostBodies(lost lostBodies) {
+	roster := s.options.Roster.GetRoster()
+	for region, viewerIDs := range lost {
+		s.recordLostBodies(s.options.Self.ID, viewerIDs)
+		if _, isKnown := roster.GetCoordinates(region); !isKnown {
+			region = s.options.Self.Region
+		}
+		message := &deliverypb.SlotMessage{Kind: &deliverypb.SlotMessage_LostBodies{LostBodies: &deliverypb.LostBodies{ViewerIds: viewerIDs}}}
+		serverCount := max(len(roster.ListMembers(cluster.RoleServer, region)), minNoticeCount)
+		for _, other := range SelectStandbys(roster, region, token.Claims{Server: s.options.Self.ID}, serverCount) {
+			s.sendMessage(other.ID, message)
+		}
+	}
+}
+
+func (s *Service) recordLostBodies(server cluster.NodeID, viewerIDs map[uint64]uint64) {
+	for key, viewerID := range viewerIDs {
+		viewer := &token.Claims{ViewerID: viewerID, Server: server}
+		s.lostRequests.Store(key, viewer)
+		time.AfterFunc(timeouts.SilenceTimeout, func() { s.lostRequests.CompareAndDelete(key, viewer) })
+	}
+}
+
+// refuseLostRequest returns a refusal if the request repeats one that was announced.
+func (p *poll) refuseLostRequest() error {
+	viewer, isLost := p.service.lostRequests.LoadAndDelete(p.requestKey)
+	if !isLost {
+		return nil
+	}
+	p.service.ReleaseSlot(*viewer.(*token.Claims))
+	return p.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link", p.Stream)
+}
