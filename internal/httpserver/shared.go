@@ -27,7 +27,7 @@ func WriteShared(ctx context.Context, writer io.Writer, body []byte) error {
 		return err
 	}
 	if c := getConnection(ctx); c != nil {
-		if socket, isCorkable := c.Conn.(corkable); isCorkable {
+		if socket, isCorkable := c.socket.(corkable); isCorkable {
 			// The headers are written by themselves, which would cost a packet.
 			socket.SetCork(true)
 			defer socket.SetCork(false)

@@ -14,8 +14,9 @@ const (
 	// measurement of the link. A connection's first initialByteCount bytes use initialRecordSize.
 	initialRecordSize = maxRecordSize / 4
 	initialByteCount  = 8 * maxRecordSize
-	// batchSize is the plaintext that one system call sends (journal/tls-write-path.md).
-	batchSize = 256 << 10
+	// batchSize is the plaintext that one system call sends. The records fit four offloaded packets of
+	// 64 KiB, and one more record would need a fifth (journal/tls-write-path.md).
+	batchSize = 15 * maxRecordSize
 	// batchCapacity adds room for record headers and authentication tags.
 	batchCapacity = batchSize + batchSize/64
 )
