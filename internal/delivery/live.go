@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -24,7 +25,11 @@ type poll struct {
 	// viewerProgress is a copy of the slot's.
 	viewerProgress
 	report     api.TransferReport
+	requestURL *url.URL
 	requestKey uint64
+	waiter     egress.Waiter
+	// minAfter replaces a lower after, once the token has been replayed too often.
+	minAfter uint64
 	// isFirst is selection.State.IsFirst.
 	isFirst bool
 	// hasFetched is true once findSuccessor has asked another server.
@@ -37,30 +42,40 @@ type poll struct {
 }
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
-	header := writer.Header()
-	s.setLiveHeaders(header)
 	query, err := parseLiveQuery(request)
+	p := &poll{Session: s.newSession(query), requestURL: request.URL, report: api.ParseTransferReport(request.Header.Get(api.HeaderTransfer))}
 	if err == nil {
-		p := &poll{Session: s.newSession(query), report: api.ParseTransferReport(request.Header.Get(api.HeaderTransfer))}
-		err = p.redirectOrRefuse(request.Context(), p.serveRequest(writer, request))
-		query = p.SessionRequest
+		err = p.openPoll(request)
 	}
-	if redirect, isRedirect := errors.AsType[*Redirect](err); isRedirect {
-		query.Token, query.Hops, query.FollowsStale = redirect.Token, redirect.Hops, redirect.FollowsStale
-		if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
-			query.Region = s.options.Self.Region
-		}
-		header["Location"] = []string{string(query.appendURL(nil, redirect.Target.PublicURL))}
-		header[api.HeaderRedirectReason] = []string{redirect.Reason}
-		writer.WriteHeader(http.StatusTemporaryRedirect)
-	} else if err != nil {
-		s.options.Signer.RenewOnRefusal(header, request, err)
-		api.WriteError(writer, err)
+	if err != nil {
+		p.writeFailure(request.Context(), writer, err)
+		return
 	}
+	p.ContinueRequest(request.Context(), writer)
 }
 
-// serveRequest returns an error only if it has sent nothing.
-func (p *poll) serveRequest(writer http.ResponseWriter, request *http.Request) error {
+// writeFailure sends a redirect or a problem.
+func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err error) {
+	err = p.redirectOrRefuse(ctx, err)
+	s, header, query := p.service, writer.Header(), p.SessionRequest
+	s.setLiveHeaders(header)
+	redirect, isRedirect := errors.AsType[*Redirect](err)
+	if !isRedirect {
+		s.options.Signer.RenewOnRefusal(header, p.requestURL, err)
+		api.WriteError(writer, err)
+		return
+	}
+	query.Token, query.Hops, query.FollowsStale = redirect.Token, redirect.Hops, redirect.FollowsStale
+	if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
+		query.Region = s.options.Self.Region
+	}
+	header["Location"] = []string{string(query.appendURL(nil, redirect.Target.PublicURL))}
+	header[api.HeaderRedirectReason] = []string{redirect.Reason}
+	writer.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+// openPoll leaves the Session open only if it returns nil.
+func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
 		p.after = 0 // The number belongs to the previous stream.
 	}
@@ -75,32 +90,58 @@ func (p *poll) serveRequest(writer http.ResponseWriter, request *http.Request) e
 	if err := p.openSlot(request); err != nil {
 		return err
 	}
-	defer p.Close()
 	if err := p.loadProgress(); err != nil { // This refusal is due, so no redirect may precede it.
+		p.Close()
 		return err
 	}
 	if redirect := p.completeMove(); redirect != nil {
+		p.Close()
 		return redirect
 	}
-	for ctx, header := request.Context(), writer.Header(); ; {
-		err := p.waitForNext(ctx)
+	return nil
+}
+
+// ContinueRequest implements httpserver.Continuation: it responds, or waits for a change of the replica.
+func (p *poll) ContinueRequest(ctx context.Context, writer http.ResponseWriter) {
+	scheduler := p.service.options.Scheduler
+	p.grantedBytes = scheduler.FinishWait(&p.waiter)
+	wait, err := p.sendNext(ctx, writer)
+	if wait.changed != nil {
+		httpserver.SuspendRequest(ctx, writer, p, func(resumer httpserver.Resumer) {
+			scheduler.StartWait(&p.waiter, resumer, wait.changed, wait.deadline, wait.grantFrom)
+		})
+	} else if err != nil {
+		p.writeFailure(ctx, writer, err)
+	}
+}
+
+// sendNext returns a wait or an error only if it has sent nothing. Without a wait it closes the Session.
+func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait changeWait, err error) {
+	defer func() {
+		if wait.changed == nil {
+			p.Close()
+		}
+	}()
+	for header := writer.Header(); ; p.grantedBytes = 0 {
+		if wait, err = p.chooseNext(ctx); wait.changed != nil {
+			return wait, nil
+		}
 		if notice := p.GetRaidNotice(); notice.SetHeaders(header, err != nil && p.slot.audience.replica.GetSnapshot().Ended) {
 			p.slot.applyUpdate(func(notified *slot) { notified.dueRaid = notice })
 		}
 		if err != nil {
-			return err
+			return wait, err
 		}
-		if p.body == nil {
+		if p.service.setLiveHeaders(header); p.body == nil {
 			p.commitResponse(header)
 			header[api.HeaderServer] = p.service.serverValue
 			writer.WriteHeader(http.StatusNoContent)
-			return nil
+			return wait, nil
 		}
 		if !errors.Is(p.sendBody(ctx, writer), egress.ErrExpired) {
-			return nil // The response has begun.
+			return wait, nil // The response has begun.
 		}
 		clear(header)
-		p.service.setLiveHeaders(header)
 	}
 }
 

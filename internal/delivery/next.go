@@ -15,13 +15,19 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// waitForNext sets p.body to the viewer's next segment, or to nil if the hold ends first.
-func (p *poll) waitForNext(ctx context.Context) error {
-	scheduler, after := p.service.options.Scheduler, p.after
-	for p.grantedBytes = 0; ctx.Err() == nil; {
+// changeWait has the arguments of egress.Scheduler.StartWait. The zero value means that no wait is needed.
+type changeWait struct {
+	changed             <-chan struct{}
+	deadline, grantFrom time.Time
+}
+
+// chooseNext sets p.body to the viewer's next segment, or to nil if the hold has ended, or returns a wait.
+func (p *poll) chooseNext(ctx context.Context) (wait changeWait, err error) {
+	for scheduler := p.service.options.Scheduler; ctx.Err() == nil; {
+		after := max(p.after, p.minAfter)
 		proven, err := p.waitForProof(ctx, p.isFirst)
 		if err != nil {
-			return err
+			return wait, err
 		}
 		newest, holdDeadline, wakeAt := proven.GetNewest(), p.getHoldDeadline(), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
@@ -36,37 +42,34 @@ func (p *poll) waitForNext(ctx context.Context) error {
 		case hasNext:
 			p.chooseBody(ctx, proven, after)
 			if p.choice.Action == selection.Refuse {
-				return p.refuseSlowLink(newest)
+				return wait, p.refuseSlowLink(newest)
 			}
 			wakeAt = timing.GetEarlier(wakeAt, p.choice.Deadline)
 		case proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt):
 			if after == 0 || newest == nil && p.Token == "" {
-				return api.NewOfflineProblem(p.Stream)
+				return wait, api.NewOfflineProblem(p.Stream)
 			}
-			return api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded, "the broadcast of stream %s has ended and has no segment after %d", p.Stream, after)
+			return wait, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded, "the broadcast of stream %s has ended and has no segment after %d", p.Stream, after)
 		case p.isResume() && !proven.Ended:
-			return nil // The viewer needs to know that this server runs.
+			return wait, nil // The viewer needs to know that this server runs.
 		}
 		if p.body != nil {
 			limit := timing.GetEarlier(p.getHoldDeadline(), p.choice.LatestHeaders)
-			if (p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)) && p.claimBody(&after) {
-				return nil
+			if (p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)) && p.claimBody() {
+				return wait, nil
 			}
 			continue
 		}
 		if time.Until(holdDeadline) <= 0 {
-			return nil
+			return wait, nil
 		}
 		wakeAt = timing.GetEarlier(wakeAt, holdDeadline)
-		grantFrom := wakeAt
-		if newest != nil && newest.Number == after && p.canWaitForGrant() {
-			grantFrom = p.allowance.GetReadyTime()
+		if wait = (changeWait{proven.Changed, wakeAt, wakeAt}); newest != nil && newest.Number == after && p.canWaitForGrant() {
+			wait.grantFrom = p.allowance.GetReadyTime()
 		}
-		if p.grantedBytes, err = scheduler.WaitForChange(ctx, proven.Changed, wakeAt, grantFrom); err != nil {
-			return err
-		}
+		return wait, nil
 	}
-	return ctx.Err()
+	return wait, ctx.Err()
 }
 
 // hasFirstPriority is also true on a new slot without a measurement, whose link may be unable to make up for a wait.
@@ -128,14 +131,14 @@ func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, af
 }
 
 // claimBody records that the slot receives p.body, or makes the response a 204 if the slot is no longer
-// valid. If the token has been replayed too often, it raises after to the slot's last segment and returns false.
-func (p *poll) claimBody(after *uint64) bool {
+// valid. If the token has been replayed too often, it raises p.minAfter to the slot's last segment and returns false.
+func (p *poll) claimBody() bool {
 	p.slot.mu.Lock()
 	defer p.slot.mu.Unlock()
 	if !p.slot.isValid() {
 		p.body = nil
 	} else if !p.slot.history.ClaimSegment(time.Now(), p.body.Number) {
-		*after = p.slot.history.GetHighestNumber()
+		p.minAfter = p.slot.history.GetHighestNumber()
 		return false
 	}
 	p.slot.isRefused = false

@@ -63,7 +63,7 @@ func (c *testConnection) sendRequest(path string) {
 	fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: a\r\n\r\n", path)
 }
 
-func (c *testConnection) expectBody(t *testing.T, expected string) http.Header {
+func (c *testConnection) expectBody(t *testing.T, expected string) {
 	t.Helper()
 	response, err := http.ReadResponse(c.reader, nil)
 	if err != nil {
@@ -72,7 +72,6 @@ func (c *testConnection) expectBody(t *testing.T, expected string) http.Header {
 	if actual, err := io.ReadAll(response.Body); string(actual) != expected || err != nil {
 		t.Fatalf("body = %q, %v; expected %q", actual, err, expected)
 	}
-	return response.Header
 }
 
 func TestWaitingConnectionsHaveNoGoroutine(t *testing.T) {
@@ -81,10 +80,9 @@ func TestWaitingConnectionsHaveNoGoroutine(t *testing.T) {
 		resumers := make(chan Resumer, connectionCount)
 		server := startServer(t, scheme, func(writer http.ResponseWriter, request *http.Request) {
 			path := request.URL.Path
-			writer.Header().Set("Discarded", "1")
-			resumers <- SuspendRequest(writer, continuationFunc(func(_ context.Context, writer http.ResponseWriter) {
-				SuspendRequest(writer, continuationFunc(func(_ context.Context, writer http.ResponseWriter) { fmt.Fprint(writer, path) })).ResumeRequest()
-			}))
+			SuspendRequest(request.Context(), writer, continuationFunc(func(ctx context.Context, writer http.ResponseWriter) {
+				SuspendRequest(ctx, writer, continuationFunc(func(_ context.Context, writer http.ResponseWriter) { fmt.Fprint(writer, path) }), Resumer.ResumeRequest)
+			}), func(resumer Resumer) { resumers <- resumer })
 		})
 		maxGoroutineCount := runtime.NumGoroutine() + connectionCount/2
 		waitUntilParked := func(suspendedCount int) {
@@ -105,9 +103,7 @@ func TestWaitingConnectionsHaveNoGoroutine(t *testing.T) {
 			(<-resumers).ResumeRequest()
 		}
 		for index, c := range connections {
-			if header := c.expectBody(t, fmt.Sprint("/", index)); header["Discarded"] != nil {
-				t.Errorf("%s: the response has a header from before its suspension", scheme)
-			}
+			c.expectBody(t, fmt.Sprint("/", index))
 		}
 		waitUntilParked(0)
 	}
@@ -115,17 +111,18 @@ func TestWaitingConnectionsHaveNoGoroutine(t *testing.T) {
 
 func TestDisconnectResumesRequest(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
-		steps := make(chan error)
-		c := startServer(t, scheme, func(writer http.ResponseWriter, _ *http.Request) {
-			SuspendRequest(writer, continuationFunc(func(ctx context.Context, _ http.ResponseWriter) { steps <- ctx.Err() }))
-			steps <- nil
-		}).openConnection(t)
-		c.sendRequest("/")
-		if err := <-steps; err != nil {
-			t.Fatalf("%s: the continuation preceded the end of the handler", scheme)
-		}
-		if c.Close(); <-steps == nil {
-			t.Errorf("%s: the continuation's context has not ended", scheme)
+		suspended, results := make(chan struct{}), make(chan error)
+		server := startServer(t, scheme, func(writer http.ResponseWriter, request *http.Request) {
+			continuation := continuationFunc(func(ctx context.Context, _ http.ResponseWriter) { results <- ctx.Err() })
+			SuspendRequest(request.Context(), writer, continuation, func(Resumer) { suspended <- struct{}{} })
+		})
+		for _, path := range []string{"/", strings.Repeat("/a", maxSimpleRequestBytes)} { // net/http serves the second.
+			c := server.openConnection(t)
+			c.sendRequest(path)
+			<-suspended
+			if c.Close(); <-results == nil {
+				t.Errorf("%s: the continuation's context has not ended", scheme)
+			}
 		}
 	}
 }
@@ -169,7 +166,7 @@ func TestOnlyConnectionsWithoutARequestExpire(t *testing.T) {
 		table, resumers := &ConnectionTable{maxCount: 9}, make(chan Resumer)
 		server := startLimitedServer(t, scheme, table, func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/suspend" {
-				resumers <- SuspendRequest(writer, continuationFunc(func(context.Context, http.ResponseWriter) {}))
+				SuspendRequest(request.Context(), writer, continuationFunc(func(context.Context, http.ResponseWriter) {}), func(resumer Resumer) { resumers <- resumer })
 			}
 		})
 		silent, idle, active := server.openConnection(t), server.openConnection(t), server.openConnection(t)

@@ -16,12 +16,12 @@ func (c *Claims) RenewExpiry(now time.Time) { c.ExpiresAt = now.Add(Lifetime) }
 // if err is a refusal and the request's token is valid. The Link has the same claims with a new
 // expiry, so a displaced viewer keeps its priority while it retries, and nobody gains any. A viewer
 // that is refused for its own link is not displaced.
-func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err error) {
+func (s *Signer) RenewOnRefusal(header http.Header, requestURL *url.URL, err error) {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	if request.URL.RawQuery == "" || isProblem && (problem.Status != http.StatusServiceUnavailable || problem.Type == api.ProblemSlowLink) {
+	if requestURL.RawQuery == "" || isProblem && (problem.Status != http.StatusServiceUnavailable || problem.Type == api.ProblemSlowLink) {
 		return
 	}
-	query, now := request.URL.Query(), time.Now()
+	query, now := requestURL.Query(), time.Now()
 	claims, err := s.VerifyToken(query.Get(api.QueryToken), now)
 	if err != nil {
 		return
@@ -30,6 +30,6 @@ func (s *Signer) RenewOnRefusal(header http.Header, request *http.Request, err e
 	query.Set(api.QueryToken, s.SignToken(claims))
 	query.Del(api.QueryHops)
 	query.Del(api.QueryForwarded)
-	link := url.URL{Path: request.URL.Path, RawQuery: query.Encode()}
+	link := url.URL{Path: requestURL.Path, RawQuery: query.Encode()}
 	header.Set("Link", "<"+link.String()+`>; rel="next"`)
 }

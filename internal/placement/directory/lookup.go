@@ -30,7 +30,7 @@ func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request
 	}
 	location, err := s.resolveLookup(request)
 	if err != nil && isLive {
-		s.options.Signer.RenewOnRefusal(writer.Header(), request, err)
+		s.options.Signer.RenewOnRefusal(writer.Header(), request.URL, err)
 	}
 	s.writeLookup(writer, location, err)
 }
