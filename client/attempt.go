@@ -7,115 +7,139 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
+	"reflect"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
 )
 
-// attempt is one live request and the redirects that follow it. One goroutine runs it.
+// attempt is one live request and the redirects that follow it. One goroutine runs it. After a
+// complete response, the next poll reuses it.
 type attempt struct {
-	id     retry.AttemptID
-	ctx    context.Context
-	cancel context.CancelFunc
-	target *url.URL
-	isPoll bool // target is the Link of the last response, so a connection is open.
-	header http.Header
-	body   bodyReader
+	viewer  *Viewer
+	id      retry.AttemptID
+	parent  context.Context // The parent of the context of request, or nil if comparing it would panic.
+	cancel  context.CancelFunc
+	request *http.Request
+	// transferValue is the value of api.HeaderTransfer in request.
+	transferValue [1]string
+	body          bodyReader
 }
 
-// newAttempt requires v.mu.
-func (v *Viewer) newAttempt(step retry.Step[origin]) *attempt {
-	started := &attempt{
-		id: step.Attempt, target: v.slotURL, isPoll: step.IsPoll,
-		header: http.Header{api.HeaderTransfer: {api.FormatTransferReport(v.lastTransfer)}},
+func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
+	started := v.idleAttempt
+	if started == nil || started.parent != v.round.ctx {
+		v.releaseIdleAttempt()
+		started = v.newAttempt()
 	}
-	started.ctx, started.cancel = context.WithCancel(v.round.ctx)
+	target := v.slotURL
 	if !step.IsPoll {
-		started.target = v.buildLiveURL(step.Node, &v.options)
+		target = v.buildLiveURL(step, &v.options)
 	}
+	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)
+	started.request.URL, started.request.Host = target, target.Host
+	v.idleAttempt, v.round.attempts = nil, append(v.round.attempts, started)
 	return started
 }
 
-// traceHandshakes returns a context whose connections are reported to the policy.
-func (v *Viewer) traceHandshakes(traced *attempt) context.Context {
-	id := traced.id
-	return httptrace.WithClientTrace(traced.ctx, &httptrace.ClientTrace{
-		GetConn: func(string) { v.recordEvent(func(now time.Duration) { v.policy.RecordDial(now, id) }) },
-		ConnectDone: func(_, _ string, _ error) {
-			v.recordEvent(func(now time.Duration) { v.policy.RecordConnect(now, id) })
-		},
-		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
-			v.recordEvent(func(now time.Duration) { v.policy.RecordHandshake(now, id, err == nil) })
-		},
-		GotConn: func(httptrace.GotConnInfo) {
-			v.recordEvent(func(now time.Duration) { v.policy.RecordHandshake(now, id, false) })
+func (v *Viewer) releaseIdleAttempt() {
+	if v.idleAttempt != nil {
+		v.idleAttempt.cancel()
+	}
+}
+
+// newAttempt returns an attempt whose connections and interim responses are reported to the policy.
+func (v *Viewer) newAttempt() *attempt {
+	ctx, cancel := context.WithCancel(v.round.ctx)
+	a := &attempt{viewer: v, cancel: cancel}
+	if reflect.ValueOf(v.round.ctx).Comparable() {
+		a.parent = v.round.ctx
+	}
+	recordHandshake := func(isConfirmed bool) {
+		a.recordEvent(func(now time.Duration, id retry.AttemptID) { v.policy.RecordHandshake(now, id, isConfirmed) })
+	}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn:          func(string) { a.recordEvent(v.policy.RecordDial) },
+		ConnectDone:      func(_, _ string, _ error) { a.recordEvent(v.policy.RecordConnect) },
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { recordHandshake(err == nil) },
+		GotConn:          func(httptrace.GotConnInfo) { recordHandshake(false) },
+		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			if status == http.StatusProcessing {
+				a.recordEvent(v.policy.RecordProcessing)
+			}
+			return nil
 		},
 	})
+	a.request = newRequest(ctx, http.MethodGet, &url.URL{}, http.Header{api.HeaderTransfer: a.transferValue[:], "Prefer": {"processing"}})
+	return a
+}
+
+// recordEvent locks the Viewer, passes an event to its policy, and applies the effects.
+func (a *attempt) recordEvent(record func(now time.Duration, id retry.AttemptID)) {
+	a.viewer.mu.Lock()
+	defer a.viewer.mu.Unlock()
+	now := a.viewer.readClock()
+	record(now, a.id)
+	a.viewer.applyPolicy(now)
 }
 
 // runAttempt returns the failure or refusal that the Viewer retries, if any.
-func (v *Viewer) runAttempt(current *attempt) (retryCause error) {
+func (v *Viewer) runAttempt(now time.Duration, current *attempt) (retryCause error) {
 	for {
+		v.applyPolicy(now)
 		location, err := v.exchangeRequest(current)
-		if err == nil && location == nil {
-			return nil
+		if !v.policy.IsInFlight(current.id) || v.round.ctx.Err() != nil {
+			return nil //nolint:nilerr // The attempt is complete or canceled, so its node has not failed.
 		}
-		v.recordEvent(func(now time.Duration) {
-			switch {
-			case current.ctx.Err() != nil: // The node has not failed.
-			case err != nil:
-				retryCause = v.handleFailure(now, current, v.wrapError(current.target.Host, err))
-			default:
-				v.policy.RecordRedirect(now, current.id, getOrigin(location))
-				if !v.policy.IsInFlight(current.id) {
-					retryCause = v.wrapError(current.target.Host, fmt.Errorf("redirect to %s repeats an earlier request", location.Host))
-				} else if location.Query().Has(api.QueryToken) {
-					v.slotURL = location // A planned move issues a token for the slot that it reserved.
-				}
-			}
-		})
-		if err != nil || current.ctx.Err() != nil {
-			return retryCause
+		host := current.request.Host
+		if now = v.readClock(); err != nil {
+			return v.handleFailure(now, current, v.wrapError(host, err))
 		}
-		current.target, current.isPoll = location, false
+		if v.policy.RecordRedirect(now, current.id, getOrigin(location)); !v.policy.IsInFlight(current.id) {
+			return v.wrapError(host, fmt.Errorf("redirect to %s repeats an earlier request", location.Host))
+		}
+		if location.Query().Has(api.QueryToken) {
+			v.slotURL = location // A planned move issues a token for the slot that it reserved.
+		}
+		current.request.URL, current.request.Host = location, location.Host
 	}
 }
 
-// exchangeRequest sends current.target. It returns the location of a redirect.
-func (v *Viewer) exchangeRequest(current *attempt) (*url.URL, error) {
-	ctx := current.ctx
-	if !current.isPoll {
-		ctx = v.traceHandshakes(current)
-	}
-	response, err := v.options.Transport.RoundTrip(newRequest(ctx, http.MethodGet, current.target, current.header))
-	if err != nil {
+// exchangeRequest returns an error or the location of a redirect, unless the attempt has ended.
+func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, err error) {
+	var response *http.Response
+	if v.runUnlocked(func() { response, err = v.options.Transport.RoundTrip(current.request) }); err != nil {
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
 		return nil, v.receiveResponse(current, response)
 	}
-	defer response.Body.Close()
-	if location := response.Header.Get("Location"); location != "" && response.StatusCode < http.StatusBadRequest {
-		discardBody(response)
-		return resolveReference(current.target, location)
-	}
-	v.recordEvent(func(time.Duration) {
-		if !v.policy.IsInFlight(current.id) {
-			return
-		}
-		if link, err := parseNextLink(current.target, response.Header); err == nil {
+	reference := response.Header.Get("Location")
+	isRedirect := reference != "" && response.StatusCode < http.StatusBadRequest
+	if !isRedirect && v.policy.IsInFlight(current.id) {
+		if link, err := parseNextLink(current.request.URL, response.Header); err == nil {
 			v.renewToken(link)
 		}
-		if v.options.FollowRaids && response.Header.Get(api.HeaderRaid) != "" {
-			v.recordRaid(response.Header)
+		if notice := parseRaidNotice(response.Header); v.options.FollowRaids && notice.target != "" {
+			v.recordRaid(notice)
 		}
+	}
+	v.runUnlocked(func() {
+		defer response.Body.Close()
+		if !isRedirect {
+			err = readProblem(response)
+			return
+		}
+		discardBody(response)
+		location, err = resolveReference(current.request.URL, reference)
 	})
-	return nil, readProblem(response)
+	return location, err
 }
 
-// handleFailure returns err if the Viewer retries it, and otherwise ends the round. It requires v.mu.
+// handleFailure returns err if the Viewer retries it, and otherwise ends the round.
 func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) error {
 	problem, isProblem := errors.AsType[*Problem](err)
 	isGeneralRefusal := isProblem && (problem.Type == api.ProblemNoCapacity || problem.Type == api.ProblemSlowLink)
@@ -145,7 +169,6 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 }
 
 // endSession makes ReceiveSegment return err, unless a raid is announced, which then starts early.
-// It requires v.mu.
 func (v *Viewer) endSession(now time.Duration, err error) (retryCause error) {
 	if v.raid.target != "" {
 		v.raid.isDue = true
@@ -154,11 +177,10 @@ func (v *Viewer) endSession(now time.Duration, err error) (retryCause error) {
 	}
 	v.slotURL, v.round.err = nil, err
 	v.policy.EndSession(now)
-	v.endRound()
+	v.endRound(now)
 	return nil
 }
 
-// wrapError requires v.mu.
 func (v *Viewer) wrapError(host string, err error) error {
 	return fmt.Errorf("watch %s at %s: %w", v.stream, host, stripURL(err))
 }

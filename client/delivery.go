@@ -1,7 +1,7 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -54,22 +54,22 @@ type Delivery struct {
 func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
 	header := response.Header
 	delivery := Delivery{
-		Discontinuity: header.Get(api.HeaderDiscontinuity) == "1",
-		Server:        header.Get(api.HeaderServer),
-		ContentType:   header.Get("Content-Type"),
+		Discontinuity: getHeader(header, api.HeaderDiscontinuity) == "1",
+		Server:        getHeader(header, api.HeaderServer),
+		ContentType:   getHeader(header, "Content-Type"),
 	}
 	var err error
-	if delivery.Number, err = strconv.ParseUint(header.Get(api.HeaderSegment), 10, 64); err != nil {
+	if delivery.Number, err = strconv.ParseUint(getHeader(header, api.HeaderSegment), 10, 64); err != nil {
 		return Delivery{}, fmt.Errorf("parse %s header: %w", api.HeaderSegment, err)
 	}
-	if delivery.Gap, err = parseGap(header.Get(api.HeaderGap)); err != nil {
+	if delivery.Gap, err = parseGap(getHeader(header, api.HeaderGap)); err != nil {
 		return Delivery{}, err
 	}
 	if delivery.Body, err = readSegmentBody(body, response.ContentLength); err != nil {
 		return Delivery{}, fmt.Errorf("read segment %d: %w", delivery.Number, err)
 	}
 	delivery.Digest = sha256.Sum256(delivery.Body)
-	if !strings.Contains(header.Get(api.HeaderDigest), api.FormatDigest(delivery.Digest)) {
+	if !strings.Contains(getHeader(header, api.HeaderDigest), api.FormatDigest(delivery.Digest)) {
 		return Delivery{}, fmt.Errorf("segment %d: %w", delivery.Number, ErrDigestMismatch)
 	}
 	return delivery, nil
@@ -85,9 +85,7 @@ func readSegmentBody(body io.Reader, contentLength int64) ([]byte, error) {
 		return content, err
 	}
 	// A body that is truncated at the limit fails the digest check.
-	var content bytes.Buffer
-	_, err := content.ReadFrom(io.LimitReader(body, maxSegmentBytes))
-	return content.Bytes(), err
+	return io.ReadAll(io.LimitReader(body, maxSegmentBytes))
 }
 
 func parseGap(value string) (Gap, error) {
@@ -123,17 +121,18 @@ func parseNextLink(base *url.URL, header http.Header) (*url.URL, error) {
 }
 
 func resolveReference(base *url.URL, reference string) (*url.URL, error) {
-	target, err := url.Parse(reference)
+	path, query, _ := strings.Cut(reference, "?")
+	if baseURL, hasPath := strings.CutSuffix(path, base.Path); hasPath && !strings.Contains(query, "#") {
+		if scheme, host, _ := strings.Cut(baseURL, "://"); baseURL == "" || getOrigin(base) == (origin{scheme, host}) {
+			return &url.URL{Scheme: base.Scheme, Host: base.Host, Path: base.Path, RawQuery: query}, nil // The Link of a poll.
+		}
+	}
+	target, err := base.Parse(reference)
 	if err != nil {
 		return nil, fmt.Errorf("parse URL of the next request: %w", stripURL(err))
 	}
-	switch {
-	case target.IsAbs():
-	case target.Host == "" && strings.HasPrefix(target.Path, "/"):
-		// The usual form, which needs none of the allocations of ResolveReference.
-		target.Scheme, target.Host = base.Scheme, base.Host
-	default:
-		target = base.ResolveReference(target)
-	}
 	return target, nil
 }
+
+// getHeader is header.Get for a name that is already canonical.
+func getHeader(header http.Header, name string) string { return cmp.Or(header[name]...) }

@@ -2,33 +2,153 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// maxRetryBackoff is the longest backoff of the retry policy.
-const maxRetryBackoff = 4 * timeouts.ResumeAllowance
+// resumeBound is the promised time from a viewer's last byte to another server's response.
+const resumeBound = 4 * time.Second
 
-func TestViewerResumesInTimeWhenTwoOfThreeRegionsCrash(t *testing.T) {
+// hangHandshake is a paused node, whose kernel completes the TCP handshake.
+func hangHandshake(request *http.Request) (*http.Response, error) {
+	trace := httptrace.ContextClientTrace(request.Context())
+	trace.GetConn(request.Host)
+	trace.ConnectDone("tcp", request.Host, nil)
+	return hangRequest(request)
+}
+
+func TestViewerMeetsDeadlineWhenTwoOfThreeRegionsFail(t *testing.T) {
+	for limit, failedNode := range map[time.Duration]fakeNode{resumeBound: hangHandshake, 0: nil} {
+		for _, standbys := range []string{"", "http://near, http://far, http://b"} {
+			synctest.Test(t, func(t *testing.T) {
+				directory := newRedirectingNode("b")
+				viewer, transport := startViewer(t, map[string]fakeNode{
+					"d0": newRedirectingNode("a"), "a": addHeaders(serveNextSegment, api.HeaderStandby, standbys),
+					"b": serveNextSegment, "d6": directory, "d7": directory, "d8": directory,
+				}, "d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8")
+				expectDelivery(t, viewer, "a", 10)
+				for _, host := range []string{"a", "near", "far", "d0", "d1", "d2", "d3", "d4", "d5"} {
+					transport.setNode(host, failedNode)
+				}
+				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > limit {
+					t.Errorf("resume with standbys %q took %v, expected at most %v", standbys, elapsed, limit)
+				}
+			})
+		}
+	}
+}
+
+func TestViewerMeetsDeadlineWhileTheLastRegionNamesADeadServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		directory := newRedirectingNode("b")
 		viewer, transport := startViewer(t, map[string]fakeNode{
-			"d0": newRedirectingNode("a"), "a": serveNextSegment, "b": serveNextSegment, "d6": directory, "d7": directory, "d8": directory,
+			"d0": newRedirectingNode("a"), "a": serveNextSegment, "b": serveNextSegment,
 		}, "d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8")
 		expectDelivery(t, viewer, "a", 10)
 		transport.setNode("a", nil)
 		transport.setNode("d0", nil)
-		if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > 4*time.Second {
-			t.Errorf("resume took %v, expected at most 4s", elapsed)
+		noticedAt := time.Now().Add(1500 * time.Millisecond)
+		for _, host := range []string{"d6", "d7", "d8"} {
+			transport.setNode(host, func(request *http.Request) (*http.Response, error) {
+				if time.Now().Before(noticedAt) {
+					return newRedirectingNode("a")(request)
+				}
+				return newRedirectingNode("b")(request)
+			})
+		}
+		if _, actual := expectDelivery(t, viewer, "b", 11); actual > resumeBound {
+			t.Errorf("resume took %v, expected at most %v", actual, resumeBound)
 		}
 	})
+}
+
+// The directory node takes the failure of all other regions for its own isolation.
+func TestViewerEscapesRedirectsToFailedRegions(t *testing.T) {
+	for _, failedNode := range []fakeNode{hangRequest, nil} {
+		synctest.Test(t, func(t *testing.T) {
+			viewer, transport := startViewer(t, map[string]fakeNode{
+				"d": newRedirectingNode("a"), "a": serveNextSegment, "b": serveNextSegment, "failed": failedNode,
+			}, "d")
+			expectDelivery(t, viewer, "a", 10)
+			transport.setNode("a", nil)
+			transport.setNode("d", func(request *http.Request) (*http.Response, error) {
+				return newRedirectingNode(map[bool]string{false: "failed", true: "b"}[request.URL.Query().Has(api.QueryHops)])(request)
+			})
+			if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > time.Second {
+				t.Errorf("resume took %v, expected at most 1s", elapsed)
+			}
+		})
+	}
+}
+
+func TestJoinPassesPausedDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, _ := startViewer(t, map[string]fakeNode{"d0": hangHandshake, "d1": newRedirectingNode("a"), "a": serveNextSegment}, "d0", "d1")
+		if _, elapsed := expectDelivery(t, viewer, "a", 10); elapsed != 200*time.Millisecond {
+			t.Errorf("join took %v, expected 200ms", elapsed)
+		}
+	})
+}
+
+func TestViewerWaitsForDirectoryThatStartsAfterOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []string{"d0", "d1", "d2", "d3"}
+		viewer, transport := startViewer(t, map[string]fakeNode{"d0": newRedirectingNode("a"), "a": serveNextSegment, "b": serveNextSegment}, hosts...)
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("a", nil)
+		transport.setNode("d0", nil)
+		var heldCount atomic.Int32
+		time.AfterFunc(5*time.Second, func() {
+			for _, host := range hosts {
+				transport.setNode(host, func(request *http.Request) (*http.Response, error) {
+					heldCount.Add(1)
+					return newDelayedNode(1800*time.Millisecond, newRedirectingNode("b"))(request)
+				})
+			}
+		})
+		if expectDelivery(t, viewer, "b", 11); heldCount.Load() != 1 {
+			t.Errorf("starting directory nodes held %d lookups, expected 1", heldCount.Load())
+		}
+	})
+}
+
+func TestPromptResumesDoNotCountAsCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{}, "d")
+		for index := range uint64(10) {
+			server := fmt.Sprint("server-", index)
+			transport.setNode(fmt.Sprint("server-", index-1), hangRequest)
+			transport.setNode(server, serveNextSegment)
+			transport.setNode("d", newRedirectingNode(server))
+			if _, elapsed := expectDelivery(t, viewer, server, 10+index); elapsed > DefaultStallTimeout {
+				t.Fatalf("resume %d took %v, expected at most %v", index, elapsed, DefaultStallTimeout)
+			}
+		}
+	})
+}
+
+func TestViewerBacksOffFurtherFromCongestionThanFromOutage(t *testing.T) {
+	for maxRate, failedNode := range map[float64]fakeNode{0.7: nil, 0.35: hangHandshake} {
+		synctest.Test(t, func(t *testing.T) {
+			viewer, transport := startViewer(t, map[string]fakeNode{"d0": failedNode, "d1": failedNode, "d2": failedNode}, "d0", "d1", "d2")
+			var longestDelay time.Duration
+			viewer.options.OnRetry = func(_ error, delay time.Duration) { longestDelay = max(longestDelay, delay) }
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			_, _ = viewer.ReceiveSegment(ctx) // It ends with ctx.
+			if rate := float64(len(transport.requests)) / time.Hour.Seconds(); rate > maxRate || longestDelay > 5*time.Second {
+				t.Errorf("%.2f requests a second and delays up to %v, expected at most %v and 5s", rate, longestDelay, maxRate)
+			}
+		})
+	}
 }
 
 func TestViewerReturnsToItsServerIfNoOtherNodeRecovers(t *testing.T) {
@@ -69,8 +189,7 @@ func TestRefusedViewerKeepsAskingTheOnlyLiveRegion(t *testing.T) {
 		for _, host := range hosts {
 			transport.setNode(host, hangRequest)
 		}
-		const outage = 30 * time.Second
-		const maxDelay = 2*maxRetryBackoff + timeouts.PathAllowance // One attempt at a silent node.
+		const outage, maxDelay = 30 * time.Second, 2 * time.Second
 		transport.setNode("d3", newRejectingNode(http.StatusServiceUnavailable, api.ProblemNoCapacity, time.Second))
 		time.AfterFunc(outage, func() { transport.setNode("d3", newRedirectingNode("b")) })
 		if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > outage+maxDelay {
@@ -93,8 +212,8 @@ func TestViewerLimitsRefusedConnectionsInAnOutage(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), outage)
 		defer cancel()
 		_, _ = viewer.ReceiveSegment(ctx) // It ends with ctx.
-		if rate := float64(len(transport.requests)) / outage.Seconds(); rate > 0.9 || longestDelay > maxRetryBackoff {
-			t.Errorf("%.2f requests a second and delays up to %v, expected at most 0.9 and %v", rate, longestDelay, maxRetryBackoff)
+		if rate := float64(len(transport.requests)) / outage.Seconds(); rate > 0.9 || longestDelay > 2*time.Second {
+			t.Errorf("%.2f requests a second and delays up to %v, expected at most 0.9 and 2s", rate, longestDelay)
 		}
 	})
 }

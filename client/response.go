@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"strconv"
@@ -12,55 +13,49 @@ import (
 
 // receiveResponse reads and closes a 200 or 204. If it is complete, the round ends.
 func (v *Viewer) receiveResponse(current *attempt, response *http.Response) error {
-	link, err := parseNextLink(current.target, response.Header)
-	if err != nil {
-		response.Body.Close()
-		return err
-	}
-	v.recordEvent(func(now time.Duration) {
-		if !v.policy.IsInFlight(current.id) {
-			return
-		}
+	link, err := parseNextLink(current.request.URL, response.Header)
+	if now := v.readClock(); err == nil && v.policy.IsInFlight(current.id) {
 		v.slotURL = link // The slot exists even if the body fails.
-		v.policy.RecordHeaders(now, current.id, parseBodyDeadline(now, response.Header))
-		if standbys := response.Header.Get(api.HeaderStandby); standbys != "" {
+		if standbys := getHeader(response.Header, api.HeaderStandby); standbys != "" {
 			v.policy.SetStandbys(parseStandbys(standbys))
 		}
-	})
-
-	// The other attempt is canceled now, but its body may complete first. It then ends the round.
-	v.responseMu.Lock()
-	defer v.responseMu.Unlock()
-	var delivery Delivery
-	hasBody := response.StatusCode == http.StatusOK
-	if err = current.ctx.Err(); err == nil && hasBody {
-		current.body = bodyReader{viewer: v, attemptID: current.id, content: response.Body}
-		delivery, err = readDelivery(response, &current.body)
+		v.policy.RecordHeaders(now, current.id, parseBodyDeadline(now, response.Header))
+		v.applyPolicy(now)
 	}
-	response.Body.Close() // It precedes the attempt's cancellation, which would close the connection.
+	var delivery Delivery
+	hasBody, notice := response.StatusCode == http.StatusOK, parseRaidNotice(response.Header)
+	v.runUnlocked(func() {
+		defer response.Body.Close()
+		// The other attempt is canceled now, but its body may complete first. It then ends the round.
+		v.responseMu.Lock()
+		if err = cmp.Or(err, current.request.Context().Err()); err == nil && hasBody {
+			current.body = bodyReader{attempt: current, content: response.Body}
+			delivery, err = readDelivery(response, &current.body)
+		}
+	})
+	defer v.responseMu.Unlock()
 	if err != nil {
 		return err
 	}
-	v.recordEvent(func(now time.Duration) {
-		if hasBody {
-			delivery.Stream, v.lastNumber = v.stream, delivery.Number
-		}
-		if v.options.FollowRaids {
-			v.recordRaid(response.Header)
-		}
-		if v.round.delivery = delivery; !v.policy.IsInFlight(current.id) {
-			v.interruptRound()
-			return
-		}
-		v.policy.RecordCompletion(now, current.id, !hasBody)
-		v.slotURL = link
-		v.endRound()
-	})
+	if hasBody {
+		delivery.Stream, v.lastNumber = v.stream, delivery.Number
+	}
+	if v.options.FollowRaids {
+		v.recordRaid(notice)
+	}
+	if v.round.delivery = delivery; !v.policy.IsInFlight(current.id) {
+		v.interruptRound()
+		return nil
+	}
+	now := v.readClock()
+	v.policy.RecordCompletion(now, current.id, !hasBody)
+	v.slotURL, v.idleAttempt, current.body = link, current, bodyReader{}
+	v.endRound(now)
 	return nil
 }
 
 func parseBodyDeadline(now time.Duration, header http.Header) time.Duration {
-	milliseconds, err := strconv.ParseUint(header.Get(api.HeaderBodyTimeout), 10, 31)
+	milliseconds, err := strconv.ParseUint(getHeader(header, api.HeaderBodyTimeout), 10, 31)
 	if err != nil {
 		return retry.Never
 	}
@@ -69,9 +64,8 @@ func parseBodyDeadline(now time.Duration, header http.Header) time.Duration {
 
 // bodyReader reports each read of a segment body to the policy, and measures the throughput.
 type bodyReader struct {
-	viewer    *Viewer
-	attemptID retry.AttemptID
-	content   io.Reader
+	attempt *attempt
+	content io.Reader
 
 	firstReadAt               time.Duration
 	firstByteCount, byteCount int
@@ -80,13 +74,13 @@ type bodyReader struct {
 func (r *bodyReader) Read(buffer []byte) (int, error) {
 	length, err := r.content.Read(buffer)
 	if length > 0 {
-		r.viewer.recordEvent(func(now time.Duration) {
+		r.attempt.recordEvent(func(now time.Duration, id retry.AttemptID) {
 			if r.byteCount == 0 {
 				r.firstReadAt, r.firstByteCount = now, length
 			}
 			r.byteCount += length
-			r.viewer.lastTransfer = r.measureTransfer(now)
-			r.viewer.policy.RecordProgress(now, r.attemptID)
+			r.attempt.viewer.lastTransfer = r.measureTransfer(now)
+			r.attempt.viewer.policy.RecordProgress(now, id)
 		})
 	}
 	return length, err

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/retry"
 )
 
 // session is what a viewer's requests say: its stream, its position and its slot.
@@ -17,11 +18,19 @@ type session struct {
 	raid         raidState
 }
 
-// raidState follows an announced raid.
-type raidState struct {
-	// target is the announced stream, to which the viewer switches once isDue is true.
+// raidNotice names the stream to which the viewer switches once isDue is true.
+type raidNotice struct {
 	target string
 	isDue  bool
+}
+
+func parseRaidNotice(header http.Header) raidNotice {
+	return raidNotice{target: getHeader(header, api.HeaderRaid), isDue: getHeader(header, api.HeaderRaidDelay) == "0"}
+}
+
+// raidState follows an announced raid.
+type raidState struct {
+	raidNotice
 	// source, sourceNumber and sourceURL are the position before the switch, until the target has responded.
 	source       string
 	sourceNumber uint64
@@ -43,16 +52,15 @@ func (s *session) applySwitch(stream string) bool {
 	return true
 }
 
-// recordRaid applies the headers of a 200 or 204. Without an announcement, a raid is canceled.
-func (s *session) recordRaid(header http.Header) {
-	announced := header.Get(api.HeaderRaid)
-	if announced == s.raid.rejectedTarget {
-		s.raid = raidState{rejectedTarget: announced}
+// recordRaid applies the notice of a response. Without a target, a raid is canceled.
+func (s *session) recordRaid(notice raidNotice) {
+	if notice.target == s.raid.rejectedTarget {
+		s.raid = raidState{rejectedTarget: notice.target}
 		return
 	}
 	s.raid = raidState{}
-	if target, err := api.ParseStreamName(announced); err == nil && target != s.stream {
-		s.raid = raidState{target: target, isDue: header.Get(api.HeaderRaidDelay) == "0"}
+	if target, err := api.ParseStreamName(notice.target); err == nil && target != s.stream {
+		s.raid.raidNotice = raidNotice{target: target, isDue: notice.isDue}
 	}
 }
 
@@ -65,8 +73,8 @@ func (s *session) revertRaid() bool {
 	return true
 }
 
-// buildLiveURL returns the request that joins, resumes or switches to s.stream at node.
-func (s *session) buildLiveURL(node origin, options *ViewerOptions) *url.URL {
+// buildLiveURL returns the request that joins, resumes or switches to s.stream at step.Node.
+func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) *url.URL {
 	query := url.Values{}
 	if s.slotURL != nil {
 		query = s.slotURL.Query()
@@ -77,13 +85,16 @@ func (s *session) buildLiveURL(node origin, options *ViewerOptions) *url.URL {
 	if s.lastNumber != 0 {
 		query.Set(api.QueryAfter, strconv.FormatUint(s.lastNumber, 10))
 	}
+	if step.ForbidsRedirect {
+		query.Set(api.QueryHops, strconv.Itoa(api.MaxHops))
+	}
 	if options.Region != "" {
 		query.Set(api.QueryRegion, options.Region)
 	}
 	if options.Signature != "" {
 		query.Set(api.QuerySignature, options.Signature)
 	}
-	return &url.URL{Scheme: node.scheme, Host: node.host, Path: "/v1/streams/" + s.stream + "/live", RawQuery: query.Encode()}
+	return &url.URL{Scheme: step.Node.scheme, Host: step.Node.host, Path: "/v1/streams/" + s.stream + "/live", RawQuery: query.Encode()}
 }
 
 // renewToken copies the token of a refusal's link to s.slotURL, which still names the server that

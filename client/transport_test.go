@@ -28,7 +28,7 @@ type fakeTransport struct {
 
 func (f *fakeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	f.mu.Lock()
-	f.requests = append(f.requests, request)
+	f.requests = append(f.requests, request.Clone(request.Context()))
 	node := f.nodes[request.URL.Host]
 	f.mu.Unlock()
 	if node == nil {

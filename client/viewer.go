@@ -46,7 +46,7 @@ type ViewerOptions struct {
 	// Delivery.Stream shows the switch. If the target is offline, private or full, the Viewer stays.
 	FollowRaids bool
 	// Transport receives one RoundTrip call per HTTP exchange, and at most two at a time. The Viewer
-	// observes its handshakes through net/http/httptrace.
+	// observes its handshakes through net/http/httptrace, and reuses a request after closing its response.
 	// Default: NewViewerTransport of http.DefaultTransport.
 	Transport http.RoundTripper
 	// StallTimeout is how long a server may send no byte before the Viewer also asks another.
@@ -65,16 +65,19 @@ type Viewer struct {
 	options        ViewerOptions
 	closeTransport func()        // Closes the connections of the default transport.
 	createdAt      time.Time     // The origin of the policy's instants.
-	changed        chan struct{} // Wakes the caller of ReceiveSegment while it runs no attempt.
+	roundEnded     chan struct{} // Wakes the caller of ReceiveSegment while it runs no attempt.
 
 	workers    sync.WaitGroup // The timer's goroutines that run attempts.
 	responseMu sync.Mutex     // Held while a 200 or 204 is read. Precedes mu.
 	onRetryMu  sync.Mutex     // Held during OnRetry.
 
-	mu     sync.Mutex // Guards the fields below.
-	policy *retry.Policy[origin]
-	timer  *time.Timer // Calls handleTimer at the policy's wake time.
-	round  round
+	// mu guards the fields below. The unexported methods require it, except handleTimer.
+	mu          sync.Mutex
+	policy      *retry.Policy[origin]
+	timer       *time.Timer // Calls handleTimer at timerAt, which is not after the policy's wake time.
+	timerAt     time.Duration
+	round       round
+	idleAttempt *attempt // The last attempt if it had a complete response, or nil.
 	session
 	pendingStream string // The argument of a SwitchStream that is not applied yet.
 	isClosed      bool
@@ -100,7 +103,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		options.StallTimeout = DefaultStallTimeout
 	}
 	viewer := &Viewer{
-		options: options, createdAt: time.Now(), changed: make(chan struct{}, 1), session: session{stream: stream},
+		options: options, createdAt: time.Now(), timerAt: retry.Never, roundEnded: make(chan struct{}, 1), session: session{stream: stream},
 		closeTransport: closeTransport, policy: retry.NewPolicy(candidates, options.StallTimeout, rand.Uint64()),
 	}
 	viewer.timer = time.AfterFunc(retry.Never, viewer.handleTimer)
@@ -114,7 +117,16 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 //
 // A server frees the slot of a viewer that does not call ReceiveSegment for 10 s.
 func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	for ctx.Err() == nil {
+		if v.isClosed {
+			return Delivery{}, ErrClosed
+		}
+		if v.applySwitch(v.pendingStream) {
+			v.policy.CancelAttempts(v.readClock())
+		}
+		v.pendingStream = ""
 		if delivery, err := v.runRound(ctx); delivery.Stream != "" || err != nil {
 			return delivery, err
 		}
@@ -147,6 +159,7 @@ func (v *Viewer) Close(ctx context.Context) error {
 	slotURL, wasClosed := v.slotURL, v.isClosed
 	v.isClosed = true
 	v.interruptRound()
+	v.releaseIdleAttempt()
 	v.mu.Unlock()
 	defer v.closeTransport()
 	if wasClosed || slotURL == nil {

@@ -171,15 +171,12 @@ func TestViewerLimitsItsRequestRate(t *testing.T) {
 				for ctx.Err() == nil {
 					_, _ = viewer.ReceiveSegment(ctx)
 				}
-				minCount, limit := 30, 130
-				switch name {
-				case "redirect loop":
+				limit := 130
+				if name == "redirect loop" {
 					limit *= 11
-				case "refused connection", "bad gateway":
-					minCount = int(time.Minute / maxRetryBackoff)
 				}
-				if requestCount := len(transport.requests); requestCount < minCount || requestCount > limit {
-					t.Errorf("%d requests in a minute, expected %d to %d", requestCount, minCount, limit)
+				if requestCount := len(transport.requests); requestCount < 30 || requestCount > limit {
+					t.Errorf("%d requests in a minute, expected 30 to %d", requestCount, limit)
 				}
 			})
 		})
@@ -247,13 +244,45 @@ func (r *replayTransport) RoundTrip(*http.Request) (*http.Response, error) {
 	return r.response, nil
 }
 
-func BenchmarkViewerNext(b *testing.B) {
+func newReplayViewer() *Viewer {
 	request, _ := http.NewRequest(http.MethodGet, "http://a/v1/streams/chess/live", nil)
-	response, _ := serveNextSegment(request)
+	response, _ := addHeaders(serveNextSegment, api.HeaderBodyTimeout, "4700")(request)
 	content, _ := io.ReadAll(response.Body)
 	transport := &replayTransport{response: response, content: string(content)}
 	response.Body, response.ContentLength = io.NopCloser(&transport.body), int64(len(content))
 	viewer, _ := NewViewer(ViewerOptions{DirectoryURLs: []string{"http://a"}, Stream: "chess", Transport: transport})
+	return viewer
+}
+
+func TestPollReusesItsRequestAndContext(t *testing.T) {
+	viewer := newReplayViewer()
+	if actual := testing.AllocsPerRun(100, func() {
+		if _, err := viewer.ReceiveSegment(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}); actual > 4 {
+		t.Errorf("a poll makes %v allocations, expected at most 4", actual)
+	}
+}
+
+func TestCanceledCallKeepsTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{
+			"d": newRedirectingNode("a"), "a": newSequenceNode(serveNextSegment, hangRequest, serveNextSegment),
+		}, "d")
+		expectDelivery(t, viewer, "a", 10)
+		transport.setNode("d", nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := viewer.ReceiveSegment(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("ReceiveSegment = %v, expected the error of its context", err)
+		}
+		expectDelivery(t, viewer, "a", 11)
+	})
+}
+
+func BenchmarkViewerNext(b *testing.B) {
+	viewer := newReplayViewer()
 	b.ReportAllocs()
 	for b.Loop() {
 		if _, err := viewer.ReceiveSegment(b.Context()); err != nil {

@@ -52,7 +52,7 @@ func (s *Service) announceLostBodies(lost lostBodies) {
 		}
 		message := &deliverypb.SlotMessage{Kind: &deliverypb.SlotMessage_LostBodies{LostBodies: &deliverypb.LostBodies{ViewerIds: viewerIDs}}}
 		serverCount := max(len(roster.ListMembers(cluster.RoleServer, region)), minNoticeCount)
-		for _, other := range SelectStandbys(roster, region, token.Claims{Server: s.options.Self.ID}, serverCount) {
+		for _, other := range SelectStandbys(roster, region, token.Claims{Server: s.options.Self.ID}, serverCount, 1) {
 			s.sendMessage(other.ID, message)
 		}
 	}

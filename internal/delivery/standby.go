@@ -10,15 +10,21 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
+// FarStandbyCount standbys in other regions let a viewer resume in time after two regions have failed.
+const FarStandbyCount = 2
+
 // SelectStandbys returns up to nearCount servers for a viewer of region to resume at, the nearest
-// first, and then one of a further region.
-func SelectStandbys(roster *cluster.Roster, region string, viewer token.Claims, nearCount int) []cluster.Member {
+// first, and then one of each of farCount further regions.
+func SelectStandbys(roster *cluster.Roster, region string, viewer token.Claims, nearCount, farCount int) []cluster.Member {
 	regions := append([]string{region}, roster.ListNearestRegions(region)...)
 	standbys := SelectMembers(roster, cluster.RoleServer, regions, viewer, nearCount)
-	otherRegions := slices.DeleteFunc(regions, func(region string) bool {
-		return slices.ContainsFunc(standbys, func(standby cluster.Member) bool { return standby.Region == region })
-	})
-	return append(standbys, SelectMembers(roster, cluster.RoleServer, otherRegions, viewer, 1)...)
+	for range farCount {
+		regions = slices.DeleteFunc(regions, func(region string) bool {
+			return slices.ContainsFunc(standbys, func(standby cluster.Member) bool { return standby.Region == region })
+		})
+		standbys = append(standbys, SelectMembers(roster, cluster.RoleServer, regions, viewer, 1)...)
+	}
+	return standbys
 }
 
 // SelectMembers returns up to count available members other than viewer.Server, from the first of
@@ -49,7 +55,7 @@ func (p *poll) setStandbyHeader(header http.Header) {
 	if p.slot.standbyRoster.Swap(roster) == roster {
 		return
 	}
-	standbys := SelectStandbys(roster, self.Region, token.Claims{ViewerID: p.slot.viewerID, Server: self.ID}, 1)
+	standbys := SelectStandbys(roster, self.Region, token.Claims{ViewerID: p.slot.viewerID, Server: self.ID}, 1, FarStandbyCount)
 	urls := make([]string, len(standbys))
 	for index, standby := range standbys {
 		urls[index] = standby.PublicURL

@@ -77,7 +77,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile)
 	}
 
-	for _, backup := range delivery.SelectStandbys(roster, path.region, claims, localBackupCount) {
+	for _, backup := range delivery.SelectStandbys(roster, path.region, claims, localBackupCount, 1) {
 		backupClaims := claims
 		backupClaims.Server = backup.ID
 		path.token = signer.SignToken(backupClaims)

@@ -11,7 +11,7 @@ import (
 // DrawEntries returns indexes of servers, drawn by weight without replacement: two of the first
 // server's region, and then two of other regions, as far as they exist. Weights must be positive.
 func DrawEntries(servers []api.EntryServer, random *rand.Rand) []int {
-	const drawCount = retryBudget - 1
+	const drawCount = 2
 	drawn := make([]int, 0, 2*drawCount)
 	for draw := range cap(drawn) {
 		getWeight := func(index int) float64 {
@@ -53,20 +53,26 @@ func ListCandidates[Node any](entries, directories []Node) []Node {
 type rotation[Node comparable] struct {
 	standbys, entries []Node
 	index             int
+	last              Node
 }
 
-// selectNext returns the next node that is not in avoided or, if all are, the next node.
-func (r *rotation[Node]) selectNext(avoided ...Node) (node Node) {
+// selectNext returns the next node that is not in avoided or, if all are, the next node. In an outage
+// every second one is the first standby, or all viewers would be at the few directory nodes when it ends.
+func (r *rotation[Node]) selectNext(isOutage bool, avoided ...Node) Node {
+	if isOutage && len(r.standbys) > 0 && r.last != r.standbys[0] && !slices.Contains(avoided, r.standbys[0]) {
+		r.last = r.standbys[0]
+		return r.last
+	}
 	nodeCount := len(r.standbys) + len(r.entries)
 	for range nodeCount + 1 {
 		if r.index %= nodeCount; r.index < len(r.standbys) {
-			node = r.standbys[r.index]
+			r.last = r.standbys[r.index]
 		} else {
-			node = r.entries[r.index-len(r.standbys)]
+			r.last = r.entries[r.index-len(r.standbys)]
 		}
-		if r.index++; !slices.Contains(avoided, node) {
+		if r.index++; !slices.Contains(avoided, r.last) {
 			break
 		}
 	}
-	return node
+	return r.last
 }

@@ -6,19 +6,29 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// RecordDial notes that the attempt needs a connection. Without an answer it is soon overdue,
-// unless a running server has moved the viewer, which is not urgent.
+const (
+	// handshakeRoundTrips is twice the round trips of a TCP and a TLS 1.3 handshake.
+	handshakeRoundTrips = 4
+	// maxRefusalCount is the number of consecutive refusals after which a viewer leaves a node.
+	maxRefusalCount = 4
+	// maxRedirectCount limits the redirects of one attempt.
+	maxRedirectCount = 10
+)
+
+// RecordDial notes that the attempt needs a connection. The target of a redirect may be distant.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil && !dialing.isPoll {
-		dialing.overdueAt = now + max(p.getPathAllowance()/2, dialing.minTimeout)
+	if dialing := p.findAttempt(id); dialing != nil {
+		if dialing.isDialing = true; dialing.redirectCount == 0 {
+			dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
+		}
 	}
 }
 
 // RecordConnect notes the end of a TCP handshake, which measures the round trip.
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil {
-		timeout := min(handshakeRoundTrips*(now-dialing.startedAt), p.silenceTimeout)
-		dialing.overdueAt = max(dialing.overdueAt, dialing.startedAt+timeout)
+	if dialing := p.findAttempt(id); dialing != nil && dialing.isDialing {
+		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
+		dialing.isDialing, dialing.overdueAt = false, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
 
@@ -29,14 +39,20 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	if connected == nil {
 		return
 	}
-	connected.overdueAt = max(connected.overdueAt, now+p.getResponseTimeout(connected))
 	if isConfirmed {
-		connected.isConfirmed, connected.progressAt = true, now
+		connected.isConfirmed, connected.answeredAt = true, now
 		if newer := p.attempts[1]; !newer.isConfirmed {
 			p.removeAttempt(newer.id)
 		}
-		// If a second running node is slow too, the cluster is overloaded, and a third is no faster.
-		connected.overdueAt = now + p.silenceTimeout*time.Duration(len(p.listAttempts()))
+	}
+	connected.isDialing, connected.overdueAt = false, p.getResponseDeadline(now, connected)
+}
+
+// RecordProcessing notes a 102: the node runs, but lacks CPU time, which handshakes would cost its region.
+func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
+	if delayed := p.findAttempt(id); delayed != nil {
+		p.RecordHandshake(now, id, true)
+		delayed.overdueAt, p.candidates.index = now+2*p.silenceTimeout, 0
 	}
 }
 
@@ -47,89 +63,63 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 	if redirected == nil {
 		return
 	}
-	p.judgeResponseTime(now, redirected)
-	p.state = stateSearching
+	p.state, p.node, redirected.node = stateSearching, redirected.node, target
+	p.beginRequest(now, redirected)
 	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)
-		return
 	}
-	redirected.minTimeout = min(now-redirected.startedAt, p.silenceTimeout)
-	if p.attemptCount > retryBudget {
-		// After an outage every server has a queue of handshakes, and another lookup only adds one.
-		redirected.minTimeout = max(redirected.minTimeout, 2*p.backoff)
-	}
-	p.beginRequest(now, redirected, target)
 }
 
 // RecordHeaders notes the headers of a 200 or 204, and cancels the other attempt. A body that is
 // incomplete at bodyDeadline, which may be Never, is abandoned. The viewer is now owed a prompt
-// resume, so it gets its budget back, but only once in silenceTimeout while bodies fail.
+// resume, so it gets its budget back, unless the headers were late or the last body was lost.
 func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadline time.Duration) {
 	winner := p.findAttempt(id)
 	if winner == nil {
 		return
 	}
-	winner.isReceiving, winner.bodyDeadline = true, bodyDeadline
-	p.RecordProgress(now, id)
-	if now >= p.refillAt {
-		p.refillAt, p.candidates.index = now+p.silenceTimeout, 0
-		p.setAttemptCount(0)
+	if isLate := winner.isConfirmed && winner.overdueAt == Never; !isLate && !p.hasLostBody {
+		p.budget.availableAt, p.candidates.index = -Never, 0
 	}
+	winner.isConfirmed, winner.isReceiving, winner.bodyDeadline = true, true, bodyDeadline
+	p.RecordProgress(now, id)
 }
 
 // RecordProgress notes that bytes of a body have arrived, and cancels the other attempt.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
-	winner := p.findAttempt(id)
-	if winner == nil {
-		return
-	}
-	p.judgeResponseTime(now, winner)
-	winner.progressAt, winner.overdueAt = now, now+p.silenceTimeout
-	p.node, p.notBefore, p.returnAttemptCount = winner.node, now, 0
-	p.attempts = [2]attempt[Node]{*winner}
-}
-
-// judgeResponseTime suspects an overload after a long silence. The prompt response of another node
-// ends the suspicion: the silent nodes have failed.
-func (p *Policy[Node]) judgeResponseTime(now time.Duration, answered *attempt[Node]) {
-	if now-answered.progressAt >= p.silenceTimeout {
-		p.suspectOverload(now)
-	} else if answered.node != p.node && now-answered.startedAt < timeouts.ResumeAllowance {
-		p.overloadEndsAt, p.attempts[0].isConfirmed = now, false
+	if winner := p.findAttempt(id); winner != nil {
+		winner.answeredAt, winner.overdueAt = now, now+p.silenceTimeout
+		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
+		p.attempts = [2]attempt[Node]{*winner}
 	}
 }
 
-// RecordCompletion notes the end of a 200 or, if isEmpty is true, a 204. It restores the budget.
+// RecordCompletion notes the end of a 200 or, if isEmpty is true, a 204.
 func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty bool) {
 	completed, isFound := p.removeAttempt(id)
 	if !isFound {
 		return
 	}
-	clear(p.attempts[:])
-	if p.notBefore = now; isEmpty && p.state == stateServed {
+	if p.notBefore = now; isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
 		p.notBefore = completed.startedAt + timeouts.ProofInterval // Limits the rate of polls that are not held.
 	}
-	p.state, p.node, p.refusalCount, p.candidates.index = stateServed, completed.node, 0, 0
-	p.setAttemptCount(0)
+	p.state, p.node, p.refusalCount, p.candidates.index, p.hasLostBody = stateServed, completed.node, 0, 0, false
 }
 
 // RecordRefusal notes a 503 with the hint retryAfter. isGeneral is true if every node would give
 // the same refusal, as for lack of capacity. The viewer then keeps its connection and asks again,
-// as it does after the first refusal by its own server.
+// as it does after the first refusal by its own server, and without budget.
 func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter time.Duration, isGeneral bool) {
 	refused, isFound := p.removeAttempt(id)
 	if !isFound {
 		return
 	}
-	p.judgeResponseTime(now, &refused)
-	p.refusalCount++
-	isRepeated := p.state == stateServed || ((isGeneral || now < p.overloadEndsAt) && p.refusalCount < maxRefusalCount)
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
-	if p.returnAttemptCount = 0; !isRepeated {
-		p.returnAttemptCount = p.attemptCount + 1
-		p.state, p.refusalCount, p.notBefore = stateSearching, 0, max(p.notBefore, now+p.backoff)
-	} else if len(p.listAttempts()) > 0 { // Advance searches while an attempt is in flight.
-		p.returnAttemptCount = p.attemptCount
+	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, false, false
+	p.refusalCount++
+	if refused.state != stateServed && (!isGeneral || p.refusalCount >= maxRefusalCount) && p.budget.availableAt+handshakeCost <= p.notBefore {
+		p.state, p.refusalCount = stateSearching, 0
+		p.budget.spendTime(p.notBefore, handshakeCost)
 	}
 }
 
@@ -140,18 +130,38 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	if !isFound {
 		return
 	}
-	isLoop := p.state == stateReloading && now-failed.startedAt < timeouts.ResumeAllowance
-	if failed.isReceiving && (now-failed.progressAt < timeouts.HeaderDeadline || now < p.overloadEndsAt) && !isLoop {
-		p.state, p.bodyOverdueAt = stateReloading, failed.overdueAt
+	p.chargeAttempt(now, &failed, failureCost)
+	isLoop := p.hasLostBody && now-failed.startedAt < timeouts.ResumeAllowance
+	if failed.isReceiving && now-failed.answeredAt < timeouts.HeaderDeadline && !isLoop {
+		p.state, p.node = stateRepeating, failed.node
 	} else {
-		p.state, p.notBefore = stateSearching, max(p.notBefore, now+p.backoff)
+		p.minOverdueAt = -Never
+	}
+	p.hasLostBody = p.hasLostBody || failed.isReceiving
+}
+
+// RecordInvalidResponse notes a body that the viewer cannot use. It asks another node.
+func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
+	if failed := p.findAttempt(id); failed != nil {
+		failed.isReceiving, p.hasLostBody = false, true
+		p.RecordFailure(now, id)
 	}
 }
 
-// RecordInvalidResponse notes a response that the viewer cannot use. It asks another node.
-func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
-	if failed := p.findAttempt(id); failed != nil {
-		failed.isReceiving = false
-		p.RecordFailure(now, id)
+func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
+	started.isConfirmed, started.startedAt = false, now
+	started.overdueAt = p.getResponseDeadline(now, started)
+}
+
+// getResponseDeadline is early at a candidate without a TLS handshake: a paused node's kernel still
+// accepts connections, so only the response shows that the node is running.
+func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
+	if sent.isConfirmed || (sent.node == p.node && !p.hasLostBody) {
+		return now + p.silenceTimeout
 	}
+	return max(now+p.getPathAllowance(), p.minOverdueAt)
+}
+
+func (p *Policy[Node]) getPathAllowance() time.Duration {
+	return max(p.silenceTimeout-timeouts.HeaderDeadline, timeouts.PathAllowance)
 }

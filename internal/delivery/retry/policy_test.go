@@ -49,6 +49,12 @@ func (p *testPolicy) expectAttempt(node string, at time.Duration) AttemptID {
 	return step.Attempt
 }
 
+// connectSilently completes only the TCP handshake, as a paused node's kernel does.
+func (p *testPolicy) connectSilently(id AttemptID) {
+	p.RecordDial(p.now, id)
+	p.RecordConnect(p.now+20*millisecond, id)
+}
+
 func (p *testPolicy) expectInFlight(expected ...AttemptID) {
 	p.t.Helper()
 	for id := range p.lastID + 1 {
@@ -61,18 +67,21 @@ func (p *testPolicy) expectInFlight(expected ...AttemptID) {
 func TestJoinLeavesSilentRegionAndThenBacksOff(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b", "far", "farther")
 	for index, node := range []string{"a", "b", "far"} {
-		id := p.expectAttempt(node, time.Duration(index)*200*millisecond)
-		p.RecordDial(p.now, id)
-		p.RecordConnect(p.now+20*millisecond, id)
+		p.connectSilently(p.expectAttempt(node, time.Duration(index)*200*millisecond))
 	}
 	p.expectInFlight(2, 3)
-	for _, limit := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 4 * time.Second} {
-		overdueAt := p.now + 200*millisecond
+	p.connectSilently(p.expectAttempt("farther", 600*millisecond))
+	p.connectSilently(p.waitForAttempt().Attempt)
+	if p.now < 2*time.Second {
+		t.Fatalf("the fifth attempt started at %v, expected at least 2s", p.now)
+	}
+	for range 100 {
+		previousAt := p.now
 		id := p.waitForAttempt().Attempt
-		if backoff := p.now - overdueAt; backoff < limit/2 || backoff >= limit {
-			t.Fatalf("backoff of attempt %d = %v, expected %v to %v", id, backoff, limit/2, limit)
+		if interval := p.now - previousAt; interval < 2*time.Second || interval >= 4*time.Second {
+			t.Fatalf("attempt %d started %v after the previous one, expected 2s to 4s", id, interval)
 		}
-		p.RecordDial(p.now, id)
+		p.connectSilently(id)
 		p.expectInFlight(id-1, id)
 	}
 }
@@ -111,6 +120,7 @@ func TestRedirectToSilentNodeIsFollowedOnce(t *testing.T) {
 	p.RecordHandshake(40*millisecond, first, true)
 	p.RecordRedirect(60*millisecond, first, "paused")
 	p.RecordDial(60*millisecond, first)
+	p.RecordConnect(80*millisecond, first)
 	second := p.expectAttempt("b", 260*millisecond)
 	p.RecordRedirect(320*millisecond, second, "paused")
 	p.expectInFlight(first)
@@ -136,50 +146,52 @@ func TestSilentPollStaysOpenUntilFirstHeaders(t *testing.T) {
 func TestThirdAttemptReplacesOlderUnlessOnlyThatIsConnected(t *testing.T) {
 	const thirdAt = timeouts.SilenceTimeout + 200*millisecond
 	p, poll := newServedPolicy(t)
-	p.RecordDial(timeouts.SilenceTimeout, p.expectAttempt("near", timeouts.SilenceTimeout))
+	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
 	p.expectInFlight(poll, p.expectAttempt("far", thirdAt))
 
 	p, _ = newServedPolicy(t)
 	second := p.expectAttempt("near", timeouts.SilenceTimeout)
 	p.RecordHandshake(p.now, second, true)
-	p.expectInFlight(second, p.expectAttempt("far", 3*timeouts.SilenceTimeout))
+	p.expectInFlight(second, p.expectAttempt("far", 2*timeouts.SilenceTimeout))
 }
 
-func TestSuspectedOverloadSuspendsTimeouts(t *testing.T) {
-	const thirdAt = timeouts.SilenceTimeout + timeouts.PathAllowance
-	for winner, isSuspended := range map[AttemptID]bool{0: true, 2: true, 4: false} {
-		p, _ := newServedPolicy(t)
-		p.expectAttempt("near", timeouts.SilenceTimeout)
-		p.expectAttempt("far", thirdAt)
-		if winner != 0 {
-			p.RecordHeaders(p.now, winner, Never)
-			p.RecordCompletion(p.now, winner, false)
-			p.waitForAttempt()
-		}
-		p.waitForAttempt()
-		if delay := p.now - thirdAt; (delay >= timeouts.SlotLease/2) != isSuspended || delay > timeouts.SlotLease {
-			t.Errorf("after the response to attempt %d, the next timeout is %v, expected suspension: %v", winner, delay, isSuspended)
-		}
-	}
+func TestLateAnswerDoesNotDelayTheNextResume(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.expectAttempt("near", timeouts.SilenceTimeout)
+	p.expectAttempt("far", timeouts.SilenceTimeout+timeouts.PathAllowance)
+	p.RecordHeaders(p.now, poll, Never)
+	p.RecordCompletion(p.now, poll, false)
+	p.expectAttempt("own", p.now)
+	p.expectAttempt("near", p.now+timeouts.SilenceTimeout)
+	p.expectAttempt("far", p.now+timeouts.PathAllowance)
 }
 
-func TestAnswerOfDistantStandbyEndsSuspicionOfOverload(t *testing.T) {
-	const thirdAt, responseTime = timeouts.SilenceTimeout + timeouts.PathAllowance, 450 * millisecond
-	reachStandby := func() (*testPolicy, AttemptID) {
-		p, _ := newServedPolicy(t)
-		p.expectAttempt("near", timeouts.SilenceTimeout)
-		id := p.expectAttempt("far", thirdAt)
-		p.now += responseTime
-		return p, id
-	}
-	p, id := reachStandby()
-	p.RecordRedirect(p.now, id, "farther")
+func TestInterimResponsePostponesTheResume(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
+	p.RecordProcessing(p.now, poll)
+	p.expectInFlight(poll)
+	p.expectAttempt("near", 3*timeouts.SilenceTimeout)
+}
+
+func TestDialOfDistantStandbyIsNotReplacedEarly(t *testing.T) {
+	p, _ := newServedPolicy(t)
+	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
+	id := p.expectAttempt("far", p.now+200*millisecond)
 	p.RecordDial(p.now, id)
-	p.expectInFlight(id, p.expectAttempt("entry", p.now+responseTime))
+	p.expectAttempt("entry", p.now+timeouts.PathAllowance)
+}
 
-	p, id = reachStandby()
-	p.RecordRefusal(p.now, id, 0, false)
-	p.expectInFlight(p.expectAttempt("entry", p.now+time.Second), p.waitForAttempt().Attempt)
+func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
+	for _, responseTime := range []time.Duration{450 * millisecond, timeouts.HeaderDeadline} {
+		p, _ := newServedPolicy(t)
+		p.expectAttempt("near", timeouts.SilenceTimeout)
+		id := p.expectAttempt("far", p.now+timeouts.PathAllowance)
+		p.now += responseTime
+		p.RecordRefusal(p.now, id, 0, false)
+		p.expectAttempt("entry", p.now+time.Second)
+		p.expectAttempt("far", p.now+timeouts.PathAllowance)
+	}
 }
 
 func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
@@ -191,7 +203,7 @@ func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
 
 func TestResumeTriesStandbysBeforeEntries(t *testing.T) {
 	p, id := newServedPolicy(t)
-	for _, node := range []string{"near", "far", "entry"} {
+	for _, node := range []string{"near", "far", "own", "entry"} {
 		p.RecordFailure(0, id)
 		id = p.expectAttempt(node, 0)
 	}
@@ -291,17 +303,35 @@ func TestCandidatesReachOtherRegionsEarly(t *testing.T) {
 	}
 }
 
-func TestRedirectBeyondBudgetExtendsTimeout(t *testing.T) {
+func TestRedirectWithoutBudgetStaysOpenForItsHandshake(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b")
-	for range retryBudget + maxBackoffDoublings {
+	for p.now == 0 {
 		p.RecordFailure(p.now, p.waitForAttempt().Attempt)
 	}
 	id := p.waitForAttempt().Attempt
 	redirectedAt := p.now
+	p.RecordHandshake(p.now, id, true)
 	p.RecordRedirect(p.now, id, "busy")
-	p.RecordDial(p.now, id)
-	if p.waitForAttempt(); p.now-redirectedAt < 6*time.Second || p.now-redirectedAt > 12*time.Second {
-		t.Errorf("next attempt started %v after the redirect, expected 6s to 12s", p.now-redirectedAt)
+	for p.connectSilently(id); p.now-redirectedAt < 6*time.Second; {
+		if p.connectSilently(p.waitForAttempt().Attempt); !p.IsInFlight(id) {
+			t.Fatalf("attempt was replaced %v after its redirect, expected at least 6s", p.now-redirectedAt)
+		}
+	}
+}
+
+func TestFailedRedirectForbidsRedirectsUntilANodeAnswers(t *testing.T) {
+	p := newJoiningPolicy(t, "a", "b")
+	id := p.expectAttempt("a", 0)
+	p.RecordRedirect(0, id, "failed")
+	for _, expected := range []string{"b", "a"} {
+		p.RecordFailure(0, id)
+		step := p.waitForAttempt()
+		if id = step.Attempt; step.Node != expected || !step.ForbidsRedirect {
+			t.Fatalf("step = %+v, expected node %q and no redirect", step, expected)
+		}
+	}
+	if p.RecordRefusal(0, id, 0, true); p.waitForAttempt().ForbidsRedirect {
+		t.Error("the attempt after a refusal forbids redirects")
 	}
 }
 

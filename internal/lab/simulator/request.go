@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
@@ -70,6 +71,7 @@ func (q *request) sendTo(at time.Duration, target *node) {
 
 func (q *request) buildRouteRequest() placement.RouteRequest {
 	route := placement.RouteRequest{Stream: q.stream.location.Stream, Region: q.viewer.region.name, Forwarded: q.isForwarded}
+	route.IsLastAttempt = q.hopCount == api.MaxHops
 	if q.previous != nil {
 		route.Kind, route.ViewerID, route.ExcludedServer = placement.ViewerDisplaced, q.viewer.id, q.previous.replica.server.member.ID
 	}

@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/lab/workload"
@@ -77,7 +78,7 @@ func (v *viewer) startJoin(at time.Duration, started *join, current *server) {
 
 func (v *viewer) listStandbys(current *server) (standbys []*node) {
 	s := v.region.simulation
-	for _, member := range delivery.SelectStandbys(s.roster, current.region.name, token.Claims{ViewerID: v.id, Server: current.member.ID}, 1) {
+	for _, member := range delivery.SelectStandbys(s.roster, current.region.name, token.Claims{ViewerID: v.id, Server: current.member.ID}, 1, delivery.FarStandbyCount) {
 		standbys = append(standbys, &s.serversByID[member.ID].node)
 	}
 	return standbys
@@ -92,7 +93,11 @@ func (v *viewer) handleArrival() {
 func (v *viewer) advanceJoin(at time.Duration) {
 	j := v.join
 	if step := j.policy.Advance(at); step.Attempt != 0 {
-		(&request{viewer: v, join: j, attempt: step.Attempt, stream: v.stream, previous: v.slot, isResume: j.isResume}).sendTo(at, step.Node)
+		started := &request{viewer: v, join: j, attempt: step.Attempt, stream: v.stream, previous: v.slot, isResume: j.isResume}
+		if step.ForbidsRedirect {
+			started.hopCount = api.MaxHops
+		}
+		started.sendTo(at, step.Node)
 	}
 	if wakeAt := max(j.policy.GetWakeTime(), at); wakeAt < j.wakeAt {
 		j.wakeAt = wakeAt

@@ -1,0 +1,33 @@
+package retry
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+const (
+	// handshakeCost is the cost of a timeout, or of leaving a node that refuses. Both load a running node.
+	handshakeCost = timeouts.FreshnessBound / 2
+	// failureCost is the cost of a refused or broken connection.
+	failureCost = handshakeCost / 2
+	// maxBudget starts four attempts without a delay despite timeouts, or seven despite failures.
+	maxBudget = 3 * handshakeCost
+)
+
+// budget is a token bucket of time, so each cost is also the mean backoff once the bucket is empty.
+type budget struct {
+	random rand.PCG
+	// availableAt is the instant at which the balance is zero.
+	availableAt time.Duration
+}
+
+// spendTime varies a cost that empties the bucket by a third, in either direction.
+func (b *budget) spendTime(now, cost time.Duration) {
+	if b.availableAt = max(b.availableAt, now-maxBudget) + cost; b.availableAt > now {
+		b.availableAt += time.Duration(b.random.Uint64()%uint64(2*cost/3)) - cost/3
+	}
+}
+
+func (b *budget) isLow(now time.Duration) bool { return b.availableAt > now-failureCost }
