@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 
 	"bitlark.example/bitlark/internal/admin"
@@ -140,7 +141,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
-	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, initialwindow.NewCachedReader())
+	if listen, _ := netip.ParseAddrPort(settings.Listen); !listen.Addr().IsLoopback() { // Loopback uses no default route.
+		s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, initialwindow.NewCachedReader())
+	}
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
 	return handler, nil
 }
