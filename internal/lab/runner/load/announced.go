@@ -63,7 +63,11 @@ func (s *viewerSession) getSwitchLead() time.Duration {
 func (s *viewerSession) waitForSwitch(ctx context.Context) {
 	if s.getSwitchLead() > 0 {
 		s.isBatched.Store(false)
+		// The history would take this request for the retry of a failure, but the player canceled the previous one.
+		recording := s.transport
+		s.transport = s.connection
 		s.viewer.(*hlsplayer.Player).ConfirmRaid(ctx)
+		s.transport = recording
 		s.worker.clock.SleepUntil(ctx, s.switches[0].At)
 	}
 }

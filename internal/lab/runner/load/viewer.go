@@ -26,10 +26,11 @@ const silentConnectionTime = 30 * time.Second
 
 // viewerSession is the state of one viewer. Its goroutine owns every field except the atomic ones.
 type viewerSession struct {
-	worker   *worker
-	schedule workload.Viewer
-	viewer   hlsplayer.Viewer
-	// transport records each exchange in the history.
+	worker     *worker
+	schedule   workload.Viewer
+	viewer     hlsplayer.Viewer
+	connection *wire.Transport
+	// transport records each exchange of connection in the history.
 	transport http.RoundTripper
 	hasLeft   atomic.Bool
 	// isBatched is false during a join, a move or a resume, and before an announced switch, whose times must be exact.
@@ -72,7 +73,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	defer connection.Close()
 	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
 	defer record.Close()
-	session.transport = record.WrapTransport(connection)
+	session.connection, session.transport = connection, record.WrapTransport(connection)
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
 	isHLS := w.plan.Access.IsHLSViewer(schedule.Index)
 	if !isHLS {
