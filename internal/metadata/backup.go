@@ -125,6 +125,7 @@ func (m *Maintenance) clearRecords(ctx context.Context, isFenced bool) error {
 		clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(writerPrefix, clientv3.WithPrefix()), // No node requires a checkpoint of an earlier generation.
+		clientv3.OpDelete(horizonKey),
 	}
 	if !isFenced {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix())

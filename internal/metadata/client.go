@@ -30,7 +30,9 @@ const (
 	generationKey     = keyRoot + "generation"
 	writerPrefix      = keyRoot + "writers/" // Empty values; see Writer.
 	lastWriterKey     = keyRoot + "last-writer"
-	windowPrefix      = keyRoot + "windows/" // Empty values; see PublishWindows.
+	horizonKey        = keyRoot + "writer-horizon" // See pruneWriters.
+	relayPrefix       = keyRoot + "relays/"        // One key for each region; see RelayProtocol.
+	windowPrefix      = keyRoot + "windows/"       // Empty values; see PublishWindows.
 	republishedPrefix = keyRoot + "republished/"
 )
 
@@ -49,6 +51,9 @@ type Options struct {
 	Position Position
 	// IsRunning reports whether the process that registered member still answers. It may be nil.
 	IsRunning func(ctx context.Context, member cluster.Member) bool
+	// DialMember connects to the listener of protocol on member. With nil, the node uses no relay and need
+	// not call ServeRelay.
+	DialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
 }
 
 // Client is one node's view of etcd. Run registers the node and keeps the view current.
@@ -58,6 +63,7 @@ type Client struct {
 	// A transaction of reads alone needs no write to etcd's log, so reads have their own batches.
 	reads, swaps *batcher
 	isRunning    func(context.Context, cluster.Member) bool
+	dialMember   func(context.Context, cluster.Member, string) (net.Conn, error)
 
 	history     sharedHistory
 	checkNeeded chan struct{} // Makes the node check the history.
@@ -68,6 +74,8 @@ type Client struct {
 	suspensions *suspension.Detector
 	// lateContactAt is the end of the latest gap of more than maxContactGap between two contacts.
 	lateContactAt atomic.Pointer[time.Time]
+	members       *memberTable
+	isSubscribed  atomic.Bool // True while a relay updates members.
 	roster        atomic.Pointer[cluster.Roster]
 	registered    chan struct{} // Closed once the roster has this process.
 	resigned      chan struct{} // Closed by RevokeLeaseOnExit.
@@ -88,6 +96,8 @@ func NewClient(options Options) (*Client, error) {
 		history:     sharedHistory{current: history{position: options.Position}},
 		checkNeeded: make(chan struct{}, 1),
 		isRunning:   options.IsRunning,
+		dialMember:  options.DialMember,
+		members:     &memberTable{logger: options.Logger, changed: make(chan struct{})},
 		suspensions: suspension.NewDetector(nil),
 		selfChanged: make(chan struct{}, 1),
 		resigned:    make(chan struct{}),

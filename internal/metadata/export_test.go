@@ -1,9 +1,34 @@
 package metadata
 
-import "context"
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
 
 // CountWriterKeys returns the number of writers that have a key in etcd.
 func (m *Maintenance) CountWriterKeys(ctx context.Context) (int, error) {
 	entries, _, err := m.client.listPrefix(ctx, writerPrefix)
 	return len(entries), err
+}
+
+// PruneWriters exports pruneWriters.
+func (c *Client) PruneWriters(ctx context.Context, retainedCount int) error {
+	return c.pruneWriters(ctx, retainedCount)
+}
+
+// IsSubscribed reports whether a relay updates the roster.
+func (c *Client) IsSubscribed() bool { return c.isSubscribed.Load() }
+
+// RegisterLargeFleet stores the members stopped-0 and up, which have no leases.
+func (c *Client) RegisterLargeFleet(ctx context.Context) error {
+	var writes []clientv3.Op
+	for index := range largeFleetMemberCount {
+		id := fmt.Sprint("stopped-", index)
+		writes = append(writes, clientv3.OpPut(memberPrefix+id, encodeValue(cluster.Member{ID: cluster.NodeID(id)})))
+	}
+	return c.endpoints.commitInBatches(ctx, writes)
 }

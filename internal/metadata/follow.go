@@ -17,15 +17,21 @@ const listPageSize = 2000
 // prefixObserver receives the contents of a key prefix from one goroutine.
 type prefixObserver interface {
 	// resetKeys replaces everything that the observer knows.
-	resetKeys(entries []*mvccpb.KeyValue)
+	resetKeys(entries []*mvccpb.KeyValue, revision int64)
 	applyEvents(events []*clientv3.Event)
 }
 
-// getWatchPause returns how long the watch of observer stays closed after each message. etcd then sends
-// the events of that time in one message.
+// fleetObserver is a prefixObserver of keys that every node both writes and follows.
+type fleetObserver interface {
+	// getWatchPause returns how long the watch stays closed after each message. etcd then sends the events
+	// of that time in one message.
+	getWatchPause() time.Duration
+	followRelay(ctx context.Context, revision int64) int64
+}
+
 func getWatchPause(observer prefixObserver) time.Duration {
-	if batching, isBatching := observer.(interface{ getWatchPause() time.Duration }); isBatching {
-		return batching.getWatchPause()
+	if fleet, isFleet := observer.(fleetObserver); isFleet {
+		return fleet.getWatchPause()
 	}
 	return 0
 }
@@ -38,6 +44,9 @@ func getWatchPause(observer prefixObserver) time.Duration {
 func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefixObserver, barrier *watchBarrier) {
 	var revision int64
 	for fenceID := c.GetFenceID(); ; {
+		if fleet, isFleet := observer.(fleetObserver); isFleet {
+			revision = fleet.followRelay(ctx, revision)
+		}
 		if current := c.history.getHistory().fence; current.ID != fenceID && revision != 0 {
 			fenceID, revision = current.ID, current.revision
 		}
@@ -45,7 +54,7 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 		if revision == 0 {
 			var entries []*mvccpb.KeyValue
 			if entries, revision, err = c.listPrefix(ctx, prefix); err == nil {
-				observer.resetKeys(entries)
+				observer.resetKeys(entries, revision)
 			}
 		}
 		if err == nil {

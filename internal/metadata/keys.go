@@ -140,7 +140,7 @@ func (k *keyCache) storeDigest(stream string, digest []byte, generation uint64) 
 	}
 }
 
-func (k *keyCache) resetKeys([]*mvccpb.KeyValue) {
+func (k *keyCache) resetKeys([]*mvccpb.KeyValue, int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.generation++

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -23,9 +21,9 @@ const (
 	// rosterDelayPerMember spaces roster rebuilds, so a fleet that starts at once spends a
 	// bounded share of each node's CPU on them: 0.6 s between rebuilds at 1,200 members.
 	rosterDelayPerMember = 500 * time.Microsecond
-	// From minBatchedMemberCount members, the watch pauses for the same time. etcd then sends at most one
-	// batch in each rosterDelayPerMember to the whole fleet, instead of a message for each pair of nodes.
-	minBatchedMemberCount = 100
+	// From largeFleetMemberCount members, nodes use a relay, and a watch pauses for the same time after each
+	// message. The whole fleet then receives at most one message in each rosterDelayPerMember.
+	largeFleetMemberCount = 100
 )
 
 // ErrMemberLive indicates that a node is running, or has stopped within the lease TTL.
@@ -78,10 +76,10 @@ func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
 
 // followMembers rebuilds the roster after each batch of membership changes.
 func (c *Client) followMembers(ctx context.Context) {
-	follower := &memberFollower{client: c, changed: make(chan struct{}, 1)}
+	_, changed := c.members.listMembers()
 	var watchLoop sync.WaitGroup
 	defer watchLoop.Wait()
-	watchLoop.Go(func() { c.followPrefix(ctx, nodePrefix, follower, nil) })
+	watchLoop.Go(func() { c.followPrefix(ctx, nodePrefix, memberFollower{c, c.members}, nil) })
 	markRegistered := sync.OnceFunc(func() { close(c.registered) })
 	self := c.self.Load()
 	var recheck <-chan time.Time // Not nil while the roster ignores an expiry.
@@ -89,10 +87,11 @@ func (c *Client) followMembers(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-follower.changed:
+		case <-changed:
 		case <-recheck:
 		}
-		members := follower.listMembers()
+		var members []cluster.Member
+		members, changed = c.members.listMembers()
 		if recheck = nil; !c.isExpiryReliable() && keepMembersLive(members, c.GetRoster()) {
 			recheck = time.After(LeaseRenewalInterval)
 		}
@@ -118,68 +117,15 @@ func keepMembersLive(members []cluster.Member, previous *cluster.Roster) (isChan
 	return isChanged
 }
 
+// memberFollower is the fleetObserver of nodePrefix.
 type memberFollower struct {
-	client  *Client
-	changed chan struct{}
-
-	mu      sync.Mutex // Guards the fields below.
-	members map[string]cluster.Member
-	leased  map[string]bool
+	*Client
+	*memberTable
 }
 
-func (f *memberFollower) resetKeys(entries []*mvccpb.KeyValue) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.members, f.leased = make(map[string]cluster.Member), make(map[string]bool)
-	for _, entry := range entries {
-		f.applyEntry(entry, true)
+func (f memberFollower) getWatchPause() time.Duration {
+	if memberCount := f.countMembers(); memberCount >= largeFleetMemberCount {
+		return time.Duration(memberCount) * rosterDelayPerMember
 	}
-	notify.SendSignal(f.changed)
-}
-
-func (f *memberFollower) applyEvents(events []*clientv3.Event) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, event := range events {
-		f.applyEntry(event.Kv, event.Type == clientv3.EventTypePut)
-	}
-	notify.SendSignal(f.changed)
-}
-
-func (f *memberFollower) getWatchPause() time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(f.members) < minBatchedMemberCount {
-		return 0
-	}
-	return time.Duration(len(f.members)) * rosterDelayPerMember
-}
-
-func (f *memberFollower) applyEntry(entry *mvccpb.KeyValue, present bool) {
-	if id, isLease := strings.CutPrefix(string(entry.Key), leasePrefix); isLease {
-		f.leased[id] = present
-		return
-	}
-	id := strings.TrimPrefix(string(entry.Key), memberPrefix)
-	if !present {
-		delete(f.members, id)
-		return
-	}
-	member, err := decodeValue[cluster.Member](entry.Key, entry.Value)
-	if err != nil {
-		f.client.logger.Error("member record ignored", "error", err)
-		return
-	}
-	f.members[id] = member
-}
-
-func (f *memberFollower) listMembers() []cluster.Member {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	members := make([]cluster.Member, 0, len(f.members))
-	for id, member := range f.members {
-		member.Live = f.leased[id]
-		members = append(members, member)
-	}
-	return members
+	return 0
 }

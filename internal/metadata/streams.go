@@ -128,7 +128,7 @@ type streamFollower struct {
 	streams  map[string]struct{}
 }
 
-func (f *streamFollower) resetKeys(entries []*mvccpb.KeyValue) {
+func (f *streamFollower) resetKeys(entries []*mvccpb.KeyValue, _ int64) {
 	previous := f.streams
 	f.streams = make(map[string]struct{}, len(entries))
 	for _, entry := range entries {

@@ -39,7 +39,7 @@ type valueFollower[Value any] struct {
 	values  map[string]Value
 }
 
-func (f *valueFollower[Value]) resetKeys(entries []*mvccpb.KeyValue) {
+func (f *valueFollower[Value]) resetKeys(entries []*mvccpb.KeyValue, _ int64) {
 	f.values = make(map[string]Value, len(entries))
 	for _, entry := range entries {
 		f.applyEntry(entry)

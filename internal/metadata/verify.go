@@ -74,10 +74,8 @@ func (c *Client) commitAtPosition(ctx context.Context, mode accessMode, operatio
 		return transactionResult{}, known.loss
 	}
 	position := known.position
-	conditions := []clientv3.Cmp{
-		clientv3.Compare(clientv3.Value(generationKey), "=", encodeValue(position.Generation)),
-		clientv3.Compare(clientv3.ModRevision(position.Checkpoint.Writer.getKey()), ">", position.Checkpoint.Revision-1),
-	}
+	hasGeneration := clientv3.Compare(clientv3.Value(generationKey), "=", encodeValue(position.Generation))
+	hasCheckpoint := clientv3.Compare(clientv3.ModRevision(position.Checkpoint.Writer.getKey()), ">", position.Checkpoint.Revision-1)
 	if operations = slices.Clip(operations); mode == writeAccess {
 		writer := c.getWriter()
 		operations = append(operations, clientv3.OpPut(writer.getKey(), ""), clientv3.OpPut(lastWriterKey, encodeValue(writer)))
@@ -91,7 +89,10 @@ func (c *Client) commitAtPosition(ctx context.Context, mode accessMode, operatio
 	var attemptCount atomic.Int32
 	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (answer, error) {
 		attemptCount.Add(1)
-		response, err := client.Txn(ctx).If(conditions...).Then(operations...).Commit()
+		response, err := client.Txn(ctx).If(hasGeneration, hasCheckpoint).Then(operations...).Commit()
+		if err == nil && !response.Succeeded { // The writer's key may have been pruned.
+			response, err = client.Txn(ctx).If(hasGeneration, compareHorizonAbove(position.Checkpoint.Revision)).Then(operations...).Commit()
+		}
 		if err != nil {
 			return answer{}, err
 		}

@@ -36,8 +36,7 @@ func newBootProbe(options peer.Options) func(context.Context, cluster.Member) bo
 	return func(ctx context.Context, registered cluster.Member) bool {
 		ctx, cancel := context.WithTimeout(ctx, bootProbeTimeout)
 		defer cancel()
-		options.Roster = cluster.NewRoster([]cluster.Member{registered})
-		connection, err := peer.NewNetwork(options).Dial(ctx, registered.ID, bootProtocol)
+		connection, err := options.DialMember(ctx, registered, bootProtocol)
 		if err != nil {
 			return false
 		}

@@ -48,7 +48,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
-	m.addServices(service.Run)
+	m.addServices(service.Run, m.metadata.RunWriterPruning)
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, rejectUncleanAdminPaths(mux), func(context.Context) error { return nil })
 }

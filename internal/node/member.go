@@ -102,7 +102,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, posit
 	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
-		Position: position, IsRunning: newBootProbe(peerOptions),
+		Position: position, IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 // errStopped ends the services of a node that was asked to stop.
@@ -21,6 +22,7 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 	group.Go(func() error { return m.network.Run(groupContext) })
 	group.Go(func() error { return m.serveBootID(groupContext) })
 	group.Go(func() error { return m.metadata.Run(groupContext) })
+	group.Go(func() error { return m.metadata.ServeRelay(groupContext, m.network.Listen(metadata.RelayProtocol)) })
 	group.Go(func() error {
 		registrationContext, cancel := m.withStopRequest(groupContext)
 		defer cancel()

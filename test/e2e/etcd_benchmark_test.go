@@ -3,7 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"slices"
+	"log/slog"
 	"sync"
 	"syscall"
 	"testing"
@@ -36,6 +36,7 @@ type embeddedFleet struct {
 	*testcluster.Cluster
 	b        *testing.B
 	etcd     *metadatatest.Etcd
+	fabric   *peertest.Fabric
 	services sync.WaitGroup
 }
 
@@ -43,7 +44,7 @@ func startEmbeddedFleet(b *testing.B) *embeddedFleet {
 	c := testcluster.Start(b, testcluster.Options{Regions: 1})
 	c.StopNodes(c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)...)
 	secrets, err := config.ReadSecretFile("secret-file", c.GetFlag(etcdID, "secret-file"))
-	f := &embeddedFleet{Cluster: c, b: b, etcd: &metadatatest.Etcd{Secrets: secrets, Endpoints: []string{c.GetFlag(etcdID, "client-url")}}}
+	f := &embeddedFleet{Cluster: c, b: b, fabric: peertest.NewFabric(), etcd: &metadatatest.Etcd{Secrets: secrets, Endpoints: []string{c.GetFlag(etcdID, "client-url")}}}
 	f.checkError(err)
 	b.Cleanup(f.services.Wait)
 	return f
@@ -75,11 +76,17 @@ func listEmbeddedMembers(role cluster.Role, region string, count int) (members [
 	return members
 }
 
-func (f *embeddedFleet) startClient(ctx context.Context, self cluster.Member) *metadata.Client {
-	client, err := metadata.NewClient(f.etcd.NewOptions(f.b, self))
+func (f *embeddedFleet) startClient(ctx context.Context, self cluster.Member) (*metadata.Client, *peer.Network) {
+	options, peerOptions := f.etcd.NewOptions(f.b, self), f.fabric.NewOptions(self.ID)
+	options.DialMember = peerOptions.DialMember
+	client, err := metadata.NewClient(options)
 	f.checkError(err)
+	peerOptions.Roster = client
+	network := peer.NewNetwork(peerOptions)
+	f.startService(ctx, network.Run)
 	f.startService(ctx, client.Run)
-	return client
+	f.startService(ctx, func(ctx context.Context) error { return client.ServeRelay(ctx, network.Listen(metadata.RelayProtocol)) })
+	return client, network
 }
 
 func (f *embeddedFleet) waitForRosters(clients []*metadata.Client, members []cluster.Member) {
@@ -125,7 +132,7 @@ func BenchmarkFleetStart(b *testing.B) {
 				clients, startedAt := make([]*metadata.Client, nodeCount), time.Now()
 				for index, member := range members {
 					time.Sleep(time.Until(startedAt.Add(5 * time.Second * time.Duration(index) / time.Duration(nodeCount))))
-					clients[index] = f.startClient(b.Context(), member)
+					clients[index], _ = f.startClient(b.Context(), member)
 				}
 				f.waitForRosters(clients, members)
 			})
@@ -145,20 +152,18 @@ func (emptyDelivery) LocateStream(context.Context, string) (cluster.StreamLocati
 	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 }
 
-func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, client *metadata.Client, fabric *peertest.Fabric) *ingest.Service {
+func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, client *metadata.Client, network *peer.Network) *ingest.Service {
 	const maxSegmentBytes = 1 << 20
 	log, err := segmentlog.Open("log", segmentlog.Options{FS: memfs.New()})
 	f.checkError(err)
-	options, metrics := fabric.NewOptions(self.ID), prometheus.NewRegistry()
-	network := peer.NewNetwork(options)
+	metrics := prometheus.NewRegistry()
 	service, err := ingest.New(ingest.Options{
 		GetQueueDelay: func() time.Duration { return 0 },
 		Self:          self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
-		MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: options.Logger, Metrics: metrics,
+		MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 	})
 	f.checkError(err)
-	f.startService(ctx, network.Run)
 	f.startService(ctx, func(ctx context.Context) error {
 		defer log.Close()
 		return service.Run(ctx)
@@ -199,12 +204,11 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 	defer loseRegion()
 	contexts := map[string]context.Context{"lost": lostContext, "surviving": ctx}
 	members := append(listEmbeddedMembers(cluster.RoleServer, "lost", lostCount), listEmbeddedMembers(cluster.RoleServer, "surviving", survivorCount)...)
-	fabric := peertest.NewFabric(slices.Clone(members)...)
 	var clients []*metadata.Client
 	var services []*ingest.Service
 	for _, member := range members {
-		client := f.startClient(contexts[member.Region], member)
-		clients, services = append(clients, client), append(services, f.startIngest(contexts[member.Region], member, client, fabric))
+		client, network := f.startClient(contexts[member.Region], member)
+		clients, services = append(clients, client), append(services, f.startIngest(contexts[member.Region], member, client, network))
 	}
 	f.waitForRosters(clients, members)
 
@@ -223,7 +227,8 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 	f.checkError(uploads.Wait())
 	var observers []*takeoverObserver
 	for _, member := range listEmbeddedMembers(cluster.RoleDirectory, "surviving", directoryCount) {
-		client, observer := f.startClient(ctx, member), &takeoverObserver{make(map[string]bool), streamCount, make(chan struct{})}
+		client, _ := f.startClient(ctx, member)
+		observer := &takeoverObserver{make(map[string]bool), streamCount, make(chan struct{})}
 		f.startService(ctx, func(ctx context.Context) error { return client.WatchStreams(ctx, observer) })
 		f.checkError(client.WaitForRegistration(ctx))
 		observers, clients = append(observers, observer), append(clients, client)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc/test/bufconn"
@@ -18,14 +20,25 @@ import (
 
 const connectionBufferBytes = 64 << 10
 
-// Fabric is an in-memory network whose addresses are node IDs.
+// Fabric is an in-memory network whose addresses are node IDs. It ignores a port.
 type Fabric struct {
 	Roster *cluster.Roster
 	// WrapConn, if set, wraps each dialed connection, for fault injection.
 	WrapConn func(from, to cluster.NodeID, connection net.Conn) net.Conn
 
 	mu        sync.Mutex // Guards listeners.
-	listeners map[string]*bufconn.Listener
+	listeners map[string]*listener
+}
+
+// listener records its Close, because bufconn allocates both buffers before it refuses a connection.
+type listener struct {
+	*bufconn.Listener
+	isClosed atomic.Bool
+}
+
+func (l *listener) Close() error {
+	l.isClosed.Store(true)
+	return l.Listener.Close()
 }
 
 // NewFabric returns a Fabric of members. It sets their PeerAddress.
@@ -33,12 +46,12 @@ func NewFabric(members ...cluster.Member) *Fabric {
 	for index := range members {
 		members[index].PeerAddress = string(members[index].ID)
 	}
-	return &Fabric{Roster: cluster.NewRoster(members), listeners: make(map[string]*bufconn.Listener)}
+	return &Fabric{Roster: cluster.NewRoster(members), listeners: make(map[string]*listener)}
 }
 
 // NewOptions opens the listener of node id and returns the options of its Network.
 func (f *Fabric) NewOptions(id cluster.NodeID) peer.Options {
-	listener := bufconn.Listen(connectionBufferBytes)
+	listener := &listener{Listener: bufconn.Listen(connectionBufferBytes)}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listeners[string(id)] = listener
@@ -75,10 +88,11 @@ func StartService(t testing.TB, run func(context.Context) error) (stop func()) {
 }
 
 func (f *Fabric) dialAddress(ctx context.Context, from cluster.NodeID, address string) (net.Conn, error) {
+	address, _, _ = strings.Cut(address, ":")
 	f.mu.Lock()
 	listener := f.listeners[address]
 	f.mu.Unlock()
-	if listener == nil {
+	if listener == nil || listener.isClosed.Load() {
 		return nil, fmt.Errorf("no listener at %q", address)
 	}
 	connection, err := listener.DialContext(ctx)

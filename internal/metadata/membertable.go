@@ -1,0 +1,104 @@
+package metadata
+
+import (
+	"log/slog"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// memberTable is a node's copy of nodePrefix. It is safe for concurrent use.
+type memberTable struct {
+	logger *slog.Logger
+
+	mu sync.Mutex // Guards the fields below.
+	// events has the newest event of each key, including the deletions after snapshotRevision.
+	events                     map[string]*clientv3.Event
+	snapshotRevision, revision int64
+	members                    map[string]cluster.Member
+	leased                     map[string]bool
+	changed                    chan struct{} // Closed and replaced on each change.
+}
+
+func (t *memberTable) resetKeys(entries []*mvccpb.KeyValue, revision int64) {
+	events := make([]*clientv3.Event, len(entries))
+	for index, entry := range entries {
+		events[index] = &clientv3.Event{Type: clientv3.EventTypePut, Kv: entry}
+	}
+	t.applyChanges(events, revision, true)
+}
+
+func (t *memberTable) applyEvents(events []*clientv3.Event) {
+	t.applyChanges(events, events[len(events)-1].Kv.ModRevision, false)
+}
+
+func (t *memberTable) applyChanges(events []*clientv3.Event, revision int64, isSnapshot bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if isSnapshot {
+		t.events, t.snapshotRevision = make(map[string]*clientv3.Event, len(events)), revision
+		t.members, t.leased = make(map[string]cluster.Member), make(map[string]bool)
+	}
+	for _, event := range events {
+		t.applyEvent(event)
+	}
+	close(t.changed)
+	t.revision, t.changed = revision, make(chan struct{})
+}
+
+func (t *memberTable) applyEvent(event *clientv3.Event) {
+	key, isPresent := string(event.Kv.Key), event.Type == clientv3.EventTypePut
+	t.events[key] = event
+	if id, isLease := strings.CutPrefix(key, leasePrefix); isLease {
+		t.leased[id] = isPresent
+		return
+	}
+	id := strings.TrimPrefix(key, memberPrefix)
+	if !isPresent {
+		delete(t.members, id)
+		return
+	}
+	member, err := decodeValue[cluster.Member](event.Kv.Key, event.Kv.Value)
+	if err != nil {
+		t.logger.Error("member record ignored", "error", err)
+		return
+	}
+	t.members[id] = member
+}
+
+// listChanges returns the events after revision, or a snapshot with Created set. The header has the table's
+// revision, which is 0 before its first snapshot. The channel is closed on the next change.
+func (t *memberTable) listChanges(revision int64) (*etcdserverpb.WatchResponse, <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changes := &etcdserverpb.WatchResponse{Header: &etcdserverpb.ResponseHeader{Revision: t.revision}, Created: revision < t.snapshotRevision}
+	for _, event := range t.events {
+		if changes.Created || event.Kv.ModRevision > revision {
+			changes.Events = append(changes.Events, event)
+		}
+	}
+	return changes, t.changed
+}
+
+// listMembers also returns a channel that is closed on the next change.
+func (t *memberTable) listMembers() ([]cluster.Member, <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	members := make([]cluster.Member, 0, len(t.members))
+	for id, member := range t.members {
+		member.Live = t.leased[id]
+		members = append(members, member)
+	}
+	return members, t.changed
+}
+
+func (t *memberTable) countMembers() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.members)
+}
