@@ -17,7 +17,7 @@ func RunPerKey[Key comparable](ctx context.Context, source RosterSource, listKey
 	defer calls.Wait()
 	cancels := make(map[Key]context.CancelFunc)
 	var roster *Roster
-	for ok := true; ok; ok = timing.SleepFor(ctx, rosterPollInterval) {
+	for ok := true; ok; ok = timing.WaitForTick(ctx, rosterPollInterval) {
 		if source.GetRoster() == roster {
 			continue
 		}

@@ -28,7 +28,7 @@ func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {
 	store, fenceID, pendingWindows := s.options.Metadata, "", retainedStreams
 	republished := make(map[string]uint64) // Epochs by stream.
 	var pendingTakedowns map[string]metadata.Takedown
-	for ok := true; ok; ok = timing.SleepFor(ctx, hintInterval) {
+	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
 		if current := store.GetFenceID(); current != fenceID {
 			fenceID, pendingTakedowns = current, s.listTakedowns()
 			clear(republished)

@@ -167,7 +167,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.recoverAbandonedStreams(ctx)
 		return nil
 	})
-	for timing.SleepFor(ctx, ownership.TickInterval) {
+	for timing.WaitForTick(ctx, ownership.TickInterval) {
 		s.useNode(func(node *ownership.Node, now time.Time) {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
 			node.HandleTick(now)

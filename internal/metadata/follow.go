@@ -96,7 +96,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revisi
 	index := c.endpoints.preferred.Load()
 	client := c.endpoints.clients[index]
 	go func() { // Watch itself blocks on an unreachable member, so this check runs beside it.
-		for timing.SleepFor(ctx, retryDelay) && c.endpoints.preferred.Load() == index && c.GetFenceID() == fenceID {
+		for timing.WaitForTick(ctx, retryDelay) && c.endpoints.preferred.Load() == index && c.GetFenceID() == fenceID {
 			continue
 		}
 		cancel()

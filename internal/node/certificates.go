@@ -79,7 +79,7 @@ func (k *keyring) registerCertificateMetrics(metrics prometheus.Registerer) {
 
 // publishCertificateState keeps cluster.Member.CertificateUnusable current until ctx ends.
 func (m *member) publishCertificateState(ctx context.Context) error {
-	for wasUnusable := false; timing.SleepFor(ctx, certificateCheckInterval); {
+	for wasUnusable := false; timing.WaitForTick(ctx, certificateCheckInterval); {
 		err := m.checkPublicCertificate()
 		if isUnusable := err != nil; isUnusable != wasUnusable {
 			m.Logger.Warn("usability of the public certificate has changed", "is_usable", !isUnusable, "error", err)

@@ -54,7 +54,7 @@ func newStateSaver[State any](path string, getState func() State, logger *slog.L
 			}
 		}
 		defer saveChange()
-		for ok := true; ok; ok = timing.SleepFor(ctx, stateSaveInterval) {
+		for ok := true; ok; ok = timing.WaitForTick(ctx, stateSaveInterval) {
 			saveChange()
 		}
 		return nil

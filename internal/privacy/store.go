@@ -40,7 +40,7 @@ func readDeclarations(dataDirectory string) (map[cluster.NodeID]cluster.PrivacyS
 func (p *Policy) Run(ctx context.Context) error {
 	defer p.probe.transport.CloseIdleConnections()
 	var stored map[cluster.NodeID]cluster.PrivacySettings
-	for isRunning, wasFailing := true, false; isRunning; isRunning = timing.SleepFor(ctx, storeInterval) {
+	for isRunning, wasFailing := true, false; isRunning; isRunning = timing.WaitForTick(ctx, storeInterval) {
 		restrictions := p.getRules().restrictions
 		if p.options.DataDirectory == "" || (stored != nil && maps.Equal(stored, restrictions)) {
 			continue

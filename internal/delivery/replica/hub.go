@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/suspension"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -114,16 +115,9 @@ func (h *Hub) Run(ctx context.Context) error {
 }
 
 func (h *Hub) runTicks(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
 	previousTickAt := time.Now()
 	var suspendedTotal time.Duration
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for timing.WaitForTick(ctx, tickInterval) {
 		now := time.Now()
 		wasPaused := now.Sub(previousTickAt) > pauseThreshold
 		previousTickAt = now

@@ -165,7 +165,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.waitUntil(groupContext, time.Now().Add(summaryWaitTimeout), s.hasAllSummaries)
 		return nil
 	})
-	for timing.SleepFor(groupContext, placement.PlanInterval) {
+	for timing.WaitForTick(groupContext, placement.PlanInterval) {
 		s.planReplicas()
 	}
 	server.Stop()

@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // commandQueueSize bounds the commands that wait for one server. Further ones are dropped:
@@ -42,7 +43,7 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	sender.Go(func() {
-		heartbeats := time.NewTicker(wire.HeartbeatInterval)
+		heartbeats := time.NewTimer(wire.HeartbeatInterval)
 		defer heartbeats.Stop()
 		command, holdsChanged := r.buildHeartbeat()
 		for stream.Send(command) == nil { // Recv reports the same failure.
@@ -51,6 +52,7 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 				return
 			case command = <-current.commands:
 			case <-heartbeats.C:
+				heartbeats.Reset(timing.GetTimeUntilTick(wire.HeartbeatInterval))
 				command, holdsChanged = r.buildHeartbeat()
 			case <-holdsChanged:
 				command, holdsChanged = r.buildHeartbeat()

@@ -24,7 +24,7 @@ const (
 )
 
 func (r *rpcServer) WatchSummaries(_ *directorypb.WatchRequest, stream directorypb.Directory_WatchSummariesServer) error {
-	for ok := true; ok; ok = timing.SleepFor(stream.Context(), placement.SummaryInterval) {
+	for ok := true; ok; ok = timing.WaitForTick(stream.Context(), placement.SummaryInterval) {
 		if err := r.checkRegionVisible(stream.Context()); err != nil {
 			return err
 		}

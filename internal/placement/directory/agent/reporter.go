@@ -83,7 +83,7 @@ func (r *reporter) listDirectories(roster *cluster.Roster) []cluster.Member {
 // sampleServer reports the first of a series of refusals at once. A nearby viewer could otherwise use
 // all its redirects between two servers that have just filled.
 func (r *reporter) sampleServer(ctx context.Context) {
-	sampledAt, polls := time.Now(), time.NewTicker(changePollInterval)
+	sampledAt, polls := time.Now(), time.NewTimer(changePollInterval)
 	defer polls.Stop()
 	for routed := r.routed; ; {
 		var isPoll bool
@@ -92,6 +92,7 @@ func (r *reporter) sampleServer(ctx context.Context) {
 			return
 		case <-polls.C:
 			isPoll = true
+			polls.Reset(timing.GetTimeUntilTick(changePollInterval))
 		case <-routed:
 		}
 		load, previous := r.getLoad(), r.newestSample.Load().load
