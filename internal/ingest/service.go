@@ -184,7 +184,10 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
-func (s *Service) GetCopyBps() int64 { return s.getSummary().CopyBps }
+func (s *Service) GetCopyBps() (copyBps int64) {
+	s.useNode(func(node *ownership.Node, _ time.Time) { copyBps = node.GetCopyBps() })
+	return copyBps
+}
 
 // GetRepairBps returns the rate to keep free for repair.
 func (s *Service) GetRepairBps() (repairBps int64) {

@@ -24,8 +24,10 @@ func newMember(id cluster.NodeID) cluster.Member {
 
 type recordSet struct{ records sync.Map }
 
-func (s *recordSet) SetStream(record metadata.StreamRecord) { s.records.Store(record.Stream, record) }
-func (s *recordSet) RemoveStream(stream string)             { s.records.Delete(stream) }
+func (s *recordSet) SetStream(location cluster.StreamLocation) {
+	s.records.Store(location.Stream, location)
+}
+func (s *recordSet) RemoveStream(stream string) { s.records.Delete(stream) }
 
 func watchRecords(t *testing.T, client *metadata.Client) *recordSet {
 	set := new(recordSet)
@@ -106,8 +108,13 @@ func TestRetiredRecordKeepsCeilingAndLeavesWatch(t *testing.T) {
 	etcd := metadatatest.StartEtcd(t, 1)
 	writer, reader := etcd.StartClient(t, newMember("a")), etcd.StartClient(t, newMember("b"))
 	set := watchRecords(t, reader)
-	record := swapRecord(t, writer, metadata.StreamRecord{Stream: "s", Ceiling: 1000})
+	record := swapRecord(t, writer, metadata.StreamRecord{
+		Stream: "s", Ceiling: 1000, Epoch: 3, Owner: metadata.Holder{ID: "a"}, Backup: metadata.Holder{ID: "b"}, BitrateBps: 6e6, Live: true,
+	})
 	checkObserved(t, reader, set, "s", true)
+	if actual, _ := set.records.Load("s"); actual != record.GetLocation() {
+		t.Errorf("observed location = %+v, expected %+v", actual, record.GetLocation())
+	}
 	record.Retired = true
 	swapRecord(t, writer, record)
 	if _, err := writer.RotateKey(t.Context(), "other"); err != nil { // Moves the revision outside the watched prefix.

@@ -10,11 +10,13 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/cluster"
 )
 
-// StreamObserver receives the live and in-window stream records from one goroutine.
+// StreamObserver receives the live and in-window streams from one goroutine.
 type StreamObserver interface {
-	SetStream(record StreamRecord)
+	SetStream(location cluster.StreamLocation)
 	RemoveStream(stream string)
 }
 
@@ -121,6 +123,16 @@ func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {
 	return record, err
 }
 
+// locationFields is the part of a StreamRecord that a StreamObserver needs.
+type locationFields struct {
+	Stream     string `json:"stream"`
+	Epoch      uint64 `json:"epoch"`
+	Owner      Holder `json:"owner"`
+	Backup     Holder `json:"backup"`
+	BitrateBps int64  `json:"bitrate_bps"`
+	Live       bool   `json:"live"`
+}
+
 // streamFollower translates etcd events for a StreamObserver.
 type streamFollower struct {
 	observer StreamObserver
@@ -154,11 +166,13 @@ func (f *streamFollower) applyEvents(events []*clientv3.Event) {
 }
 
 func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
-	record, err := decodeStream(entry)
+	record, err := decodeValue[locationFields](entry.Key, entry.Value)
 	if err != nil {
 		f.logger.Error("stream record ignored", "error", err)
 		return
 	}
 	f.streams[record.Stream] = struct{}{}
-	f.observer.SetStream(record)
+	f.observer.SetStream(cluster.StreamLocation{
+		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps, Live: record.Live,
+	})
 }

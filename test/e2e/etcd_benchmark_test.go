@@ -181,9 +181,9 @@ type takeoverObserver struct {
 
 func (o *takeoverObserver) RemoveStream(string) {}
 
-func (o *takeoverObserver) SetStream(record metadata.StreamRecord) {
-	if record.Epoch > 1 && !o.moved[record.Stream] {
-		if o.moved[record.Stream] = true; len(o.moved) == o.expectedCount {
+func (o *takeoverObserver) SetStream(location cluster.StreamLocation) {
+	if location.Epoch > 1 && !o.moved[location.Stream] {
+		if o.moved[location.Stream] = true; len(o.moved) == o.expectedCount {
 			close(o.done)
 		}
 	}

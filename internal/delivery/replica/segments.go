@@ -80,7 +80,7 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 func (r *Replica) expireSegments(now time.Time) bool {
 	previousCount, newestNumber := len(r.segments), r.getNewestNumber()
 	r.segments = slices.DeleteFunc(r.segments, func(retained retainedSegment) bool {
-		return retained.Number != newestNumber && now.After(retained.expiresAt)
+		return now.After(retained.expiresAt) && retained.Number != newestNumber
 	})
 	r.segments = slices.Delete(r.segments, 0, max(len(r.segments)-maxRetainedSegments, 0))
 	return len(r.segments) < previousCount

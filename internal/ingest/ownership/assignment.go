@@ -110,5 +110,9 @@ func (s *stream) getAssignment(epoch uint64) metadata.SegmentRecord {
 }
 
 func (n *Node) expireAssignments() {
+	if n.now.Sub(n.assignmentsScannedAt) < expiryScanInterval {
+		return
+	}
+	n.assignmentsScannedAt = n.now
 	maps.DeleteFunc(n.assignments, func(_ assignmentKey, known assignment) bool { return n.now.After(known.expiresAt) })
 }

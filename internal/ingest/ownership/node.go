@@ -52,12 +52,14 @@ type Node struct {
 	// The most recent series of failovers that this server has completed.
 	firstFailoverAt, lastFailoverAt time.Time
 
-	streamsByName map[string]*stream
-	streams       []*stream // Ascending by name.
-	peers         map[cluster.NodeID]*peer
-	assignments   map[assignmentKey]assignment
-	loopback      []envelope // Messages to this server, handled at the end of each event.
-	fetchCount    int        // Repair fetches in flight.
+	streamsByName        map[string]*stream
+	streams              []*stream // Ascending by name.
+	peers                map[cluster.NodeID]*peer
+	assignments          map[assignmentKey]assignment
+	assignmentsScannedAt time.Time
+	backups              backupCache
+	loopback             []envelope // Messages to this server, handled at the end of each event.
+	fetchCount           int        // Repair fetches in flight.
 	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
 	retainedEntries map[streamNumber]*entry

@@ -18,10 +18,36 @@ const (
 	fallbackCount = 3
 )
 
-// rankBackups returns the candidates for the backup of a stream, best first: the owner's partners
-// in the nearest regions, then servers in farther regions, then servers in the owner's region,
-// then servers whose lease has expired.
-func rankBackups(roster *cluster.Roster, ownerID cluster.NodeID, stream string) []cluster.NodeID {
+// backupCandidates are the servers that may be a backup of one owner.
+type backupCandidates struct {
+	partners []cluster.NodeID // In the nearest regions.
+	distant  []cluster.NodeID
+	local    []cluster.NodeID // In the owner's region.
+	expired  []cluster.NodeID // Without a lease.
+}
+
+// rankBackups returns the candidates for the backup of stream, best first.
+func (c backupCandidates) rankBackups(stream string) []cluster.NodeID {
+	return slices.Concat(rotateByStream(c.partners, stream), c.distant, rotateByStream(c.local, stream), c.expired)
+}
+
+// backupCache holds the results of listBackupCandidates for one roster, which all streams of an owner share.
+type backupCache struct {
+	roster  *cluster.Roster
+	byOwner map[cluster.NodeID]backupCandidates
+}
+
+func (c *backupCache) getCandidates(roster *cluster.Roster, ownerID cluster.NodeID) backupCandidates {
+	if roster != c.roster {
+		*c = backupCache{roster, make(map[cluster.NodeID]backupCandidates)}
+	}
+	if _, found := c.byOwner[ownerID]; !found {
+		c.byOwner[ownerID] = listBackupCandidates(roster, ownerID)
+	}
+	return c.byOwner[ownerID]
+}
+
+func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candidates backupCandidates) {
 	owner, _ := roster.GetMember(ownerID)
 	isAllowed := newHostFilter(roster, owner)
 	isLive := func(member cluster.Member) bool { return member.Live && isAllowed(member) }
@@ -47,22 +73,21 @@ func rankBackups(roster *cluster.Roster, ownerID cluster.NodeID, stream string) 
 		}
 	}
 	near := groups[:min(len(groups), partnerRegionCount)]
-	var ranking []cluster.NodeID
 	for depth := range partnerCount { // Consecutive candidates are in different regions.
 		for _, servers := range near {
-			if depth < len(servers) && len(ranking) < partnerCount {
-				ranking = append(ranking, servers[depth])
+			if depth < len(servers) && len(candidates.partners) < partnerCount {
+				candidates.partners = append(candidates.partners, servers[depth])
 			}
 		}
 	}
-	ranking = rotateByStream(ranking, stream)
 	for _, servers := range groups[len(near):min(len(groups), len(near)+fallbackCount)] {
-		ranking = append(ranking, servers[0])
+		candidates.distant = append(candidates.distant, servers[0])
 	}
-	ranking = append(ranking, rotateByStream(selectServers(owner.Region, partnerCount, isLive), stream)...)
-	return append(ranking, selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
+	candidates.local = selectServers(owner.Region, partnerCount, isLive)
+	candidates.expired = selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
 		return !member.Live && isAllowed(member)
-	})...)
+	})
+	return candidates
 }
 
 // isRebalanceDue reports whether the owner should now move its backup out of its own region,
@@ -73,7 +98,7 @@ func (s *stream) isRebalanceDue() bool {
 		return false
 	}
 	if roster := n.membership.GetRoster(); n.now.Sub(s.rebalanceAt) < rebalanceTimeout && shareRegion(roster, s.record.Backup.ID, n.self.ID) {
-		if ranking := rankBackups(roster, n.self.ID, s.name); len(ranking) > 0 && !shareRegion(roster, ranking[0], n.self.ID) {
+		if ranking := n.backups.getCandidates(roster, n.self.ID).rankBackups(s.name); len(ranking) > 0 && !shareRegion(roster, ranking[0], n.self.ID) {
 			return true
 		}
 	}

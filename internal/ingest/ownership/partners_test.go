@@ -28,7 +28,7 @@ func TestBackupsSpreadOverSixPartnersInTheNearestRegions(t *testing.T) {
 	ownersByBackup := make(map[cluster.NodeID]map[cluster.NodeID]bool)
 	for _, owner := range roster.ListMembers(cluster.RoleServer, "r0") {
 		for stream := range 200 {
-			backup := rankBackups(roster, owner.ID, fmt.Sprint(stream))[0]
+			backup := listBackupCandidates(roster, owner.ID).rankBackups(fmt.Sprint(stream))[0]
 			if ownersByBackup[backup] == nil {
 				ownersByBackup[backup] = make(map[cluster.NodeID]bool)
 			}
@@ -51,11 +51,11 @@ func TestBackupIsOnAnotherHostIfThereIsOne(t *testing.T) {
 	for index := range members {
 		members[index].PeerAddress = fmt.Sprintf("shared:%d", index)
 	}
-	if actual := rankBackups(cluster.NewRoster(members), "r0-s00", "chess"); len(actual) != 3 || actual[2] != "r0-s01" {
+	if actual := listBackupCandidates(cluster.NewRoster(members), "r0-s00").rankBackups("chess"); len(actual) != 3 || actual[2] != "r0-s01" {
 		t.Errorf("ranking on one host = %v, expected the other region and then r0-s01", actual)
 	}
 	members[1].PeerAddress, members[1].Live = "other:1", false
-	if actual := rankBackups(cluster.NewRoster(members), "r0-s00", "chess"); !slices.Equal(actual, []cluster.NodeID{"r0-s01"}) {
+	if actual := listBackupCandidates(cluster.NewRoster(members), "r0-s00").rankBackups("chess"); !slices.Equal(actual, []cluster.NodeID{"r0-s01"}) {
 		t.Errorf("ranking on two hosts = %v, expected only r0-s01", actual)
 	}
 }

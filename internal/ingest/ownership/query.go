@@ -113,8 +113,16 @@ type Summary struct {
 	// UnrepairedCount is the number of segments that the server lacks, or holds while its partner
 	// has failed.
 	UnrepairedCount int
-	// CopyBps is the sum of the declared bitrates that the server sends to backups.
-	CopyBps int64
+}
+
+// GetCopyBps returns the sum of the declared bitrates that the server sends to backups.
+func (n *Node) GetCopyBps() (copyBps int64) {
+	for _, s := range n.streams {
+		if s.role == roleOwner && s.record.Live {
+			copyBps += s.record.BitrateBps
+		}
+	}
+	return copyBps
 }
 
 // GetSummary returns the current counts.
@@ -129,9 +137,6 @@ func (n *Node) GetSummary() Summary {
 		switch s.role {
 		case roleOwner:
 			summary.OwnedCount++
-			if s.record.Live {
-				summary.CopyBps += s.record.BitrateBps
-			}
 		case roleBackup:
 			summary.BackedUpCount++
 		}

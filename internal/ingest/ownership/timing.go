@@ -66,6 +66,9 @@ const (
 	rebalanceDelay   = time.Minute
 	rebalanceTimeout = 3 * time.Second
 
+	// expiryScanInterval separates two scans of a window, or of the assignments.
+	expiryScanInterval = time.Second
+
 	tailQueryInterval = time.Second
 	// voterPollDelay is the time without the metadata store after which a server pings voters.
 	voterPollDelay = 4 * time.Second

@@ -22,9 +22,8 @@ type transition struct {
 	candidates []*candidate
 	// yieldsUntil is zero until isYieldingToOwner first holds.
 	yieldsUntil time.Time
-	// backupRankings caches rankBackups by owner, for roster.
-	roster         *cluster.Roster
-	backupRankings map[cluster.NodeID][]cluster.NodeID
+	// roster is that of the last call of selectHolders.
+	roster *cluster.Roster
 }
 
 func (t *transition) openCandidate(id cluster.NodeID) *candidate {
@@ -138,14 +137,9 @@ func (s *stream) getUnsavedTail() *unsavedSegment {
 // selectHolders returns two prepared servers that store tail, or nil and nil.
 func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) {
 	n, t := s.node, s.transition
-	if roster := n.membership.GetRoster(); roster != t.roster {
-		t.roster, t.backupRankings = roster, make(map[cluster.NodeID][]cluster.NodeID)
-	}
+	t.roster = n.membership.GetRoster()
 	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID {
-		if t.backupRankings[ownerID] == nil {
-			t.backupRankings[ownerID] = rankBackups(t.roster, ownerID, s.name)
-		}
-		return t.backupRankings[ownerID]
+		return n.backups.getCandidates(t.roster, ownerID).rankBackups(s.name)
 	}
 	preferred := s.listPreferredHolders()
 	owners := append(slices.Clone(preferred), n.self.ID)

@@ -142,13 +142,13 @@ func (w *window) postponeExpiry(number uint64, expiresAt time.Time) {
 	}
 }
 
-// findDueNumber returns the highest number whose retention has ended. It scans once a second.
+// findDueNumber returns the highest number whose retention has ended.
 func (w *window) findDueNumber(now time.Time) uint64 {
 	due := w.expiredThrough
 	if now.Before(w.nextExpiryAt) {
 		return due
 	}
-	w.nextExpiryAt = now.Add(time.Second)
+	w.nextExpiryAt = now.Add(expiryScanInterval)
 	for _, e := range w.byNumber {
 		if now.After(e.expiresAt) {
 			due = max(due, e.Number)

@@ -80,7 +80,7 @@ func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
 	}
 	for _, observer := range m.observers {
 		for _, record := range m.records {
-			observer.SetStream(record)
+			observer.SetStream(record.GetLocation())
 		}
 	}
 	return m.err

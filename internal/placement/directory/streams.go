@@ -18,12 +18,11 @@ const barrierTimeout = 1500 * time.Millisecond
 // streamObserver applies the watch of stream records.
 type streamObserver struct{ *Service }
 
-func (o streamObserver) SetStream(record metadata.StreamRecord) {
-	location := record.GetLocation()
+func (o streamObserver) SetStream(location cluster.StreamLocation) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.options.Policy.SetStream(time.Now(), location)
-	o.locations.Store(record.Stream, &location) // Last, so that lookups find it in the policy.
+	o.locations.Store(location.Stream, &location) // Last, so that lookups find it in the policy.
 }
 
 func (o streamObserver) RemoveStream(stream string) {
