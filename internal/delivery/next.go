@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -103,7 +104,9 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 			state.QueueDelay = p.service.options.Scheduler.GetBacklog()
 		}
 	}
-	state.Now = time.Now()
+	if state.Now = time.Now(); cmp.Or(successor, newest).SavedAt.Before(p.receivedAt) {
+		state.ReplayedUntil = p.replayedUntil
+	}
 	switch p.choice = selection.ChooseSegment(state); p.choice.Action {
 	case selection.SendSuccessor:
 		p.body = successor
@@ -141,6 +144,6 @@ func (p *poll) claimBody() bool {
 		p.minAfter = p.slot.history.GetHighestNumber()
 		return false
 	}
-	p.slot.isRefused = false
+	p.slot.isRefused, p.slot.replayedUntil = false, p.choice.ReplayedUntil
 	return true
 }

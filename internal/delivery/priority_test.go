@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 )
 
@@ -64,6 +65,24 @@ func TestRefusedDisplacedViewerKeepsItsPriority(t *testing.T) {
 		}
 		f.expectStatus(link, http.StatusOK)
 	})
+}
+
+func TestStaleRedirectNeverLeadsBackOrToAThirdStaleReplica(t *testing.T) {
+	for target, failSecond := range map[cluster.NodeID]func(*testServer){
+		"a": func(second *testServer) { second.copyBps.Store(testCapacityBps) },
+		"c": func(second *testServer) { second.isCutOff.Store(true) },
+	} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.servers["a"].isCutOff.Store(true)
+			failSecond(f.servers["b"])
+			f.setRouteTarget("b")
+			time.Sleep(5 * time.Second)
+			location := f.expectStatus(link, http.StatusTemporaryRedirect).next
+			f.setRouteTarget(target)
+			f.expectStatus(location, http.StatusServiceUnavailable)
+		})
+	}
 }
 
 func TestRefusalAfterAStaleRedirectNamesTheFirstCause(t *testing.T) {

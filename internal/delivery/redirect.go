@@ -71,10 +71,10 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	service, request := s.service, s.newRouteRequest()
 	request.ExcludedServer = service.options.Self.ID
 	isSaturated := service.options.IsSaturated()
-	// A resume that has waited here has no time for the same wait elsewhere. A shortage makes all
-	// replicas stale at once, and their viewers' handshakes would prolong it.
-	mayRedirect := s.Hops < api.MaxHops && ctx.Err() == nil &&
-		(!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2) && (reason != causeStale || !isSaturated)
+	// A resume that has waited here has no time for the same wait elsewhere.
+	hasTime := ctx.Err() == nil && (!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2)
+	// A second stale replica indicates a cause that all share. So does a shortage, which handshakes would prolong.
+	mayRedirect := s.Hops < api.MaxHops && hasTime && (reason != causeStale || !s.FollowsStale && !isSaturated)
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
 	request.IsRefused = !mayRedirect && reason == causeFull && request.Kind == placement.ViewerDisplaced
 	var target cluster.Member
@@ -82,7 +82,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if mayRedirect || request.IsRefused {
 		target, retryAfter = service.routeViewer(ctx, request)
 	}
-	if mayRedirect && target.ID != "" {
+	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		if s.hasSlot && reason != causeStale {
 			service.slots.updateSlot(request.ViewerID, service.slots.removeSlot)
 		}

@@ -37,6 +37,8 @@ type viewerProgress struct {
 	estimate  selection.Estimate
 	allowance selection.Allowance
 	history   selection.History
+	// replayedUntil is that of the latest selection.Choice.
+	replayedUntil time.Time
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool
 	// lostKeys identify the repetition of the latest request, while its body is incomplete at its deadline.

@@ -76,9 +76,8 @@ func TestBacklogOnFullServersIsDeliveredOrMarked(t *testing.T) {
 	for index, viewer := range c.viewers {
 		joinRetryCounts[index] = len(viewer.Retries.listEvents())
 	}
-	// At the declared bitrate, these segments of 1 s arrive within 3 s of their saves. The fourth is
-	// owed too, but a full server can skip it: see the known violations in docs/promises.md.
-	const owedCount = 3
+	// At the declared bitrate, these segments of 1 s arrive within 4 s of their saves.
+	const owedCount = 4
 	lastNumber := c.publishSegments(backlogCount)
 	lastOwedNumber := lastNumber - backlogCount + owedCount
 	c.waitForViewers(lastNumber)

@@ -34,6 +34,8 @@ type State struct {
 	Estimate          Estimate
 	// QueueDelay is how long Successor would wait for the server's link.
 	QueueDelay time.Duration
+	// ReplayedUntil is that of the viewer's previous Choice, or zero if it has waited for a save since.
+	ReplayedUntil time.Time
 	// IsNewPath is true if this server has sent the viewer no body yet, so Estimate is from another path.
 	IsNewPath bool
 }
@@ -64,6 +66,9 @@ type Choice struct {
 	QueueDeadline time.Time
 	// LatestHeaders is before LatestStart if the headers have a marker that is due.
 	LatestHeaders time.Time
+	// ReplayedUntil is when the body arrives in the replay that defines what is owed: without queueing, at
+	// the lower of the link's rate and the stream's.
+	ReplayedUntil time.Time
 }
 
 // ChooseSegment returns the successor if it is in time, and is owed or leaves time for the newest. Otherwise
@@ -74,12 +79,15 @@ func ChooseSegment(state State) Choice {
 	lastNewestStart := state.Newest.SavedAt.Add(timeouts.FreshnessBound - timeouts.PathAllowance - newestTime)
 	if state.IsBehind && !state.IsFirst {
 		choice, successorTime := state.planBody(SendSuccessor, state.Successor, state.Successor.getDeadline()), state.predictTransferTime(state.Successor)
-		if mayBeAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
-			owedAt := state.Successor.SavedAt.Add(timeouts.OwedAge + timeouts.PathAllowance/2)
-			choice.limitStart(timing.GetLater(lastNewestStart, owedAt).Add(-successorTime))
-		}
 		// The queue is ordered by deadline, so a longer transfer passes that much of it. The reserved rate bounds the wait.
-		if state.Now.Add(max(min(state.QueueDelay, state.Successor.Duration)-successorTime, 0)).Before(choice.LatestStart) {
+		queueDelay := min(state.QueueDelay, state.Successor.Duration) - successorTime
+		// A measurement includes protocol overhead that the promise's replay lacks.
+		if isOwed := choice.ReplayedUntil.Sub(state.Successor.SavedAt) <= timeouts.OwedAge+timeouts.PathAllowance/2; isOwed {
+			queueDelay -= timeouts.PathAllowance
+		} else if mayBeAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
+			choice.limitStart(lastNewestStart.Add(-successorTime))
+		}
+		if state.Now.Add(max(queueDelay, 0)).Before(choice.LatestStart) {
 			return choice
 		}
 	}
@@ -111,8 +119,10 @@ func ChooseSegment(state State) Choice {
 // because a backlog may follow it.
 func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choice {
 	choice := Choice{Action: action, Deadline: deadline, LatestStart: deadline, QueueDeadline: deadline, LatestHeaders: deadline}
+	transferTime := s.Estimate.PredictTransferTime(sent.Size)
+	choice.ReplayedUntil = timing.GetLater(s.ReplayedUntil, sent.SavedAt).Add(max(transferTime, sent.Duration))
 	if !s.IsFirst {
-		idleShare := max(1-float64(s.Estimate.PredictTransferTime(sent.Size))/float64(max(sent.Duration, 1)), 0)
+		idleShare := max(1-float64(transferTime)/float64(max(sent.Duration, 1)), 0)
 		choice.QueueDeadline = sent.SavedAt.Add(time.Duration(idleShare * float64(timeouts.OwedAge)))
 	}
 	choice.limitStart(deadline.Add(-s.predictTransferTime(sent) - timeouts.PathAllowance))

@@ -16,19 +16,19 @@ func TestChooseSegment(t *testing.T) {
 	// Times are in seconds. A successorAge of 0 means that the newest is the successor.
 	for name, testCase := range map[string]struct {
 		transferTime, successorAge, newestAge, proofAge, queueDelay float64
-		isFirst, isNewPath                                          bool
+		isFirst, isNewPath, isOwed                                  bool
 		expected                                                    Action
 		expectedTimeout                                             float64
 	}{
 		"current viewer":                          {transferTime: 0.1, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
 		"successor in time":                       {transferTime: 1, successorAge: 3.5, newestAge: 1, expected: SendSuccessor, expectedTimeout: 1.5},
 		"successor too old":                       {transferTime: 1, successorAge: 3.7, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
-		"owed successor behind a queue":           {transferTime: 1, successorAge: 2, newestAge: 1, queueDelay: 3, expected: SendSuccessor, expectedTimeout: 3},
+		"owed successor behind a queue":           {isOwed: true, transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendSuccessor, expectedTimeout: 2.3},
 		"successor behind a queue":                {transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendNewest, expectedTimeout: 4},
 		"slow successor passes a queue":           {transferTime: 1.8, successorAge: 2, newestAge: 1, queueDelay: 1.5, expected: SendSuccessor, expectedTimeout: 3},
 		"successor in slow start":                 {transferTime: 0.1, successorAge: 4, newestAge: 2, isNewPath: true, expected: SendNewest, expectedTimeout: 3},
-		"owed successor leaves no time":           {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendSuccessor, expectedTimeout: 3},
-		"successor leaves no time":                {transferTime: 2, successorAge: 2.3, newestAge: 2.3, expected: SendNewest, expectedTimeout: 2.7},
+		"owed successor leaves no time":           {isOwed: true, transferTime: 2, successorAge: 2, newestAge: 2, expected: SendSuccessor, expectedTimeout: 3},
+		"successor leaves no time":                {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendNewest, expectedTimeout: 3},
 		"nearly adequate link that would be late": {transferTime: 2.2, newestAge: 5, expected: Refuse},
 		"adequate link that asks late":            {transferTime: 2, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
 		"unmeasured link that asks late":          {successorAge: 11, newestAge: 9, expected: SendNewest, expectedTimeout: 5},
@@ -45,6 +45,9 @@ func TestChooseSegment(t *testing.T) {
 			IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, IsBehind: testCase.successorAge > 0,
 			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize, 2 * time.Second},
 			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize, 2 * time.Second},
+		}
+		if !testCase.isOwed {
+			state.ReplayedUntil = now.Add(time.Minute)
 		}
 		if testCase.transferTime > 0 {
 			state.Estimate = Estimate{toDuration(testCase.transferTime), testSize}
