@@ -58,7 +58,7 @@ type server struct {
 	stopping   <-chan struct{}
 	handshakes *handshakeQueue
 	poller     *poller
-	workers    workerQueue
+	workers    *workerQueue
 	standard   *standardServer
 	files      *fileCache
 	open       sync.WaitGroup // Counts the connections.
@@ -73,7 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	s := &server{
 		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
-		files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
+		workers: newWorkerQueue(), files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {
 		if s.Connections, err = NewConnectionTable(0); err != nil {
@@ -105,6 +105,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		err = nil
 	}
 	s.closeConnections()
+	s.workers.stopIdleWorkers()
 	stopLoops()
 	return errors.Join(loops.Wait(), err)
 }

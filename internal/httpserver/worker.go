@@ -1,6 +1,9 @@
 package httpserver
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // eventSet has the reasons for which a connection needs a worker.
 type eventSet uint8
@@ -55,6 +58,23 @@ type workerQueue struct {
 	mu                sync.Mutex // Guards the fields below, and connection.nextInQueue.
 	first, last       *connection
 	hasStartingWorker bool
+	// idleCount workers wait for needed. A new goroutine would have to grow its stack.
+	idleCount, maxIdleCount int
+	needed                  sync.Cond
+}
+
+func newWorkerQueue() *workerQueue {
+	q := &workerQueue{maxIdleCount: runtime.GOMAXPROCS(0)}
+	q.needed.L = &q.mu
+	return q
+}
+
+// stopIdleWorkers also ends each worker that becomes idle later.
+func (q *workerQueue) stopIdleWorkers() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.idleCount, q.maxIdleCount = 0, 0
+	q.needed.Broadcast()
 }
 
 func (q *workerQueue) addConnection(c *connection) {
@@ -69,10 +89,16 @@ func (q *workerQueue) addConnection(c *connection) {
 }
 
 func (q *workerQueue) unlockAndStartWorker() {
-	needsWorker := q.first != nil && !q.hasStartingWorker
-	q.hasStartingWorker = q.hasStartingWorker || needsWorker
+	if q.first == nil || q.hasStartingWorker {
+		q.mu.Unlock()
+		return
+	}
+	hasIdleWorker := q.idleCount > 0
+	q.hasStartingWorker, q.idleCount = true, max(q.idleCount-1, 0)
 	q.mu.Unlock()
-	if needsWorker {
+	if hasIdleWorker {
+		q.needed.Signal()
+	} else {
 		go q.runWorker()
 	}
 }
@@ -81,12 +107,19 @@ func (q *workerQueue) runWorker() {
 	reused := exchanges.Get().(*exchange)
 	defer exchanges.Put(reused)
 	q.mu.Lock()
-	q.hasStartingWorker = false
-	for c := q.first; c != nil; c = q.first {
-		q.first, c.nextInQueue = c.nextInQueue, nil
-		q.unlockAndStartWorker()
-		c.serveRequests(reused)
-		q.mu.Lock()
+	for {
+		q.hasStartingWorker = false
+		for c := q.first; c != nil; c = q.first {
+			q.first, c.nextInQueue = c.nextInQueue, nil
+			q.unlockAndStartWorker()
+			c.serveRequests(reused)
+			q.mu.Lock()
+		}
+		if q.idleCount == q.maxIdleCount {
+			q.mu.Unlock()
+			return
+		}
+		q.idleCount++
+		q.needed.Wait()
 	}
-	q.mu.Unlock()
 }
