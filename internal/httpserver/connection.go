@@ -119,7 +119,7 @@ func (c *connection) expireConnection() {
 // until the peer disconnects or the body's deadline. A closed socket could not be reset.
 func (c *connection) Close() (err error) {
 	c.closeOnce.Do(func() {
-		deadline := c.bodyWatch.getPendingDeadline()
+		deadline := c.bodyWatch.markEnd()
 		if deadline.IsZero() || c.ctx.Err() != nil {
 			err = c.closeSocket()
 			return

@@ -53,6 +53,7 @@ type bodyWatch struct {
 	size          int
 	observer      BodyObserver
 	startOffset   uint64
+	endOffset     uint64 // 0 until the connection closes. A FIN and a TLS alert follow it.
 	startBusyTime time.Duration
 }
 
@@ -91,13 +92,14 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 	}
 }
 
-// getPendingDeadline returns the deadline of a body that is in flight, or the zero Time.
-func (w *bodyWatch) getPendingDeadline() time.Time {
+// markEnd follows the last response of the connection. It returns the deadline of a body that is in flight, or the zero Time.
+func (w *bodyWatch) markEnd() time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.deadline.IsZero() {
 		// A closed socket reports no bytes.
-		if _, pendingBytes, _, _ := w.sender.ReadSendProgress(); pendingBytes > 0 {
+		if offset, pendingBytes, _, _ := w.sender.ReadSendProgress(); pendingBytes > 0 {
+			w.endOffset = offset + uint64(pendingBytes)
 			return w.deadline
 		}
 	}
@@ -137,6 +139,9 @@ func (w *bodyWatch) measureBody() (isIncomplete bool) {
 	offset, pendingBytes, busyTime, err := w.sender.ReadSendProgress()
 	if err != nil {
 		return false
+	}
+	if w.endOffset > 0 {
+		pendingBytes = min(pendingBytes, int(w.endOffset-min(offset, w.endOffset)))
 	}
 	receivedBytes := w.size
 	if pendingBytes > 0 {
