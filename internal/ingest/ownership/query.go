@@ -113,6 +113,8 @@ type Summary struct {
 	// UnrepairedCount is the number of segments that the server lacks, or holds while its partner
 	// has failed.
 	UnrepairedCount int
+	// RepairAge is the longest time for which one stream has contributed to UnrepairedCount.
+	RepairAge time.Duration
 }
 
 // GetCopyBps returns the sum of the declared bitrates that the server sends to backups.
@@ -130,9 +132,13 @@ func (n *Node) GetSummary() Summary {
 	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.retainedEntries), AssignmentCount: len(n.assignments)}
 	for _, s := range n.streams {
 		summary.EntryCount += len(s.window.entries)
-		summary.UnrepairedCount += s.repair.countMissing()
+		if missingCount := s.repair.countMissing(); missingCount > 0 {
+			summary.UnrepairedCount += missingCount
+			summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.repair.startedAt))
+		}
 		if s.role != roleNone && s.hasPartnerFailed() {
 			summary.UnrepairedCount += len(s.window.byNumber)
+			summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.silentSince))
 		}
 		switch s.role {
 		case roleOwner:

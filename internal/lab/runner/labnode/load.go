@@ -2,6 +2,7 @@ package labnode
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +16,7 @@ const (
 	metricReservedBps = "bitlark_delivery_reserved_bps"
 	metricReplicas    = "bitlark_replica_streams"
 	metricUnrepaired  = "bitlark_ingest_unrepaired_segments"
+	metricRepairAge   = "bitlark_ingest_repair_age_seconds"
 )
 
 // loadReader derives the telemetry of a node from its emulator and its metrics.
@@ -54,5 +56,6 @@ func (r *loadReader) readLoad() (telemetry.Load, error) {
 	load.CopyBytes = copyBytes
 	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
 	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps
+	load.RepairAge = time.Duration(gauges[metricRepairAge]) * time.Second
 	return load, nil
 }

@@ -22,8 +22,8 @@ type FaultFigures struct {
 	Resume       report.Percentiles `json:"displaced_resume_ms,omitzero"`
 	// Acknowledgement is from the start of an upload that needed a second attempt.
 	Acknowledgement report.Percentiles `json:"failover_acknowledgement_ms,omitzero"`
-	// RepairTime is from the fault until no server reports a segment without a second copy. It
-	// is 0 if no sample showed one, and infinite if the run ended first.
+	// RepairTime is from the fault until no server reports a segment without a second copy, except
+	// those of later faults. It is 0 if no sample showed one, and infinite if the run ended first.
 	RepairTime report.Milliseconds `json:"repair_ms,omitzero"`
 	Shortage   *ShortageFigures    `json:"shortage,omitempty"`
 	// UnknownStreamCount counts the live streams that the admin snapshot before the fault lacks.
@@ -53,11 +53,18 @@ func (m *Merger) listFaultFigures() []FaultFigures {
 func (m *Merger) computeRepairTime(faultAt time.Duration) report.Milliseconds {
 	var repairTime report.Milliseconds
 	isRepairing := false
+	// A repair that began after latestStart has a later fault as its cause.
+	latestStart := workload.Never
+	for _, fault := range m.sum.Faults {
+		if fault.Start > faultAt {
+			latestStart = min(latestStart, max(fault.Start-faultAt, repairDetectionTime))
+		}
+	}
 	for second := int(faultAt / time.Second); second < len(m.sum.Seconds); second++ {
 		// The samples of a second are taken within 500 ms after its end.
 		elapsed := time.Duration(second+1)*time.Second + time.Second/2 - faultAt
-		switch {
-		case m.sum.Seconds[second].UnrepairedCount > 0:
+		switch load := m.sum.Seconds[second]; {
+		case load.UnrepairedCount > 0 && elapsed-load.RepairAge <= latestStart:
 			isRepairing, repairTime = true, report.Milliseconds(math.Inf(1))
 		case isRepairing:
 			return report.ConvertDuration(elapsed)

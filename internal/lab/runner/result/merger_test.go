@@ -86,6 +86,28 @@ func TestMergeSumsPhasesAndFaults(t *testing.T) {
 	}
 }
 
+func TestRepairTimeExcludesOnlyRepairsOfLaterFaults(t *testing.T) {
+	p := plantest.NewPlan(t, "at: 5s, type: kill, target: {role: server, count: 1}", "at: 25s, type: kill, target: {role: server, count: 1}")
+	for secondStart, expected := range map[int]report.Milliseconds{26: 26500, 20: 46500} {
+		parts := []*Part{buildHostPart(t, p, 0, 7, time.Second), buildHostPart(t, p, 1, 7, time.Second)}
+		for host, repair := range []struct{ start, end int }{{6, 30}, {secondStart, 50}} {
+			at := p.Scenario.Events[host].At
+			parts[host].Faults = []Fault{{Event: host, Nodes: []cluster.NodeID{"server"}, Start: at, End: at}}
+			parts[host].Seconds = make([]telemetry.Load, 60)
+			for second := repair.start; second < repair.end; second++ {
+				parts[host].Seconds[second] = telemetry.Load{UnrepairedCount: 1, RepairAge: time.Duration(second+1-repair.start) * time.Second}
+			}
+		}
+		outcome, err := mergeThroughFiles(t, Conditions{}, parts...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := outcome.Details.Faults[0].RepairTime; actual != expected {
+			t.Errorf("with a second repair from %d s, the first fault's repair time = %v ms, expected %v", secondStart, actual, expected)
+		}
+	}
+}
+
 func TestDefectiveRunIsMarkedInvalid(t *testing.T) {
 	p := plantest.NewPlan(t)
 	for expected, modify := range map[string]func(*Part){

@@ -33,6 +33,8 @@ type Load struct {
 	ReplicaCount int `json:",omitempty"`
 	// UnrepairedCount is the number of window segments that have no second copy.
 	UnrepairedCount int `json:",omitempty"`
+	// RepairAge is the age of the oldest unfinished repair. AddLoad keeps the highest.
+	RepairAge time.Duration `json:",omitempty"`
 	// ReservedShare is the ratio of reserved viewer bitrate to capacity. AddLoad keeps the highest.
 	ReservedShare float64 `json:",omitempty"`
 	// NodeCPUTime is measured by the nodes' parent.
@@ -53,6 +55,7 @@ func (l *Load) AddLoad(other Load) {
 	l.ViewerCount += other.ViewerCount
 	l.ReplicaCount += other.ReplicaCount
 	l.UnrepairedCount += other.UnrepairedCount
+	l.RepairAge = max(l.RepairAge, other.RepairAge)
 	l.ReservedShare = max(l.ReservedShare, other.ReservedShare)
 	l.NodeCPUTime += other.NodeCPUTime
 	l.AudienceSize += other.AudienceSize
