@@ -36,3 +36,10 @@ func (s *Scheduler) GetWindowBps() int64 {
 	defer s.mu.Unlock()
 	return int64(s.windowRate.getBps(time.Since(s.origin)))
 }
+
+// PauseGrants is Queue.PauseGrants at the current time.
+func (s *Scheduler) PauseGrants(duration time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.PauseGrants(time.Since(s.origin), duration)
+}

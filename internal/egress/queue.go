@@ -126,6 +126,14 @@ func (q *Queue[T]) ChargeBytes(now time.Duration, bytes int) {
 	q.debitLink(now, q.computeLinkTime(bytes))
 }
 
+// PauseGrants starts no paced transfer for duration, unless that endangers a live delivery. Bodies that use the
+// link later than their grants, as in slow start, oversubscribe it. The pause lets them finish.
+func (q *Queue[T]) PauseGrants(now, duration time.Duration) {
+	if !q.isLiveUrgent(now + duration) {
+		q.linkReadyAt = max(q.linkReadyAt, now+duration)
+	}
+}
+
 // CountItems returns the number of waiting items of class.
 func (q *Queue[T]) CountItems(class Class) int {
 	return len(q.heaps[class]) + len(q.heaps[classCount+class])
@@ -193,10 +201,15 @@ func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 	return max(next, now), q.itemCount > 0
 }
 
-// getFirstShare returns firstShare if the link can start all waiting live deliveries and a firstBurst before the
-// earliest of their deadlines, and otherwise urgentFirstShare.
+// isLiveUrgent reports whether the link, from now on, cannot start all waiting live deliveries and a firstBurst
+// before the earliest of their deadlines.
+func (q *Queue[T]) isLiveUrgent(now time.Duration) bool {
+	live := q.heaps[ClassLive]
+	return len(live) > 0 && live[0].Deadline < max(q.linkReadyAt, now)+q.computeLinkTime(q.waitingBytes[ClassLive])+firstBurst
+}
+
 func (q *Queue[T]) getFirstShare(now time.Duration) float64 {
-	if live := q.heaps[ClassLive]; len(live) > 0 && live[0].Deadline < max(q.linkReadyAt, now)+q.computeLinkTime(q.waitingBytes[ClassLive])+firstBurst {
+	if q.isLiveUrgent(now) {
 		return q.urgentFirstShare
 	}
 	return firstShare

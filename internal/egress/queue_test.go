@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
@@ -207,6 +209,60 @@ func TestFirstSegmentShareFollowsSlackOfLiveBacklog(t *testing.T) {
 		first := pushBatch(queue, 0, ClassFirst, 100, 2*time.Second)
 		if grants := popAll(queue, 0); len(grants) != 1 || grants[0].Item != first || grants[0].Count != expectedCount {
 			t.Errorf("slack %v: grants = %+v, expected %d first segments", slack, grants, expectedCount)
+		}
+	}
+}
+
+// measureSaveDelay returns the longest wait of a save on a link that connections share max-min fairly. The
+// live queue never empties, and one stall of MaxPopDelay oversubscribes the link.
+func measureSaveDelay(pausesGrants bool) (maxDelay time.Duration) {
+	const (
+		step, stallAt = time.Millisecond, 2 * time.Second
+		// Bytes in one step: of the link, of a viewer's link, and of the saves of 50 streams on one connection.
+		linkBytes, viewerBytes, saveBytes = capacityBps / 8000, 100_000_000 / 8000, 300_000_000 / 8000
+	)
+	queue := NewQueue[string](capacityBps)
+	pushBatch(queue, 0, ClassLive, 1_000_000, farDeadline)
+	var servedBytes, unsentSaveBytes float64
+	var bodyEnds []float64 // The servedBytes at which each body in flight ends.
+	for now := time.Duration(0); now < 10*time.Second; now += step {
+		delay := time.Duration(unsentSaveBytes/saveBytes) * step
+		if growth := delay - max(maxDelay, timeouts.PathAllowance); pausesGrants && growth > 0 {
+			queue.PauseGrants(now, growth+step)
+		}
+		maxDelay = max(maxDelay, delay)
+		queue.ChargeBytes(now, saveBytes)
+		if now < stallAt || now >= stallAt+MaxPopDelay {
+			for _, grant := range popAll(queue, now) {
+				bodyEnds = append(bodyEnds, slices.Repeat([]float64{servedBytes + segmentBytes}, grant.Count)...)
+			}
+		}
+		bodyCount := float64(len(bodyEnds))
+		fairBytes := min(viewerBytes, linkBytes/(bodyCount+1))
+		servedBytes += fairBytes
+		unsentSaveBytes = max(unsentSaveBytes+saveBytes-(linkBytes-bodyCount*fairBytes), 0)
+		bodyEnds = slices.DeleteFunc(bodyEnds, func(end float64) bool { return end <= servedBytes })
+	}
+	return maxDelay
+}
+
+func TestPauseDrainsOversubscribedLink(t *testing.T) {
+	if without, with := measureSaveDelay(false), measureSaveDelay(true); without < time.Second || with > timeouts.PathAllowance*3/2 {
+		t.Errorf("longest save delay = %v with PauseGrants and %v without, expected under 600ms and over 1s", with, without)
+	}
+}
+
+func TestRepeatedPausesMakeNoLiveDeliveryOverdue(t *testing.T) {
+	queue := NewQueue[string](capacityBps)
+	for now := time.Duration(0); now < time.Minute; now += 2 * time.Millisecond {
+		queue.PauseGrants(now, 100*time.Millisecond)
+		if now%(2*time.Second) == 0 {
+			pushBatch(queue, now, ClassLive, fullViewerCount*97/88, now+4*time.Second)
+		}
+		for _, grant := range popAll(queue, now) {
+			if grant.Overdue {
+				t.Fatalf("%d live deliveries were overdue at %v", grant.Count, now)
+			}
 		}
 	}
 }

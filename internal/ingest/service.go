@@ -55,6 +55,7 @@ type Locator interface {
 // Egress schedules the outgoing payload of the server.
 type Egress interface {
 	ChargeBytes(bytes int)
+	PauseGrants(duration time.Duration)
 	AcquireGrant(ctx context.Context, class egress.Class, bytes int, deadline time.Time) error
 	WriteBody(ctx context.Context, writer http.ResponseWriter, class egress.Class, body []byte, deadline time.Time) error
 }
@@ -171,6 +172,9 @@ func (s *Service) Run(ctx context.Context) error {
 		s.useNode(func(node *ownership.Node, now time.Time) {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
 			node.HandleTick(now)
+			if growth := node.TakeSaveDelayGrowth(); growth > 0 {
+				s.options.Egress.PauseGrants(growth)
+			}
 		})
 	}
 

@@ -49,6 +49,8 @@ type Node struct {
 	// stall is the longest recent time during which this process did not run.
 	stall    decayingMax
 	shortage shortage
+	// saveDelay is the recent peak of the delay that TakeSaveDelayGrowth has reported.
+	saveDelay decayingMax
 	// The most recent series of failovers that this server has completed.
 	firstFailoverAt, lastFailoverAt time.Time
 
