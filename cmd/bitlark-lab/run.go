@@ -30,7 +30,7 @@ type runCommand struct {
 	workload.Access `embed:""`
 
 	SegmentBytes      int           `default:"1500" help:"Bytes on the wire for a 1.5 MB segment. Links charge the full size."`
-	ReadInterval      time.Duration `default:"10ms" help:"Interval at which the load reads continuing deliveries. It saves CPU, and does not delay joins. 0 reads at once."`
+	ReadInterval      time.Duration `default:"10ms" help:"Interval at which continuing deliveries are written to sockets and read. It saves CPU, and does not delay joins. 0 turns it off."`
 	CoalesceResponses bool          `help:"Deliver a response's headers with its body. It saves CPU, but delays the headers."`
 	WarmUp            time.Duration `help:"Time in which the background load starts. The default follows from its size."`
 	RandomFaults      time.Duration `placeholder:"INTERVAL" help:"Add seeded random faults, with this mean time from the end of one to the next."`
@@ -41,13 +41,14 @@ type runCommand struct {
 	RecordHistory  bool   `help:"Save every client exchange in the log directory, for the check command."`
 	Profile        bool   `help:"Save CPU and heap profiles of each process in the log directory."`
 
-	Hosts          []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
-	HostIndex      int      `group:"Several hosts" help:"Index of this host in --hosts."`
-	LoadHosts      int      `group:"Several hosts" help:"Run only load on this many leading hosts, and only nodes on the others. Default: both on every host."`
-	DirectoryHosts bool     `group:"Several hosts" help:"Run each directory node alone on one of the last hosts."`
-	Rejoin         bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
-	StartAt        int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
-	Result         string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
+	Hosts             []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
+	HostIndex         int      `group:"Several hosts" help:"Index of this host in --hosts."`
+	LoadHosts         int      `group:"Several hosts" help:"Run only load on this many leading hosts, and only nodes on the others. Default: both on every host."`
+	DirectoryHosts    bool     `group:"Several hosts" help:"Run each directory node alone on one of the last hosts."`
+	InterleaveRegions bool     `group:"Several hosts" help:"Assign the nodes to the hosts round-robin. Default: each host has about one region."`
+	Rejoin            bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
+	StartAt           int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
+	Result            string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -68,7 +69,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags, Access: c.Access,
-		ReadInterval: c.ReadInterval,
+		ReadInterval: c.ReadInterval, InterleaveRegions: c.InterleaveRegions,
 		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, DirectoryHosts: c.DirectoryHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{

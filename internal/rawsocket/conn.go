@@ -29,9 +29,9 @@ func DialTCP(ctx context.Context, dialer *net.Dialer, address string) (net.Conn,
 	return newConn(dialer.DialContext(ctx, "tcp", address))
 }
 
-type listener struct{ net.Listener }
+type listener struct{ *net.TCPListener }
 
-func (l listener) Accept() (net.Conn, error) { return newConn(l.Listener.Accept()) }
+func (l listener) Accept() (net.Conn, error) { return newConn(l.TCPListener.Accept()) }
 
 // ListenTCP returns a listener whose connections have type *Conn. They send no keep-alive probes,
 // so each protocol needs its own timeouts.
@@ -42,5 +42,5 @@ func ListenTCP(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener{tcpListener}, nil
+	return listener{tcpListener.(*net.TCPListener)}, nil
 }

@@ -38,7 +38,10 @@ func WrapDialer(dialSocket DialFunc, identity *Identity) DialFunc {
 			return socket, nil
 		}
 		encrypted := tls.Client(socket, identity.ClientConfig)
-		if err := encrypted.HandshakeContext(ctx); err != nil {
+		// The key exchange needs a stack of 32 KiB or more, which the caller's goroutine would keep.
+		handshakeErr := make(chan error)
+		go func() { handshakeErr <- encrypted.HandshakeContext(ctx) }()
+		if err := <-handshakeErr; err != nil {
 			socket.Close()
 			return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
 		}

@@ -64,12 +64,14 @@ func ParseBody(body []byte) (BodySpec, bool) {
 		return BodySpec{}, false
 	}
 	random := newBodyRandom(body)
-	for offset := bodyHeaderBytes; offset < len(body); offset += 8 {
-		var expected [8]byte
-		binary.LittleEndian.PutUint64(expected[:], random.Uint64())
-		if !bytes.HasPrefix(expected[:], body[offset:min(offset+8, len(body))]) {
+	unchecked := body[bodyHeaderBytes:]
+	for ; len(unchecked) >= 8; unchecked = unchecked[8:] {
+		if binary.LittleEndian.Uint64(unchecked) != random.Uint64() {
 			return BodySpec{}, false
 		}
+	}
+	if !bytes.HasPrefix(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), random.Uint64()), unchecked) {
+		return BodySpec{}, false
 	}
 	return BodySpec{
 		Series:    binary.BigEndian.Uint32(body[sizePrefixBytes:]),

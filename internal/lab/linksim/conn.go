@@ -21,7 +21,9 @@ type conn struct {
 	route     route
 	socket    net.Conn
 	rawSocket *rawsocket.Conn
-	isClosed  atomic.Bool // Set under Emulator.mu.
+	// batchedSocket is nil unless socket has this method.
+	batchedSocket interface{ IsBatched() bool }
+	isClosed      atomic.Bool // Set under Emulator.mu.
 
 	writeMu   sync.Mutex // Keeps concurrent writes from interleaving.
 	writeGate gate
@@ -39,8 +41,9 @@ func (e *Emulator) newConn(socket net.Conn, route route) net.Conn {
 		return socket
 	}
 	c := &conn{emulator: e, route: route, socket: socket}
-	c.sender = sender{conn: c, windowBytes: ComputeInitialWindow(e.options.InitialWindow)}
+	c.sender = sender{conn: c, traffic: e.traffic[route.remote.Kind], windowBytes: ComputeInitialWindow(e.options.InitialWindow)}
 	c.rawSocket, _ = socket.(*rawsocket.Conn)
+	c.batchedSocket, _ = socket.(interface{ IsBatched() bool })
 	return c
 }
 

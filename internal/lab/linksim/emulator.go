@@ -9,14 +9,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 // Kind is the type of an endpoint.
@@ -51,10 +48,14 @@ type Options struct {
 	// InitialWindow is Path.InitialWindow for everything that this process sends.
 	InitialWindow int
 	// CoalesceResponses delivers the headers of a response to a client together with its body, if
-	// the client's link carries that body in 250 ms. It saves a packet and two system calls for
+	// the client's link carries that body in 250 ms and it is not the connection's first. It saves a packet and two system calls for
 	// each delivery. It is off because the headers then arrive late, by seconds on a saturated
 	// link. Turn it on when the hosts' CPU limits a run. See journal/load-generator.md.
 	CoalesceResponses bool
+	// BatchInterval, if positive, delays the bytes of continuing deliveries to the next multiple of
+	// it, so that they share a wake-up: bytes to a client that follow the connection's first body,
+	// and bytes on a socket whose IsBatched method returns true.
+	BatchInterval time.Duration
 	// DialSocket and ListenSocket open the underlying connections. The default is TCP.
 	DialSocket   func(ctx context.Context, address string) (net.Conn, error)
 	ListenSocket func(address string) (net.Listener, error)
@@ -83,7 +84,8 @@ type Emulator struct {
 	resumes    timeQueue[*sender] // Senders that wait for their next slow-start round.
 	arrivals   timeQueue[*sender] // Senders by the arrival time of their first chunk in flight.
 	held       map[*sender]struct{}
-	traffic    Traffic
+	traffic    map[Kind]*ByteCounts // The map itself is constant.
+	buffers    bufferPool
 	nodeFlows  int // Senders between two nodes that have isSending set.
 	timer      *time.Timer
 	timerDueAt time.Duration
@@ -99,21 +101,24 @@ func New(options Options) (*Emulator, error) {
 		options.RoundTrips[region] = slices.Clone(row)
 	}
 	if options.DialSocket == nil {
-		options.DialSocket = dialTCP
+		options.DialSocket = DialTCP
 	}
 	if options.ListenSocket == nil {
-		options.ListenSocket = rawsocket.ListenTCP
+		options.ListenSocket = listenTCP
 	}
 	emulator := &Emulator{
 		options:    options,
 		startedAt:  time.Now(),
 		link:       sharedLink{byteRate: float64(options.Self.RateBps) / 8},
 		held:       make(map[*sender]struct{}),
-		traffic:    make(Traffic),
+		traffic:    make(map[Kind]*ByteCounts),
 		timerDueAt: never,
 	}
 	if err := emulator.validateEndpoint(options.Self); err != nil {
 		return nil, fmt.Errorf("validate Self: %w", err)
+	}
+	for _, kind := range listKinds() {
+		emulator.traffic[kind] = new(ByteCounts)
 	}
 	emulator.partition.Store(&partitionState{changed: make(chan struct{})})
 	return emulator, nil
@@ -142,7 +147,13 @@ func (e *Emulator) SetRoundTrip(firstRegion, secondRegion int, roundTrip time.Du
 func (e *Emulator) GetTraffic() Traffic {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return maps.Clone(e.traffic)
+	traffic := make(Traffic)
+	for receiver, counts := range e.traffic {
+		if *counts != (ByteCounts{}) {
+			traffic[receiver] = *counts
+		}
+	}
+	return traffic
 }
 
 // getPath returns the path from route.local to route.remote. The caller holds e.mu.
@@ -161,12 +172,10 @@ func (e *Emulator) getPath(route route) Path {
 // readClock returns the monotonic time on which all deadlines in the model are based.
 func (e *Emulator) readClock() time.Duration { return time.Since(e.startedAt) }
 
-func (e *Emulator) countTraffic(receiver Kind, span span) {
-	counts := e.traffic[receiver]
+func (c *ByteCounts) addSpan(span span) {
 	if span.isPayload {
-		counts.PayloadBytes += span.charge
+		c.PayloadBytes += span.charge
 	} else {
-		counts.ControlBytes += span.charge
+		c.ControlBytes += span.charge
 	}
-	e.traffic[receiver] = counts
 }

@@ -5,7 +5,13 @@ import (
 	"errors"
 	"net"
 	"sync"
+
+	"bitlark.example/bitlark/internal/notify"
 )
+
+// maxAcceptLead is how many sockets a listener accepts while no call of Accept waits. The others
+// stay in the kernel's backlog, where they cost the process nothing.
+const maxAcceptLead = 4
 
 type acceptResult struct {
 	conn net.Conn
@@ -17,6 +23,7 @@ type listener struct {
 	net.Listener
 	emulator   *Emulator
 	results    chan acceptResult
+	permits    chan struct{} // Each allows one accept(2).
 	closed     context.Context
 	markClosed context.CancelFunc
 	goroutines sync.WaitGroup
@@ -29,7 +36,10 @@ func (e *Emulator) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{Listener: socketListener, emulator: e, results: make(chan acceptResult)}
+	l := &listener{Listener: socketListener, emulator: e, results: make(chan acceptResult), permits: make(chan struct{}, maxAcceptLead)}
+	for range maxAcceptLead {
+		l.permits <- struct{}{}
+	}
 	l.closed, l.markClosed = context.WithCancel(context.Background())
 	l.goroutines.Go(l.acceptSockets)
 	return l, nil
@@ -37,6 +47,11 @@ func (e *Emulator) Listen(address string) (net.Listener, error) {
 
 func (l *listener) acceptSockets() {
 	for {
+		select {
+		case <-l.permits:
+		case <-l.closed.Done():
+			return
+		}
 		socket, err := l.Listener.Accept()
 		if err == nil {
 			l.goroutines.Go(func() { l.answerHandshake(socket) })
@@ -69,11 +84,20 @@ func (l *listener) offerResult(result acceptResult) bool {
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case result := <-l.results:
-		return result.conn, result.err
-	case <-l.closed.Done():
-		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: net.ErrClosed}
+	notify.SendSignal(l.permits)
+	for {
+		select {
+		case result := <-l.results:
+			return result.conn, result.err
+		default:
+		}
+		select {
+		case result := <-l.results:
+			return result.conn, result.err
+		case l.permits <- struct{}{}:
+		case <-l.closed.Done():
+			return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: net.ErrClosed}
+		}
 	}
 }
 

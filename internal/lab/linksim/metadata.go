@@ -49,7 +49,7 @@ func (e *Emulator) ProxyMetadata(ctx context.Context, proxy MetadataProxy) error
 		})
 	}
 	startProxy(e.Listen, proxy.ClientAddress, func(ctx context.Context) (net.Conn, error) {
-		return dialTCP(ctx, proxy.EtcdClientAddress)
+		return DialTCP(ctx, proxy.EtcdClientAddress)
 	})
 	for name, address := range proxy.PeerAddresses {
 		if name == proxy.Name {

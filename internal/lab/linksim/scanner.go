@@ -10,6 +10,7 @@ type bodyScanner struct {
 	// remainingBytes and remainingCharge describe the unscanned part of the current body.
 	remainingBytes  int64
 	remainingCharge int64
+	hasCompleteBody bool
 }
 
 // span is a run of bytes that are all payload or all control traffic.
@@ -34,6 +35,7 @@ func (s *bodyScanner) scanSpan(data []byte, maxCharge int64) span {
 	charge := int64(uint64(s.remainingCharge) * uint64(length) / uint64(s.remainingBytes))
 	s.remainingBytes -= length
 	s.remainingCharge -= charge
+	s.hasCompleteBody = s.hasCompleteBody || s.remainingBytes == 0
 	return span{length: int(length), charge: charge, isPayload: true}
 }
 

@@ -1,9 +1,6 @@
 package linksim
 
-import (
-	"bytes"
-	"time"
-)
+import "time"
 
 // progressInterval limits a chunk to this much time at the path's rate, so that a receiver with
 // an idle timeout sees progress during a slow transfer.
@@ -11,15 +8,19 @@ const progressInterval = 500 * time.Millisecond
 
 // chunk is delivered as a whole when its last byte arrives.
 type chunk struct {
-	data     []byte // Nil for the end of the stream.
-	charge   int64
-	arriveAt time.Duration
+	data      []byte // Nil for the end of the stream.
+	charge    int64
+	arriveAt  time.Duration
+	isBatched bool // See Options.BatchInterval.
 }
 
 // sender is the sending half of a connection. Emulator.mu guards it.
 type sender struct {
 	conn    *conn
+	traffic *ByteCounts
 	scanner bodyScanner
+	// isContinuing is true if the receiver is a client, and a whole body precedes the newest span.
+	isContinuing bool
 	// If isEncrypted is set, scanner runs above the TLS layer, and unsentPlaintext is the part of
 	// its newest span whose ciphertext has not been written yet.
 	isEncrypted     bool
@@ -56,7 +57,10 @@ func (s *sender) enqueueData(now time.Duration, data []byte) int {
 		} else {
 			next = s.scanChunk(data[length:])
 		}
-		s.enqueueChunk(now, chunk{data: bytes.Clone(data[length : length+next.length]), charge: next.charge})
+		s.enqueueChunk(now, chunk{
+			data: s.conn.emulator.buffers.cloneBytes(data[length : length+next.length]), charge: next.charge,
+			isBatched: s.isContinuing || (s.conn.batchedSocket != nil && s.conn.batchedSocket.IsBatched()),
+		})
 		length += next.length
 	}
 	return length
@@ -66,9 +70,10 @@ func (s *sender) enqueueData(now time.Duration, data []byte) int {
 func (s *sender) scanChunk(plaintext []byte) span {
 	emulator, route := s.conn.emulator, s.conn.route
 	maxCharge := min(max(int64(emulator.getPath(route).computeByteRate()*progressInterval.Seconds()), 1), MaxWindowBytes/4)
+	s.isContinuing = s.scanner.hasCompleteBody && route.remote.Kind == KindClient
 	first := s.scanner.scanSpan(plaintext, maxCharge)
-	emulator.countTraffic(route.remote.Kind, first)
-	if !emulator.options.CoalesceResponses || route.remote.Kind != KindClient || first.isPayload || first.length == len(plaintext) {
+	s.traffic.addSpan(first)
+	if !emulator.options.CoalesceResponses || !s.isContinuing || first.isPayload || first.length == len(plaintext) {
 		return first
 	}
 	scanner := s.scanner
@@ -77,7 +82,7 @@ func (s *sender) scanChunk(plaintext []byte) span {
 		return first
 	}
 	s.scanner = scanner
-	emulator.countTraffic(route.remote.Kind, body)
+	s.traffic.addSpan(body)
 	return span{length: len(plaintext), charge: first.charge + body.charge}
 }
 
@@ -144,6 +149,9 @@ func (s *sender) startTransmission(now time.Duration) {
 func (s *sender) finishTransmission(now time.Duration) {
 	if chunk := &s.chunks[s.sentCount]; s.sentCharge == chunk.charge {
 		chunk.arriveAt = now + s.conn.emulator.getPath(s.conn.route).RoundTrip/2
+		if interval := s.conn.emulator.options.BatchInterval; chunk.isBatched && interval > 0 {
+			chunk.arriveAt = chunk.arriveAt.Truncate(interval) + interval
+		}
 		s.sentCount++
 		s.sentCharge = 0
 		s.scheduleArrival(now)

@@ -1,16 +1,6 @@
 package linksim
 
-import (
-	"context"
-	"net"
-	"slices"
-
-	"bitlark.example/bitlark/internal/rawsocket"
-)
-
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return rawsocket.DialTCP(ctx, &net.Dialer{KeepAlive: -1}, address)
-}
+import "slices"
 
 // flushArrivals writes the arrived chunks to the socket. Only the holder of s.isFlushing calls
 // it, without Emulator.mu. Unless mayBlock is set, a write that would block continues in a
@@ -75,6 +65,9 @@ func (s *sender) removeArrivals(chunkCount int, unwritten []byte) {
 	}
 	for _, chunk := range s.chunks[:chunkCount] {
 		s.bufferedCharge -= chunk.charge
+		if len(unwritten) == 0 { // Otherwise unwritten may lie in the first chunk's buffer.
+			s.conn.emulator.buffers.releaseBuffer(chunk.data)
+		}
 	}
 	if chunkCount*2 >= len(s.chunks) {
 		s.chunks = slices.Delete(s.chunks, 0, chunkCount) // Reuses the array.

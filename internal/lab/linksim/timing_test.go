@@ -197,3 +197,42 @@ func TestCoalescedHeadersArriveWithAFastBodyOnly(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchIntervalDelaysOnlyBytesAfterTheFirstBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newPipeNetwork(t)
+		server := network.startNode(Endpoint{Kind: KindServer})
+		server.options.BatchInterval = time.Second
+		startedAt := time.Now()
+		client, accepted := server.connectFrom(network.newEmulator(Endpoint{}), newReferenceClient())
+		measureTransfer(t, client, accepted, []byte("request"))
+		measureTransfer(t, accepted, client, newSegmentBody(0))
+		floor := Path{RoundTrip: ClientRoundTrip + localRoundTrip, RateBps: ReferenceRateBps}.ComputeColdFetch(fullBytes)
+		expectDuration(t, "end of the first body", time.Since(startedAt), floor, 2*time.Millisecond)
+		measureTransfer(t, accepted, client, newSegmentBody(1))
+		expectDuration(t, "end of the second body", time.Since(startedAt), time.Second, time.Millisecond)
+	})
+}
+
+func TestListenerLeavesSocketsInTheBacklogUntilAccept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newPipeNetwork(t)
+		server, dialer := network.startNode(Endpoint{Kind: KindServer}), network.newEmulator(newReferenceClient())
+		dialErrors := make(chan error, 3*maxAcceptLead)
+		for range cap(dialErrors) {
+			go func() {
+				_, err := dialer.Dial(t.Context(), server.address)
+				dialErrors <- err
+			}()
+		}
+		time.Sleep(time.Second)
+		if len(dialErrors) != maxAcceptLead {
+			t.Errorf("%d dials completed before Accept, expected %d", len(dialErrors), maxAcceptLead)
+		}
+		for range cap(dialErrors) {
+			_, err := server.listener.Accept()
+			requireNoError(t, err)
+			requireNoError(t, <-dialErrors)
+		}
+	})
+}

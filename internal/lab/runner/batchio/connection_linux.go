@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"bitlark.example/bitlark/internal/notify"
 )
 
 // connection is a net.Conn for one reader at a time.
@@ -128,12 +130,10 @@ func (c *connection) Close() error {
 	return unix.Close(c.descriptor)
 }
 
-func (c *connection) wakeReader() {
-	select {
-	case c.changed <- struct{}{}:
-	default:
-	}
-}
+func (c *connection) wakeReader() { notify.SendSignal(c.changed) }
+
+// IsBatched lets the link emulator batch the writes too.
+func (c *connection) IsBatched() bool { return c.isBatched.Load() }
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {
 	c.mu.Lock()

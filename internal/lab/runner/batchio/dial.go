@@ -7,6 +7,9 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 type modeKey struct{}
@@ -19,11 +22,10 @@ func WithMode(ctx context.Context, isBatched *atomic.Bool) context.Context {
 
 // Dial connects to address. Without WithMode it returns an ordinary connection.
 func (p *Poller) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := linksim.DialTCP(ctx, address)
 	isBatched, hasMode := ctx.Value(modeKey{}).(*atomic.Bool)
 	if err != nil || !hasMode {
 		return socket, err
 	}
-	return p.adoptSocket(socket.(*net.TCPConn), isBatched)
+	return p.adoptSocket(socket.(*rawsocket.Conn).TCPConn, isBatched)
 }

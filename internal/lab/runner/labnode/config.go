@@ -3,7 +3,9 @@ package labnode
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -11,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
 const bitsPerMegabit = 1e6
@@ -23,6 +26,7 @@ type Config struct {
 	Policy            baseline.Flags
 	InitialWindow     int
 	CoalesceResponses bool
+	BatchInterval     time.Duration
 
 	Server    *config.Server
 	Directory *config.Directory
@@ -54,6 +58,10 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 		Endpoint: linksim.Endpoint{Kind: linksim.Kind(node.Role), Region: node.Region},
 		Links:    LinkState{RoundTrips: p.BuildRoundTrips()},
 		Policy:   p.Policy, InitialWindow: p.Access.InitialWindow, CoalesceResponses: p.CoalesceResponses,
+	}
+	// A channel switch is a join on a connection that has had a body, and its time must be exact.
+	if !slices.ContainsFunc(p.Scenario.Events, func(event workload.Event) bool { return event.FromStream != workload.None }) {
+		nodeConfig.BatchInterval = p.ReadInterval
 	}
 	common := config.Common{ID: string(node.ID), Listen: node.GetListenAddress(plan.PortPublic), SecretFile: files.SecretFile}
 	switch node.Role {

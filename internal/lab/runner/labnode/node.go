@@ -25,7 +25,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	}
 	emulator, err := linksim.New(linksim.Options{
 		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint,
-		InitialWindow: nodeConfig.InitialWindow, CoalesceResponses: nodeConfig.CoalesceResponses,
+		InitialWindow: nodeConfig.InitialWindow, CoalesceResponses: nodeConfig.CoalesceResponses, BatchInterval: nodeConfig.BatchInterval,
 	})
 	if err != nil {
 		return err

@@ -71,6 +71,9 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 		return dial(batchio.WithMode(ctx, &session.isBatched), address)
 	})
 	defer connection.Close()
+	if schedule.Origin == workload.OriginInitial {
+		connection.Shared = w.rampConnections
+	}
 	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
 	defer record.Close()
 	session.connection, session.transport = connection, record.WrapTransport(connection)

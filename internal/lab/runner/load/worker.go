@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/labtls"
@@ -55,13 +56,15 @@ type worker struct {
 	clock       plan.Clock
 	shards      []plan.Shards
 	directories plan.DirectoryLists
-	emulator    *linksim.Emulator
-	identity    *labtls.Identity // Nil for plain HTTP.
-	entryLists  []entryListCache // Indexed by region.
-	recorder    *history.Recorder
-	signer      *token.Signer
-	meter       *meter
-	logger      *slog.Logger
+	// rampConnections carries the lookups of the initial viewers during their ramp, which halves its handshakes.
+	rampConnections *wire.SharedConnections
+	emulator        *linksim.Emulator
+	identity        *labtls.Identity // Nil for plain HTTP.
+	entryLists      []entryListCache // Indexed by region.
+	recorder        *history.Recorder
+	signer          *token.Signer
+	meter           *meter
+	logger          *slog.Logger
 	// clients owns the goroutine of each viewer, broadcaster, lookup and fetch.
 	clients sync.WaitGroup
 }
@@ -80,7 +83,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return err
 	}
 	defer poller.Close()
-	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips(), DialSocket: poller.Dial}); err != nil {
+	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips(), BatchInterval: w.plan.ReadInterval, DialSocket: poller.Dial}); err != nil {
 		return err
 	}
 	if w.plan.Access.UsesTLS() {
@@ -156,6 +159,15 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 			viewer.JoinAt = plan.SpreadEvenly(viewer.Index, timeline.ViewerRampStart, timeline.ViewerRampEnd)
 		}
 	}
+	var directoryAddresses []string
+	for _, node := range w.plan.ListNodes(func(node plan.Node) bool { return node.Role == cluster.RoleDirectory }) {
+		directoryAddresses = append(directoryAddresses, node.GetAddress(plan.PortPublic))
+	}
+	w.rampConnections = wire.NewSharedConnections(directoryAddresses)
+	w.clients.Go(func() {
+		w.clock.SleepUntil(ctx, timeline.ViewerRampEnd)
+		w.rampConnections.Close()
+	})
 	slices.SortFunc(viewers, func(a, b workload.Viewer) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
 	for _, viewer := range viewers {
 		if !w.clock.SleepUntil(ctx, viewer.JoinAt) {

@@ -76,7 +76,8 @@ func (n Node) GetListenAddress(port Port) string {
 }
 
 // placeNodes gives each host a contiguous range of the servers, so that a host belongs to about one
-// region. A region's directory and metadata nodes are spread over the hosts of its servers.
+// region. A region's directory and metadata nodes are spread over the hosts of its servers. With
+// InterleaveRegions it assigns the nodes to the hosts round-robin.
 func (p *Plan) placeNodes() error {
 	regions := p.Scenario.Regions
 	firstServers := make([]int, len(regions)+1)
@@ -86,6 +87,9 @@ func (p *Plan) placeNodes() error {
 	nodeCounts := make([]int, len(p.Hosts))
 	addNode := func(role cluster.Role, region, ordinal, adjacentServer int) {
 		host := p.LoadHostCount + (firstServers[region]+adjacentServer)*(p.countSharedHosts()-p.LoadHostCount)/firstServers[len(regions)]
+		if p.InterleaveRegions {
+			host = p.LoadHostCount + len(p.Nodes)%(p.countSharedHosts()-p.LoadHostCount)
+		}
 		if role == cluster.RoleDirectory && p.DirectoryHosts {
 			host = p.countSharedHosts() + region*directoriesPerRegion + ordinal
 		}

@@ -43,6 +43,11 @@ type Spec struct {
 	// up to 42 hosts. Turn it on above about 100 hosts if joins enter at
 	// directory nodes. See journal/scale-runs.md.
 	DirectoryHosts bool
+	// InterleaveRegions spreads the nodes of each region over as many hosts as possible, so that all
+	// hosts share the load of a regional raid or an evacuation. It is off because traffic inside a
+	// region then always crosses the real network, and a lost host takes less of one region. Turn it
+	// on when the hosts' CPU limits a run. See journal/scale-runs.md.
+	InterleaveRegions bool
 	// LoadStart is when the workers begin, in whole seconds. All nodes are ready by then.
 	LoadStart time.Time
 }

@@ -71,6 +71,24 @@ func TestDirectoryHostsRunNothingElse(t *testing.T) {
 	}
 }
 
+func TestInterleavedRegionsHaveAtMostOneServerOnEachHost(t *testing.T) {
+	spec := readSpec(t, "full-scale.yaml", 0.5, 160)
+	spec.InterleaveRegions = true
+	p := buildPlan(t, spec)
+	for host := range spec.Hosts {
+		nodes, regions := p.ListNodes(func(node Node) bool { return node.Host == host }), make(map[int]bool)
+		if len(nodes) < 4 || len(nodes) > 5 {
+			t.Fatalf("host %d has %d nodes, expected 4 or 5", host, len(nodes))
+		}
+		for _, node := range nodes {
+			if node.Role == cluster.RoleServer && regions[node.Region] {
+				t.Fatalf("host %d has two servers of region %d, expected at most one", host, node.Region)
+			}
+			regions[node.Region] = node.Role == cluster.RoleServer
+		}
+	}
+}
+
 func TestEveryViewerHasOneWorkerAndSmallStreamsStayWithTheirBroadcaster(t *testing.T) {
 	p := buildPlan(t, readSpec(t, "raid.yaml", 0.01, 2))
 	workers := make(map[int]int)

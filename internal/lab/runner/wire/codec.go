@@ -5,8 +5,11 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // appendRequest encodes a request without a body. It trusts the request's URL and headers.
@@ -29,53 +32,102 @@ func appendRequest(buffer []byte, request *http.Request) []byte {
 	return append(buffer, "\r\n"...)
 }
 
-// readResponse parses the usual response with few allocations: one whose headers are buffered,
-// and whose length is known. It leaves any other to http.ReadResponse.
-func readResponse(reader *bufio.Reader, request *http.Request) (*http.Response, error) {
-	const headerEnd = "\r\n\r\n"
-	buffered, _ := reader.Peek(reader.Buffered())
-	if length := bytes.Index(buffered, []byte(headerEnd)); length >= 0 && request.Method != http.MethodHead {
-		if response := parseHeaders(string(buffered[:length])); response != nil {
-			_, _ = reader.Discard(length + len(headerEnd)) // The bytes are buffered.
-			if response.Request, response.Body = request, http.NoBody; response.ContentLength > 0 {
-				response.Body = &fixedBody{reader: reader, remainingBytes: response.ContentLength}
-			}
-			return response, nil
-		}
-	}
-	return http.ReadResponse(reader, request)
+// parsedResponse is a response with the storage of its header and its body.
+type parsedResponse struct {
+	http.Response
+	fields  *headerFields // Nil if net/http has parsed the response.
+	content fixedBody
 }
 
-// parseHeaders returns nil unless text starts a persistent HTTP/1.1 response of a known length.
-func parseHeaders(text string) *http.Response {
+// readFinalHeaders skips informational responses, and reports them to the request's httptrace hook.
+func (r *parsedResponse) readFinalHeaders(reader *bufio.Reader, request *http.Request) error {
+	for {
+		if err := r.readHeaders(reader, request); err != nil || r.StatusCode >= http.StatusOK {
+			return err
+		}
+		if hooks := httptrace.ContextClientTrace(request.Context()); hooks != nil && hooks.Got1xxResponse != nil {
+			if err := hooks.Got1xxResponse(r.StatusCode, textproto.MIMEHeader(r.Header)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// readHeaders parses the usual response with one allocation: one whose headers are buffered, and
+// whose length is known. It leaves any other to http.ReadResponse.
+func (r *parsedResponse) readHeaders(reader *bufio.Reader, request *http.Request) error {
+	const headerEnd = "\r\n\r\n"
+	buffered, _ := reader.Peek(reader.Buffered())
+	if length := bytes.Index(buffered, []byte(headerEnd)); length >= 0 && request.Method != http.MethodHead && r.parseHeaders(string(buffered[:length])) {
+		_, _ = reader.Discard(length + len(headerEnd)) // The bytes are buffered.
+		if r.Request, r.Body = request, http.NoBody; r.ContentLength > 0 {
+			r.content, r.Body = fixedBody{reader: reader, remainingBytes: r.ContentLength}, &r.content
+		}
+		return nil
+	}
+	response, err := http.ReadResponse(reader, request)
+	if err == nil {
+		r.Response = *response
+	}
+	return err
+}
+
+// parseHeaders returns false unless text starts a persistent HTTP/1.1 response of a known length.
+func (r *parsedResponse) parseHeaders(text string) bool {
 	statusLine, text, _ := strings.Cut(text, "\r\n")
 	status, isHTTP11 := strings.CutPrefix(statusLine, "HTTP/1.1 ")
 	statusCode, err := strconv.Atoi(status[:min(len(status), 3)])
-	if !isHTTP11 || err != nil {
-		return nil
+	fields := headerPool.Get().(*headerFields)
+	if !isHTTP11 || err != nil || !fields.parseLines(text) || fields.header["Connection"] != nil || fields.header["Transfer-Encoding"] != nil {
+		return false
 	}
-	lineCount := strings.Count(text, "\n") + 1
-	header, values, contentLength := make(http.Header, lineCount), make([]string, lineCount), int64(-1)
+	var contentLength uint64
+	if statusCode != http.StatusNoContent {
+		if contentLength, err = strconv.ParseUint(fields.header.Get("Content-Length"), 10, 63); err != nil {
+			return false
+		}
+	}
+	r.fields, r.Response = fields, http.Response{
+		Status: status, StatusCode: statusCode, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: fields.header, ContentLength: int64(contentLength),
+	}
+	return true
+}
+
+// releaseHeader lets another response reuse r.Header.
+func (r *parsedResponse) releaseHeader() {
+	if r.fields != nil {
+		headerPool.Put(r.fields)
+	}
+	r.Header, r.fields = nil, nil
+}
+
+var headerPool = sync.Pool{New: func() any { return &headerFields{header: make(http.Header)} }}
+
+// headerFields is a header whose map stays unchanged while responses have the same field names.
+type headerFields struct {
+	header        http.Header // Its values are slices of values.
+	names, values []string
+}
+
+// parseLines returns false if a name occurs twice in text.
+func (f *headerFields) parseLines(text string) bool {
+	lineCount, hasNewName := 0, false
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(line, ":")
-		name, values[0] = http.CanonicalHeaderKey(name), strings.TrimSpace(value)
-		switch name {
-		case "Connection", "Transfer-Encoding":
-			return nil
-		case "Content-Length":
-			contentLength, err = strconv.ParseInt(values[0], 10, 64)
+		if lineCount == len(f.names) || f.names[lineCount] != name {
+			f.names, f.values, hasNewName = append(f.names[:lineCount], name), append(f.values[:lineCount], ""), true
 		}
-		header[name], values = values[:1:1], values[1:]
+		f.values[lineCount] = strings.TrimSpace(value)
+		lineCount++
 	}
-	if statusCode == http.StatusNoContent {
-		contentLength = 0
+	if hasNewName || lineCount != len(f.names) {
+		clear(f.header)
+		f.names = f.names[:lineCount]
+		for index, name := range f.names {
+			f.header[http.CanonicalHeaderKey(name)] = f.values[index : index+1 : index+1]
+		}
 	}
-	if err != nil || contentLength < 0 || len(header) != lineCount {
-		return nil
-	}
-	return &http.Response{
-		Status: status, StatusCode: statusCode, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: header, ContentLength: contentLength,
-	}
+	return len(f.header) == lineCount
 }
 
 // fixedBody returns io.EOF together with its last bytes, as the bodies of net/http do.

@@ -23,6 +23,7 @@ func TestRequestIsEncodedAsByStandardLibrary(t *testing.T) {
 }
 
 func TestResponseIsParsedAsByStandardLibrary(t *testing.T) {
+	var previous parsedResponse
 	describeResponse := func(text string, parse func(*bufio.Reader, *http.Request) (*http.Response, error)) string {
 		reader := bufio.NewReader(strings.NewReader(strings.ReplaceAll(text, "|", "\r\n")))
 		_, _ = reader.Peek(1)
@@ -33,10 +34,16 @@ func TestResponseIsParsedAsByStandardLibrary(t *testing.T) {
 		body, err := io.ReadAll(response.Body)
 		return fmt.Sprintln(response.Status, response.StatusCode, response.Header, response.ContentLength, response.Close, string(body), err, reader.Buffered())
 	}
+	readResponse := func(reader *bufio.Reader, request *http.Request) (*http.Response, error) {
+		previous.releaseHeader()
+		return &previous.Response, previous.readHeaders(reader, request)
+	}
 	for _, text := range []string{
 		"HTTP/1.1 200 OK|content-length: 2|A:  b:c ||okNEXT", "HTTP/1.1 200 OK|Content-Length: 9||short", "HTTP/1.1 204 No Content|A: b||NEXT",
 		"HTTP/1.1 200 OK|Content-Length: 0|A: 1|A: 2||", "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|0||", "HTTP/1.1 200 OK||to the end",
 		"HTTP/1.1 307 Moved|Connection: close|Content-Length: 0||", "HTTP/1.1 200 OK|Content-Length: x||", "HTTP/1.1 200 OK|Content-Le", "junk||",
+		// Each reuses the header of the one before it.
+		"HTTP/1.1 204 No Content|A: 1|B: 2||", "HTTP/1.1 204 No Content|A: 3|B: 4||", "HTTP/1.1 204 No Content|A: 5||", "HTTP/1.1 204 No Content|B: 6||",
 	} {
 		if actual, expected := describeResponse(text, readResponse), describeResponse(text, http.ReadResponse); actual != expected {
 			t.Errorf("response %q = %s, expected %s", text, actual, expected)

@@ -3,7 +3,6 @@
 package wire
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -14,36 +13,26 @@ import (
 	"sync/atomic"
 )
 
-const (
-	// readBufferBytes holds the headers and a scaled segment, so a response takes one read call.
-	readBufferBytes = 2560
-	// requestBytes is the expected size of an encoded request.
-	requestBytes = 448
-)
-
 // DialFunc opens a connection to a host:port address, including any TLS handshake.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // Transport is an http.RoundTripper for requests without a body. It keeps one idle connection, to
 // the host of its newest response. It calls the httptrace hooks GetConn and GotConn for new
-// connections only. It is safe for concurrent use.
+// connections only, and Got1xxResponse. It is safe for concurrent use.
 type Transport struct {
+	// Shared, if not nil, supplies and receives the connections to its addresses.
+	Shared *SharedConnections
+
 	dial DialFunc
 	idle atomic.Pointer[connection]
-}
-
-// connection belongs to one exchange, unless it is Transport.idle.
-type connection struct {
-	net.Conn
-	address string
-	reader  *bufio.Reader
 }
 
 // NewTransport returns a Transport without a connection.
 func NewTransport(dial DialFunc) *Transport { return &Transport{dial: dial} }
 
 // RoundTrip returns when the response headers have arrived. The end of the request's context
-// closes the connection, also while the body is read.
+// closes the connection, also while the body is read. Closing the body of a 200 response sets
+// its Header to nil; strings that were taken from it stay valid.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	if err := ctx.Err(); err != nil {
@@ -53,21 +42,17 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	stopCancellation := context.AfterFunc(ctx, func() { used.Close() })
-	var response *http.Response
+	used.beginExchange(ctx)
 	err = used.sendRequest(request)
 	isUnanswered := err != nil
 	if err == nil {
-		response, err = readResponse(used.reader, request)
-	}
-	if err == nil {
-		response.Body = &responseBody{
-			transport: t, connection: used, ctx: ctx, content: response.Body, stopCancellation: stopCancellation,
-			isComplete: response.Body == http.NoBody, isLast: response.Close,
+		body := &responseBody{transport: t, connection: used, ctx: ctx}
+		response := &body.response
+		if err = response.readFinalHeaders(used.reader, request); err == nil {
+			body.content, body.isComplete, response.Body = response.Body, response.Body == http.NoBody, body
+			return &response.Response, nil
 		}
-		return response, nil
 	}
-	stopCancellation()
 	used.Close()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -86,6 +71,9 @@ func (t *Transport) acquireConnection(ctx context.Context, address string) (acqu
 		}
 		idle.Close()
 	}
+	if shared := t.Shared.takeConnection(address); shared != nil {
+		return shared, true, nil
+	}
 	hooks := httptrace.ContextClientTrace(ctx)
 	if hooks != nil && hooks.GetConn != nil {
 		hooks.GetConn(address)
@@ -97,16 +85,7 @@ func (t *Transport) acquireConnection(ctx context.Context, address string) (acqu
 	if hooks != nil && hooks.GotConn != nil {
 		hooks.GotConn(httptrace.GotConnInfo{Conn: opened})
 	}
-	return &connection{Conn: opened, address: address, reader: bufio.NewReaderSize(opened, readBufferBytes)}, false, nil
-}
-
-// sendRequest writes request in one call and returns when the first response byte has arrived.
-func (c *connection) sendRequest(request *http.Request) error {
-	if _, err := c.Write(appendRequest(make([]byte, 0, requestBytes), request)); err != nil {
-		return err
-	}
-	_, err := c.reader.Peek(1)
-	return err
+	return newConnection(opened, address), false, nil
 }
 
 // Close closes the idle connection. A later request opens a new one.
@@ -120,14 +99,12 @@ func (t *Transport) replaceIdle(idle *connection) {
 
 // responseBody keeps the connection for the next request only if it was read to its end.
 type responseBody struct {
-	transport        *Transport
-	connection       *connection
-	ctx              context.Context
-	content          io.Reader
-	stopCancellation func() bool
-	isComplete       bool
-	// isLast is true if the server closes the connection after this response.
-	isLast bool
+	transport  *Transport
+	connection *connection
+	ctx        context.Context
+	content    io.Reader
+	isComplete bool
+	response   parsedResponse
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
@@ -147,11 +124,13 @@ func (b *responseBody) Close() error {
 	if b.content == nil {
 		return nil
 	}
-	if isOpen := b.stopCancellation(); !isOpen || !b.isComplete || b.isLast {
+	if isOpen := b.connection.endExchange(); !isOpen || !b.isComplete || b.response.Close {
 		b.connection.Close()
-	} else {
+	} else if !b.transport.Shared.offerConnection(b.connection) {
 		b.transport.replaceIdle(b.connection)
 	}
-	*b = responseBody{}
+	if b.content = nil; b.response.StatusCode == http.StatusOK {
+		b.response.releaseHeader()
+	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"net/textproto"
 	"testing"
 )
 
@@ -18,6 +20,9 @@ type testClient struct {
 
 func startTestClient(t *testing.T) *testClient {
 	c := &testClient{server: httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/processing" {
+			writer.WriteHeader(http.StatusProcessing)
+		}
 		_, _ = io.WriteString(writer, request.URL.Path)
 		if request.URL.Path == "/stall" {
 			_ = http.NewResponseController(writer).Flush()
@@ -82,4 +87,44 @@ func TestCancellationInterruptsTheBody(t *testing.T) {
 	}
 	body.Close()
 	c.checkExchange(t, "/next", 2)
+}
+
+func TestContextOfSeveralExchangesInterruptsALaterOne(t *testing.T) {
+	c := startTestClient(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	first := c.openBody(ctx, t, "/first")
+	_, _ = io.Copy(io.Discard, first)
+	first.Close()
+	second := c.openBody(ctx, t, "/stall")
+	defer second.Close()
+	cancel()
+	if _, err := io.ReadAll(second); !errors.Is(err, context.Canceled) || c.dialCount != 1 {
+		t.Fatalf("read error = %v after %d dials, expected %v after 1", err, c.dialCount, context.Canceled)
+	}
+}
+
+func TestInformationalResponseIsReportedAndSkipped(t *testing.T) {
+	reportedStatus := 0
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		reportedStatus = status
+		return nil
+	}})
+	body := startTestClient(t).openBody(ctx, t, "/processing")
+	defer body.Close()
+	if content, err := io.ReadAll(body); string(content) != "/processing" || reportedStatus != http.StatusProcessing {
+		t.Fatalf("body %q, error %v, reported status %d; expected \"/processing\" after status 102", content, err, reportedStatus)
+	}
+}
+
+func TestTransportsShareConnectionsUntilClose(t *testing.T) {
+	c := startTestClient(t)
+	shared := NewSharedConnections([]string{c.server.Listener.Addr().String()})
+	for range 2 {
+		c.Transport = &Transport{dial: c.dial, Shared: shared}
+		c.checkExchange(t, "/shared", 1)
+	}
+	shared.Close()
+	c.checkExchange(t, "/own", 2)
+	c.checkExchange(t, "/own", 2)
+	c.Close()
 }
