@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,6 +33,9 @@ type poll struct {
 	minAfter uint64
 	// isFirst is selection.State.IsFirst.
 	isFirst bool
+	// acceptsProcessing is true if the client takes a 102, which extends the hold to deferredUntil.
+	acceptsProcessing bool
+	deferredUntil     time.Time
 	// hasFetched is true once findSuccessor has asked another server.
 	hasFetched bool
 	// body is the chosen segment, or nil for a 204.
@@ -79,6 +83,7 @@ func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
 		p.after = 0 // The number belongs to the previous stream.
 	}
+	p.acceptsProcessing = slices.Contains(request.Header["Prefer"], "processing")
 	var joinAddress netip.Addr
 	if p.Token == "" && request.Header[api.HeaderTransfer] == nil {
 		joinAddress = p.service.options.GetClientAddress(request)
@@ -106,9 +111,9 @@ func (p *poll) ContinueRequest(ctx context.Context, writer http.ResponseWriter) 
 	scheduler := p.service.options.Scheduler
 	p.grantedBytes = scheduler.FinishWait(&p.waiter)
 	wait, err := p.sendNext(ctx, writer)
-	if wait.changed != nil {
+	if wait.Changed != nil {
 		httpserver.SuspendRequest(ctx, writer, p, func(resumer httpserver.Resumer) {
-			scheduler.StartWait(&p.waiter, resumer, wait.changed, wait.deadline, wait.grantFrom)
+			scheduler.StartWait(&p.waiter, resumer, wait)
 		})
 	} else if err != nil {
 		p.writeFailure(ctx, writer, err)
@@ -116,14 +121,14 @@ func (p *poll) ContinueRequest(ctx context.Context, writer http.ResponseWriter) 
 }
 
 // sendNext returns a wait or an error only if it has sent nothing. Without a wait it closes the Session.
-func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait changeWait, err error) {
+func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait, err error) {
 	defer func() {
-		if wait.changed == nil {
+		if wait.Changed == nil {
 			p.Close()
 		}
 	}()
 	for header := writer.Header(); ; p.grantedBytes = 0 {
-		if wait, err = p.chooseNext(ctx); wait.changed != nil {
+		if wait, err = p.chooseNext(ctx, writer); wait.Changed != nil {
 			return wait, nil
 		}
 		if notice := p.GetRaidNotice(); notice.SetHeaders(header, err != nil && p.slot.audience.replica.GetSnapshot().Ended) {

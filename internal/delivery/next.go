@@ -16,21 +16,15 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// changeWait has the arguments of egress.Scheduler.StartWait. The zero value means that no wait is needed.
-type changeWait struct {
-	changed             <-chan struct{}
-	deadline, grantFrom time.Time
-}
-
-// chooseNext sets p.body to the viewer's next segment, or to nil if the hold has ended, or returns a wait.
-func (p *poll) chooseNext(ctx context.Context) (wait changeWait, err error) {
+// chooseNext sets p.body to the viewer's next segment, or to nil if the hold has ended, or returns a wait with Changed.
+func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait, err error) {
 	for scheduler := p.service.options.Scheduler; ctx.Err() == nil; {
 		after := max(p.after, p.minAfter)
 		proven, err := p.waitForProof(ctx, p.isFirst)
 		if err != nil {
 			return wait, err
 		}
-		newest, holdDeadline, wakeAt := proven.GetNewest(), p.getHoldDeadline(), proven.expiresAt
+		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHoldDeadline(), p.deferredUntil), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
 		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid {
 			// The viewer switches on this connection, so no body may occupy it then. A viewer that stays
@@ -39,7 +33,16 @@ func (p *poll) chooseNext(ctx context.Context) (wait changeWait, err error) {
 			hasTime := time.Until(notice.SwitchAt) >= scheduler.GetBacklog()+timeouts.PathAllowance
 			hasNext = hasNext && (hasTime || p.isFirst || proven.Ended || newest.Number > after+1)
 		}
+		wait = egress.Wait{NeedsGrant: p.canWaitForGrant(), GrantFrom: p.allowance.GetReadyTime()}
+		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
 		switch p.body = nil; {
+		case wait.CanDefer && p.grantedBytes == 0 && time.Since(holdDeadline) > egress.MaxTimeoutDelay:
+			// The server lacks CPU time, and this is the cheapest response that keeps the viewer from reconnecting.
+			writer.WriteHeader(http.StatusProcessing)
+			p.deferredUntil = time.Now().Add(2 * timeouts.HoldTime)
+			if holdDeadline = p.deferredUntil; hasNext {
+				wait.Pending = findOldestAbove(proven.Snapshot, after)
+			}
 		case hasNext:
 			p.chooseBody(ctx, proven, after)
 			if p.choice.Action == selection.Refuse {
@@ -64,10 +67,8 @@ func (p *poll) chooseNext(ctx context.Context) (wait changeWait, err error) {
 		if time.Until(holdDeadline) <= 0 {
 			return wait, nil
 		}
-		wakeAt = timing.GetEarlier(wakeAt, holdDeadline)
-		if wait = (changeWait{proven.Changed, wakeAt, wakeAt}); newest != nil && newest.Number == after && p.canWaitForGrant() {
-			wait.grantFrom = p.allowance.GetReadyTime()
-		}
+		wait.Changed, wait.Deadline = proven.Changed, timing.GetEarlier(wakeAt, holdDeadline)
+		wait.NeedsGrant = wait.NeedsGrant && (wait.Pending != nil || newest != nil && newest.Number == after)
 		return wait, nil
 	}
 	return wait, ctx.Err()
@@ -115,10 +116,14 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	}
 }
 
+func findOldestAbove(snapshot *replica.Snapshot, after uint64) *segment.Segment {
+	return snapshot.Segments[slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number > after })]
+}
+
 // findSuccessor returns segment after+1, or nil. A replica starts with the newest segment, so a viewer
 // that has just arrived may need an older one from another server.
 func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, after uint64) *segment.Segment {
-	oldest := snapshot.Segments[slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number > after })]
+	oldest := findOldestAbove(snapshot, after)
 	if oldest.Number == after+1 {
 		return oldest
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -60,7 +61,7 @@ func (s *Session) waitForReplica(ctx context.Context, snapshot *replica.Snapshot
 	if time.Until(deadline) <= 0 {
 		return causeStale
 	}
-	_, err := s.service.options.Scheduler.WaitForChange(ctx, snapshot.Changed, deadline, deadline)
+	_, err := s.service.options.Scheduler.WaitForChange(ctx, egress.Wait{Changed: snapshot.Changed, Deadline: deadline})
 	return err
 }
 

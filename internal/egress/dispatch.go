@@ -45,7 +45,9 @@ func (s *Scheduler) wakeTimedOut(now time.Duration) bool {
 		return false
 	}
 	w := s.timeouts[0].Value
-	if grant, isGranted := s.queue.PopItem(now, &w.transfer); isGranted {
+	if w.canDefer && now-w.timeout.Deadline > MaxTimeoutDelay {
+		s.wakeWaiter(w, errNoGrant)
+	} else if grant, isGranted := s.queue.PopItem(now, &w.transfer); isGranted {
 		s.deliverGrant(now, grant)
 	} else {
 		s.wakeWaiter(w, errNoGrant)

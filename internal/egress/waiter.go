@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"errors"
+	"math"
 	"sort"
 	"time"
 
@@ -14,6 +15,24 @@ import (
 
 // MaxParkedTransferTime is the longest transfer that a grant of StartWait leaves time for.
 const MaxParkedTransferTime = timeouts.PathAllowance
+
+// MaxTimeoutDelay is how late a timeout must be to show that the process lacks CPU time.
+const MaxTimeoutDelay = timeouts.PathAllowance / 2
+
+// Wait describes what a request waits for.
+type Wait struct {
+	// Changed is a channel that ResumeWaiters will get. It is ignored if Pending is set.
+	Changed <-chan struct{}
+	// Pending is a segment that exists already.
+	Pending  *segment.Segment
+	Deadline time.Time
+	// If NeedsGrant is true, a segment that exists at GrantFrom or later ends the wait only together with a ClassLive grant.
+	NeedsGrant bool
+	GrantFrom  time.Time
+	// CanDefer is true if the request has a cheaper response than its segment. It then gets no grant for a
+	// timeout that is over MaxTimeoutDelay late.
+	CanDefer bool
+}
 
 // errNoGrant is the outcome of a waiter that is woken without link time.
 var errNoGrant = errors.New("the wait ended without a grant")
@@ -32,6 +51,7 @@ type Waiter struct {
 	changed               <-chan struct{}
 	grantFrom, enqueuedAt time.Duration
 	resumer               Resumer
+	canDefer              bool
 	outcome               error
 }
 
@@ -46,10 +66,10 @@ func newBlockedWaiter() any { return &blockedWaiter{resumed: make(chan struct{},
 func (w *blockedWaiter) ResumeRequest() { notify.SendSignal(w.resumed) }
 
 // WaitForChange is StartWait and FinishWait for a caller that blocks.
-func (s *Scheduler) WaitForChange(ctx context.Context, changed <-chan struct{}, deadline, grantFrom time.Time) (grantedBytes int, err error) {
+func (s *Scheduler) WaitForChange(ctx context.Context, wait Wait) (grantedBytes int, err error) {
 	w := s.waiters.Get().(*blockedWaiter)
 	defer s.waiters.Put(w)
-	s.StartWait(&w.Waiter, w, changed, deadline, grantFrom)
+	s.StartWait(&w.Waiter, w, wait)
 	if s.waitForOutcome(ctx, w) != nil {
 		return 0, ctx.Err()
 	}
@@ -68,26 +88,28 @@ func (s *Scheduler) FinishWait(w *Waiter) (grantedBytes int) {
 	return 0
 }
 
-// StartWait calls resumer once: at deadline, or after ResumeWaiters is called for changed. If that call
-// brings a segment, and is not before grantFrom, w also waits for a ClassLive grant.
-func (s *Scheduler) StartWait(w *Waiter, resumer Resumer, changed <-chan struct{}, deadline, grantFrom time.Time) {
+// StartWait calls resumer once, when wait ends.
+func (s *Scheduler) StartWait(w *Waiter, resumer Resumer, wait Wait) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if notify.IsClosed(changed) {
-		w.outcome = errNoGrant
-		resumer.ResumeRequest()
+	now := time.Since(s.origin)
+	w.resumer, w.canDefer, w.grantFrom, w.timeout.Deadline = resumer, wait.CanDefer, math.MaxInt64, wait.Deadline.Sub(s.origin)
+	if s.addTimeout(w); wait.NeedsGrant && !s.fairShare {
+		w.grantFrom = wait.GrantFrom.Sub(s.origin)
+	}
+	if wait.Pending != nil || notify.IsClosed(wait.Changed) {
+		s.applyChange(now, w, wait.Pending)
+		s.dispatchWaiters(now)
 		return
 	}
-	w.resumer, w.grantFrom, w.timeout.Deadline = resumer, grantFrom.Sub(s.origin), deadline.Sub(s.origin)
-	waitlist := s.waitlists[changed]
+	waitlist := s.waitlists[wait.Changed]
 	if waitlist == nil {
 		waitlist = new(itemHeap[*Waiter])
-		s.waitlists[changed] = waitlist
+		s.waitlists[wait.Changed] = waitlist
 	}
-	s.addTimeout(w)
-	w.changed, w.transfer = changed, Item[*Waiter]{Value: w, Deadline: w.timeout.Deadline, sequence: w.timeout.sequence}
+	w.changed, w.transfer = wait.Changed, Item[*Waiter]{Value: w, Deadline: w.timeout.Deadline, sequence: w.timeout.sequence}
 	heap.Push(waitlist, &w.transfer)
-	s.armTimer(time.Since(s.origin))
+	s.armTimer(now)
 }
 
 // ResumeWaiters must follow the closing of a channel that was passed to StartWait. added is the
@@ -103,16 +125,20 @@ func (s *Scheduler) ResumeWaiters(changed <-chan struct{}, added *segment.Segmen
 	sort.Sort(waitlist)
 	now := time.Since(s.origin)
 	for _, transfer := range *waitlist {
-		w := transfer.Value
-		if w.changed = nil; added == nil || s.fairShare || now < w.grantFrom {
-			w.timeout.Deadline = min(w.timeout.Deadline, now)
-			heap.Fix(&s.timeouts, w.timeout.heapIndex)
-			continue
-		}
-		latestStart := added.SavedAt.Add(timeouts.BodyDeadline - timeouts.PathAllowance - MaxParkedTransferTime)
-		s.pushTransfer(now, w, Transfer{Class: ClassLive, Deadline: latestStart}, len(s.cutChunk(added.Body)))
+		s.applyChange(now, transfer.Value, added)
 	}
 	s.dispatchWaiters(now)
+}
+
+// applyChange queues the transfer of added for w, or else makes its timeout due. It requires s.mu.
+func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Segment) {
+	if w.changed = nil; added == nil || now < w.grantFrom {
+		w.timeout.Deadline = min(w.timeout.Deadline, now)
+		heap.Fix(&s.timeouts, w.timeout.heapIndex)
+		return
+	}
+	latestStart := added.SavedAt.Add(timeouts.BodyDeadline - timeouts.PathAllowance - MaxParkedTransferTime)
+	s.pushTransfer(now, w, Transfer{Class: ClassLive, Deadline: latestStart}, len(s.cutChunk(added.Body)))
 }
 
 // waitForLink returns errNoGrant if the link has no time for bytes at timeoutAt.

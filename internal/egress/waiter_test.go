@@ -42,7 +42,7 @@ func TestParkedRequestsWakeWithGrantsInTheirOrderOfArrival(t *testing.T) {
 				timeout = time.Second
 			}
 			go func() {
-				if grantedBytes, _ := scheduler.WaitForChange(t.Context(), changed, time.Now().Add(timeout), time.Time{}); grantedBytes == size {
+				if grantedBytes, _ := scheduler.WaitForChange(t.Context(), Wait{Changed: changed, Deadline: time.Now().Add(timeout), NeedsGrant: true}); grantedBytes == size {
 					indexes <- index
 				}
 			}()
@@ -79,7 +79,7 @@ func TestParkedRequestWakesWithoutAGrant(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler, changed, now := New(Options{CapacityBps: slowLinkBps}), make(chan struct{}), time.Now()
 			time.AfterFunc(changeDelay, func() { test.change(scheduler, changed) })
-			grantedBytes, err := scheduler.WaitForChange(t.Context(), changed, now.Add(timeout), now.Add(test.grantDelay))
+			grantedBytes, err := scheduler.WaitForChange(t.Context(), Wait{Changed: changed, Deadline: now.Add(timeout), NeedsGrant: true, GrantFrom: now.Add(test.grantDelay)})
 			if err = errors.Join(err, checkWaiterCount(scheduler, 0)); grantedBytes != 0 || err != nil || time.Since(now) != test.expected {
 				t.Errorf("%s: %d bytes and error %v after %v, expected neither after %v", name, grantedBytes, err, time.Since(now), test.expected)
 			}
@@ -91,11 +91,11 @@ func TestCanceledOrOutdatedRequestIsNotKept(t *testing.T) {
 	scheduler, changed, deadline := New(Options{CapacityBps: slowLinkBps}), make(chan struct{}), time.Now().Add(time.Hour)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := scheduler.WaitForChange(ctx, changed, deadline, deadline); !errors.Is(err, context.Canceled) {
+	if _, err := scheduler.WaitForChange(ctx, Wait{Changed: changed, Deadline: deadline}); !errors.Is(err, context.Canceled) {
 		t.Errorf("error = %v, expected the context's", err)
 	}
 	close(changed)
-	_, err := scheduler.WaitForChange(t.Context(), changed, deadline, deadline)
+	_, err := scheduler.WaitForChange(t.Context(), Wait{Changed: changed, Deadline: deadline})
 	if err = errors.Join(err, checkWaiterCount(scheduler, 0)); err != nil {
 		t.Error(err)
 	}
@@ -122,7 +122,9 @@ func TestOnlyOneBatchWakesUntilAProcessorIsIdle(t *testing.T) {
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
 	for range requestCount {
-		goroutines.Go(func() { _, _ = scheduler.WaitForChange(t.Context(), changed, deadline, time.Time{}) })
+		goroutines.Go(func() {
+			_, _ = scheduler.WaitForChange(t.Context(), Wait{Changed: changed, Deadline: deadline, NeedsGrant: true})
+		})
 	}
 	testwait.WaitUntil(t, time.Minute, func() error { return checkWaiterCount(scheduler, requestCount) })
 	addSegment(scheduler, changed, 1)
