@@ -4,7 +4,11 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"math"
+	"net"
+	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,21 +16,31 @@ import (
 
 	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// oldestStartPeriod gives one start in so many to the oldest connection. Otherwise a short queue that
-// never empties would starve it.
-const oldestStartPeriod = 32
-
-// acceptsPerStep connections are accepted for each step of a handshake. That is enough to find the newest
-// of a burst. While handshakes get no CPU time, connections stay in the kernel's backlog, where they cost none.
-const acceptsPerStep = 16
+// journal/handshake-admission.md explains these values.
+const (
+	// The oldest connection starts first until it has waited for maxOrderedDelay. Its client has then begun to
+	// try another node, so the newest does, except for one start in oldestStartPeriod.
+	maxOrderedDelay   = timeouts.PathAllowance / 2
+	oldestStartPeriod = 32
+	// acceptsPerStep connections are accepted for each step of a handshake. While handshakes get no CPU
+	// time, connections therefore stay in the kernel's backlog, where they cost none.
+	acceptsPerStep = 16
+	// While maxWaitersPerProcessor connections wait, no more are accepted, and the kernel's backlog shrinks to
+	// one for each fullBacklogDivisor of them. A dropped SYN costs far less than a connection that is never served.
+	maxWaitersPerProcessor = 512
+	fullBacklogDivisor     = 8
+)
 
 // handshakeQueue admits a TLS handshake only when a processor is idle, so at most GOMAXPROCS run
-// at once and open connections come first. The newest is admitted first, because its client is the
-// least likely to give up (journal/handshake-admission.md).
+// at once and open connections come first.
 type handshakeQueue struct {
 	cpuQueue                      *idle.Queue
+	listener                      net.Listener
+	maxWaiterCount                int
+	isBacklogReduced              bool // Owned by runStep.
 	stepped                       chan struct{}
 	admittedCount, abandonedCount prometheus.Counter
 
@@ -38,15 +52,17 @@ type handshakeQueue struct {
 	startCount uint
 }
 
-func newHandshakeQueue(cpuQueue *idle.Queue, registerer prometheus.Registerer) *handshakeQueue {
+func newHandshakeQueue(cpuQueue *idle.Queue, listener net.Listener, registerer prometheus.Registerer) *handshakeQueue {
 	factory := promauto.With(registerer)
 	outcomes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "bitlark_http_handshakes_total", Help: "TLS handshakes that were admitted, or abandoned before any cryptography.",
 	}, []string{"outcome"})
 	q := &handshakeQueue{
-		cpuQueue:      cpuQueue,
-		stepped:       make(chan struct{}, 1),
-		admittedCount: outcomes.WithLabelValues("admitted"), abandonedCount: outcomes.WithLabelValues("abandoned"),
+		cpuQueue:       cpuQueue,
+		listener:       listener,
+		maxWaiterCount: maxWaitersPerProcessor * runtime.GOMAXPROCS(0),
+		stepped:        make(chan struct{}, 1),
+		admittedCount:  outcomes.WithLabelValues("admitted"), abandonedCount: outcomes.WithLabelValues("abandoned"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bitlark_http_waiting_handshakes", Help: "TLS handshakes that wait for an idle processor.",
@@ -90,6 +106,7 @@ func (q *handshakeQueue) waitForAdmission(ctx context.Context, deadline time.Tim
 	return fmt.Errorf("wait for CPU time for a TLS handshake: %w", ctx.Err())
 }
 
+// waitForStep returns after a step that leaves the queue below its limit, or when ctx ends.
 func (q *handshakeQueue) waitForStep(ctx context.Context) {
 	q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
 	select {
@@ -100,10 +117,31 @@ func (q *handshakeQueue) waitForStep(ctx context.Context) {
 
 // runStep is the task of idle.ClassHandshake.
 func (q *handshakeQueue) runStep() {
-	notify.SendSignal(q.stepped)
 	q.closeAbandoned()
-	if q.admitNext(); q.countWaiters() > 0 {
+	q.admitNext()
+	waiterCount := q.countWaiters()
+	if waiterCount > 0 {
 		q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
+	}
+	if waiterCount < q.maxWaiterCount {
+		notify.SendSignal(q.stepped)
+	} else if !q.isBacklogReduced {
+		q.isBacklogReduced = true
+		q.setBacklog(q.maxWaiterCount / fullBacklogDivisor)
+	}
+	if q.isBacklogReduced && waiterCount < q.maxWaiterCount/2 {
+		q.isBacklogReduced = false
+		q.setBacklog(math.MaxInt32)
+	}
+}
+
+// setBacklog sets the number of unaccepted connections at which the kernel drops SYNs, up to the
+// system's limit. It has no effect on a listener that is closed or has no descriptor.
+func (q *handshakeQueue) setBacklog(size int) {
+	if withDescriptor, hasDescriptor := q.listener.(syscall.Conn); hasDescriptor {
+		if raw, err := withDescriptor.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), size) })
+		}
 	}
 }
 
@@ -119,9 +157,9 @@ func (q *handshakeQueue) admitNext() {
 
 // takeAccepted requires q.mu and an accepted connection.
 func (q *handshakeQueue) takeAccepted() *connection {
-	next := q.accepted.Back()
-	if q.startCount++; q.startCount%oldestStartPeriod == 0 {
-		next = q.accepted.Front()
+	next := q.accepted.Front()
+	if q.startCount++; q.startCount%oldestStartPeriod != 0 && time.Since(next.Value.(*connection).acceptedAt) > maxOrderedDelay {
+		next = q.accepted.Back()
 	}
 	return q.accepted.Remove(next).(*connection)
 }

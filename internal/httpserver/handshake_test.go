@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,11 +11,12 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/idle"
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newHandshakeQueue(idle.NewQueue(), nil)
+		queue := newHandshakeQueue(idle.NewQueue(), nil, nil)
 		departing, disconnect := context.WithCancel(t.Context())
 		results := make([]error, 3)
 		for index, ctx := range []context.Context{t.Context(), t.Context(), departing} {
@@ -38,7 +40,7 @@ func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 }
 
 func TestSteadyArrivalsDoNotStarveTheOldestConnection(t *testing.T) {
-	queue, oldest := newHandshakeQueue(idle.NewQueue(), nil), new(connection)
+	queue, oldest := newHandshakeQueue(idle.NewQueue(), nil, nil), new(connection)
 	queue.addConnection(oldest)
 	for startCount := 1; startCount <= oldestStartPeriod; startCount++ {
 		expected := new(connection)
@@ -48,6 +50,50 @@ func TestSteadyArrivalsDoNotStarveTheOldestConnection(t *testing.T) {
 		if actual := queue.takeAccepted(); actual != expected {
 			t.Fatalf("start %d took the oldest connection: %v, expected %v", startCount, actual == oldest, expected == oldest)
 		}
+	}
+}
+
+func TestShortQueueStartsTheOldestConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, oldest := newHandshakeQueue(idle.NewQueue(), nil, nil), &connection{acceptedAt: time.Now()}
+		queue.addConnection(oldest)
+		time.Sleep(maxOrderedDelay)
+		if queue.addConnection(&connection{acceptedAt: time.Now()}); queue.takeAccepted() != oldest {
+			t.Errorf("the newest connection started before one that had waited for only %v", maxOrderedDelay)
+		}
+	})
+}
+
+func TestFullQueueDropsSYNsUntilItHasDrained(t *testing.T) {
+	listener, err := rawsocket.ListenTCP("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	const dialCount = 8
+	dialAll := func(timeout time.Duration) error {
+		for range dialCount {
+			socket, err := (&net.Dialer{Timeout: timeout}).DialContext(t.Context(), "tcp", listener.Addr().String())
+			if err != nil {
+				return err
+			}
+			t.Cleanup(func() { socket.Close() })
+		}
+		return nil
+	}
+	queue := newHandshakeQueue(idle.NewQueue(), listener, nil)
+	queue.maxWaiterCount = fullBacklogDivisor
+	for range queue.maxWaiterCount + 1 {
+		queue.waiters.PushBack(make(chan struct{}))
+	}
+	if queue.runStep(); len(queue.stepped) > 0 || dialAll(100*time.Millisecond) == nil {
+		t.Errorf("a full queue allowed an accept or %d connections, expected neither", dialCount)
+	}
+	for queue.countWaiters() > 0 {
+		queue.runStep()
+	}
+	if err := dialAll(10 * time.Second); err != nil || len(queue.stepped) == 0 {
+		t.Errorf("an empty queue allowed no accept, or a dial failed: %v", err)
 	}
 }
 

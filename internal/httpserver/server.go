@@ -72,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		options.CPUQueue = idle.NewQueue()
 	}
 	s := &server{
-		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
+		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, listener, options.Metrics),
 		workers: newWorkerQueue(), files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {

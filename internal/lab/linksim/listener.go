@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -99,6 +100,14 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: net.ErrClosed}
 		}
 	}
+}
+
+// SyscallConn lets a server set the backlog of the underlying socket.
+func (l *listener) SyscallConn() (syscall.RawConn, error) {
+	if withDescriptor, hasDescriptor := l.Listener.(syscall.Conn); hasDescriptor {
+		return withDescriptor.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (l *listener) Close() error {
