@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
@@ -72,6 +73,10 @@ type testBroadcast struct {
 }
 
 func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixture {
+	return newFixtureWithCPUQueues(t, capacityBps, maxSlotsPerAddress, nil)
+}
+
+func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress int, cpuQueues map[cluster.NodeID]*idle.Queue) *fixture {
 	f := &fixture{t: t, servers: map[cluster.NodeID]*testServer{}, streams: map[string]*testBroadcast{}}
 	var members []cluster.Member
 	for _, id := range []cluster.NodeID{"a", "b", "c"} {
@@ -86,7 +91,7 @@ func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixtur
 	}
 	for _, member := range members {
 		network, server := fabric.StartNetwork(t, member.ID), &testServer{mux: http.NewServeMux()}
-		scheduler := egress.New(egress.Options{CapacityBps: capacityBps})
+		scheduler := egress.New(egress.Options{CapacityBps: capacityBps, CPUQueue: cpuQueues[member.ID]})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
 			ResumeWaiters:   scheduler.ResumeWaiters,
