@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// handshakeCost is the cost of a timeout, or of leaving a node that refuses. Both load a running node.
+	// handshakeCost is the cost of a timeout, or of a refusal on a new connection. Both load a running node.
 	handshakeCost = timeouts.FreshnessBound / 2
 	// failureCost is the cost of a refused or broken connection.
 	failureCost = handshakeCost / 2

@@ -115,11 +115,15 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 		return
 	}
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
-	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, false, false
-	p.refusalCount++
-	if refused.state != stateServed && (!isGeneral || p.refusalCount >= maxRefusalCount) && p.budget.availableAt+handshakeCost <= p.notBefore {
+	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, p.forbidsRedirect && !isGeneral, false
+	if p.refusalCount++; refused.state == stateServed {
+		return
+	}
+	if refused.state == stateSearching || refused.isConfirmed {
+		p.budget.spendTime(now, handshakeCost)
+	}
+	if (!isGeneral || p.refusalCount >= maxRefusalCount) && p.budget.availableAt+handshakeCost <= p.notBefore {
 		p.state, p.refusalCount = stateSearching, 0
-		p.budget.spendTime(p.notBefore, handshakeCost)
 	}
 }
 
@@ -130,7 +134,9 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	if !isFound {
 		return
 	}
-	p.chargeAttempt(now, &failed, failureCost)
+	if p.avoidNode(&failed); failed.state == stateSearching && failed.overdueAt != Never {
+		p.budget.spendTime(now, failureCost) // It also pays for the return to p.node.
+	}
 	isLoop := p.hasLostBody && now-failed.startedAt < timeouts.ResumeAllowance
 	if failed.isReceiving && now-failed.answeredAt < timeouts.HeaderDeadline && !isLoop {
 		p.state, p.node = stateRepeating, failed.node

@@ -6,7 +6,7 @@
 //     returns to the last node that answered if that one does not.
 //  2. An attempt that is overdue stays open, and a second one starts. A third replaces the one that
 //     has been silent for longer. The first 200 or 204 wins, and cancels the other attempt.
-//  3. Each failed candidate spends a budget that refills with time. Without budget, no candidate is tried.
+//  3. Each failed attempt spends a budget that refills with time. Without budget, only a poll starts.
 //  4. After a redirect to a node that does not answer, the viewer asks not to be redirected.
 //
 // Every instant is an offset from an origin that the caller chooses.
@@ -105,7 +105,9 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			return Step[Node]{TimedOutNode: current.node}
 		}
 		if now >= current.overdueAt {
-			p.chargeAttempt(now, &current, handshakeCost)
+			if p.avoidNode(&current); current.state != stateServed {
+				p.budget.spendTime(now, handshakeCost)
+			}
 			p.attempts[index].overdueAt = Never
 			return Step[Node]{TimedOutNode: current.node}
 		}
@@ -170,7 +172,7 @@ func (p *Policy[Node]) getStartTime() time.Duration {
 		}
 	}
 	startAt := p.notBefore
-	if p.state == stateSearching {
+	if p.state != stateServed {
 		startAt = max(startAt, p.budget.availableAt)
 	}
 	if replaced := p.selectReplaced(); replaced.isDialing { // Its node may only be distant.
@@ -198,12 +200,8 @@ func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duratio
 	return awaitedUntil
 }
 
-// chargeAttempt applies rules 1, 3 and 4 to an attempt that has failed or become overdue. An attempt
-// at a candidate is charged once.
-func (p *Policy[Node]) chargeAttempt(now time.Duration, failed *attempt[Node], cost time.Duration) {
-	if failed.state == stateSearching && failed.overdueAt != Never {
-		p.budget.spendTime(now, cost)
-	}
+// avoidNode applies rules 1 and 4 to an attempt that has failed or become overdue.
+func (p *Policy[Node]) avoidNode(failed *attempt[Node]) {
 	if failed.node == p.node {
 		var none Node
 		p.state, p.node = stateSearching, none
