@@ -195,3 +195,23 @@ func TestInvalidEntryListIsRejected(t *testing.T) {
 		}
 	}
 }
+
+// delayedCloser stands for a process that stalls after the last byte of a body.
+type delayedCloser struct{ io.Reader }
+
+func (delayedCloser) Close() error {
+	time.Sleep(DefaultStallTimeout + 100*time.Millisecond)
+	return nil
+}
+
+func TestCompletionCancelsAnAttemptThatStartedAfterTheLastByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, _ := startViewer(t, map[string]fakeNode{"b": hangRequest, "a": func(request *http.Request) (*http.Response, error) {
+			response, err := serveNextSegment(request)
+			response.Body = delayedCloser{response.Body}
+			return response, err
+		}}, "a", "b")
+		expectDelivery(t, viewer, "a", 10)
+		expectDelivery(t, viewer, "a", 11)
+	})
+}
