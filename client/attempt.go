@@ -62,8 +62,12 @@ func (v *Viewer) newAttempt() *attempt {
 		a.recordEvent(func(now time.Duration, id retry.AttemptID) { v.policy.RecordHandshake(now, id, isConfirmed) })
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GetConn:          func(string) { a.recordEvent(v.policy.RecordDial) },
-		ConnectDone:      func(_, _ string, _ error) { a.recordEvent(v.policy.RecordConnect) },
+		GetConn: func(string) { a.recordEvent(v.policy.RecordDial) },
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil {
+				a.recordEvent(v.policy.RecordConnect)
+			}
+		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { recordHandshake(err == nil) },
 		GotConn:          func(httptrace.GotConnInfo) { recordHandshake(false) },
 		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {

@@ -24,9 +24,9 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 	}
 }
 
-// RecordConnect notes the end of a TCP handshake, which measures the round trip.
+// RecordConnect notes the end of a TCP handshake, which measures the round trip. Of several, the last counts.
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil && dialing.isDialing {
+	if dialing := p.findAttempt(id); dialing != nil && !dialing.isConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
 		dialing.isDialing, dialing.overdueAt = false, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}

@@ -90,6 +90,7 @@ func TestHandshakeTimeoutFollowsRoundTrip(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b")
 	id := p.expectAttempt("a", 0)
 	p.RecordDial(0, id)
+	p.RecordConnect(0, id) // A local proxy.
 	p.RecordConnect(150*millisecond, id)
 	p.expectAttempt("b", 600*millisecond)
 }
