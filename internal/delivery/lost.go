@@ -50,15 +50,32 @@ func (s *Service) announceLostBodies(lost lostBodies) {
 		if _, isKnown := roster.GetCoordinates(region); !isKnown {
 			region = s.options.Self.Region
 		}
-		message := &deliverypb.SlotMessage{Kind: &deliverypb.SlotMessage_LostBodies{LostBodies: &deliverypb.LostBodies{ViewerIds: viewerIDs}}}
 		serverCount := max(len(roster.ListMembers(cluster.RoleServer, region)), minNoticeCount)
 		for _, other := range SelectStandbys(roster, region, token.Claims{Server: s.options.Self.ID}, serverCount, 1) {
-			s.sendMessage(other.ID, message)
+			s.sendLostBodies(other.ID, viewerIDs)
 		}
 	}
 }
 
+// requestLostBodies covers the time from this server's start to the next repetition of the notices.
+func (s *Service) requestLostBodies() {
+	self := &s.options.Self
+	for _, other := range SelectStandbys(s.options.Roster.GetRoster(), self.Region, token.Claims{Server: self.ID}, 1, FarStandbyCount) {
+		s.sendLostBodies(other.ID, nil)
+	}
+}
+
+func (s *Service) sendLostBodies(to cluster.NodeID, viewerIDs map[uint64]uint64) {
+	s.sendMessage(to, &deliverypb.SlotMessage{Kind: &deliverypb.SlotMessage_LostBodies{LostBodies: &deliverypb.LostBodies{ViewerIds: viewerIDs}}})
+}
+
+// recordLostBodies answers an empty notice with all that this server knows.
 func (s *Service) recordLostBodies(server cluster.NodeID, viewerIDs map[uint64]uint64) {
+	if len(viewerIDs) == 0 {
+		for key, viewer := range s.lostRequests.Range {
+			s.sendLostBodies(server, map[uint64]uint64{key.(uint64): viewer.(*token.Claims).ViewerID})
+		}
+	}
 	for key, viewerID := range viewerIDs {
 		viewer := &token.Claims{ViewerID: viewerID, Server: server}
 		s.lostRequests.Store(key, viewer)

@@ -41,6 +41,12 @@ func TestEveryServerRefusesTheRepetitionOfALostRequest(t *testing.T) {
 		"just started": {afterReset: func(f *fixture) {
 			time.Sleep(time.Millisecond)
 			f.servers["b"].lostRequests.Clear()
+			f.servers["b"].requestLostBodies()
+			time.Sleep(time.Millisecond)
+		}},
+		"lost message": {afterReset: func(f *fixture) {
+			time.Sleep(time.Millisecond)
+			f.servers["b"].lostRequests.Clear()
 			time.Sleep(maintenanceInterval)
 		}},
 		"reserved slot": {prepare: func(f *fixture, link string) string {

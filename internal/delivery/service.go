@@ -98,10 +98,11 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 // Run returns after ctx ends and the goroutines of the Service have exited.
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	s.requestLostBodies()
 	group.SetLimit(cap(s.moveSteps))
 	group.Go(func() error { return s.messenger.Run(ctx) })
 	group.Go(func() error {
-		for round := uint64(0); timing.SleepFor(ctx, maintenanceInterval); round++ {
+		for round := uint64(0); timing.WaitForTick(ctx, maintenanceInterval); round++ {
 			s.maintainSlots(time.Now(), round)
 		}
 		return nil

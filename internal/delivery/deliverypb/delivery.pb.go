@@ -298,6 +298,7 @@ func (x *Relocated) GetServer() string {
 }
 
 // LostBodies names the requests whose bodies miss their deadlines on slow links. The receiver refuses a repetition.
+// An empty one asks for those that the receiver knows.
 type LostBodies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The viewer ID of the sender's slot, by the key of the request.
