@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/lab/runner/load"
 	"bitlark.example/bitlark/internal/lab/runner/process"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
@@ -23,9 +24,6 @@ const (
 	// quotedLogLines is how much of its log the description of a crash quotes.
 	quotedLogLines = 12
 	maxThreadCount = 4
-	// workerGCPercent keeps a worker in garbage collection for under 1% of the time, so that its
-	// collections stay out of the 99th percentile. See journal/load-generator.md.
-	workerGCPercent = "400"
 )
 
 // supervisedProcess is a node or a worker, with its log and samples across restarts.
@@ -50,7 +48,7 @@ func (h *host) addProcess(name string, role cluster.Role) *supervisedProcess {
 	command, environment := "node", []string{"GOMAXPROCS=" + strconv.Itoa(min(maxThreadCount, runtime.GOMAXPROCS(0)))}
 	executable := cmp.Or(h.options.NodeExecutable, h.options.Executable)
 	if role == result.RoleWorker {
-		executable, command, environment = h.options.Executable, "worker", append(environment, "GOGC="+workerGCPercent)
+		executable, command, environment = h.options.Executable, "worker", append(environment, "GOGC="+strconv.Itoa(load.GCPercent))
 	}
 	supervised.options = process.Options{
 		Executable: executable, Arguments: []string{command}, Directory: filepath.Join(h.directory, name),

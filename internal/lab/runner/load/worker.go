@@ -65,6 +65,7 @@ type worker struct {
 	signer          *token.Signer
 	meter           *meter
 	logger          *slog.Logger
+	heapBallast     []byte
 	// clients owns the goroutine of each viewer, broadcaster, lookup and fetch.
 	clients sync.WaitGroup
 }
@@ -121,6 +122,13 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 func (w *worker) runClients(ctx context.Context) {
 	var viewers []workload.Viewer
 	w.shards, viewers = w.plan.AssignViewers(w.config.Index)
+	raidJoinCount := 0
+	for _, viewer := range viewers {
+		if viewer.Origin == workload.OriginRaid {
+			raidJoinCount++
+		}
+	}
+	w.clients.Go(func() { w.heapBallast = reserveHeap(raidJoinCount) })
 	if w.config.Profile != nil {
 		w.clients.Go(func() { w.config.Profile.RecordOrLog(ctx, w.logger) })
 	}
