@@ -4,23 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
-	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 // poller reports the input and the disconnects of all connections, so that none needs a goroutine to wait for them.
 type poller struct {
-	epoll    *os.File
-	rawEpoll syscall.RawConn
-	used     chan struct{} // Signaled by each added connection.
+	epoll *rawsocket.Epoll
+	used  chan struct{} // Signaled by each added connection.
 
 	mu          sync.Mutex // Guards the fields below.
 	connections map[int32]*connection
@@ -28,14 +25,11 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	epoll, err := rawsocket.NewEpoll(true)
 	if err != nil {
-		return nil, fmt.Errorf("create an epoll instance: %w", err)
+		return nil, err
 	}
-	_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
-	epoll := os.NewFile(uintptr(descriptor), "epoll")
-	rawEpoll, _ := epoll.SyscallConn() // It fails only for a nil file.
-	return &poller{epoll: epoll, rawEpoll: rawEpoll, used: make(chan struct{}, 1), connections: make(map[int32]*connection)}, nil
+	return &poller{epoll: epoll, used: make(chan struct{}, 1), connections: make(map[int32]*connection)}, nil
 }
 
 // watchDisconnect adds c, until removeConnection. It fails for a connection without a descriptor.
@@ -66,13 +60,8 @@ func (p *poller) setEvents(c *connection, operation int, events uint32) error {
 	if err != nil {
 		return err
 	}
-	var socketErr error
-	epollErr := p.rawEpoll.Control(func(epoll uintptr) {
-		socketErr = rawSocket.Control(func(descriptor uintptr) {
-			err = unix.EpollCtl(int(epoll), operation, int(descriptor), &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: c.pollerID})
-		})
-	})
-	return cmp.Or(epollErr, socketErr, err)
+	socketErr := rawSocket.Control(func(descriptor uintptr) { err = p.epoll.SetEvents(operation, descriptor, events, c.pollerID) })
+	return cmp.Or(socketErr, err)
 }
 
 func (p *poller) removeConnection(c *connection) {
@@ -83,23 +72,12 @@ func (p *poller) removeConnection(c *connection) {
 
 // reportEvents runs until ctx ends, and then releases the poller.
 func (p *poller) reportEvents(ctx context.Context) {
-	context.AfterFunc(ctx, func() { p.epoll.Close() })
+	context.AfterFunc(ctx, p.epoll.Close)
 	select {
 	case <-ctx.Done():
 	case <-p.used: // Until then the goroutine does not wait for I/O, which would stop virtual time.
 	}
-	events := make([]unix.EpollEvent, 256)
-	// Read fails only once the file is closed.
-	_ = p.rawEpoll.Read(func(epoll uintptr) (isDone bool) {
-		for {
-			// The call does not block. Package rawsocket explains why it bypasses the scheduler.
-			eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-			p.dispatchEvents(events[:max(int(eventCount), 0)])
-			if int(eventCount) < len(events) && errno != unix.EINTR {
-				return false
-			}
-		}
-	})
+	p.epoll.WatchEvents(p.dispatchEvents)
 }
 
 func (p *poller) dispatchEvents(events []unix.EpollEvent) {

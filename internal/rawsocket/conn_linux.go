@@ -9,8 +9,8 @@ import (
 	"unsafe"
 )
 
-// transferBytes makes one read or write system call with buffer, which must not be empty.
-func transferBytes(number, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+// TransferBytes makes one read or write system call with buffer, which must not be empty.
+func TransferBytes(number, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
 		size, _, errno := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 		if errno != syscall.EINTR {
@@ -49,14 +49,14 @@ func (t *transfer) finishTransfer() (size int, errno syscall.Errno) {
 }
 
 func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
-	t.size, t.errno = transferBytes(syscall.SYS_READ, descriptor, t.buffer)
+	t.size, t.errno = TransferBytes(syscall.SYS_READ, descriptor, t.buffer)
 	return t.errno != syscall.EAGAIN
 }
 
 func (t *transfer) writeRemainder(descriptor uintptr) (isDone bool) {
 	for t.errno = 0; t.size < len(t.buffer) && t.errno == 0; {
 		var writtenSize int
-		writtenSize, t.errno = transferBytes(syscall.SYS_WRITE, descriptor, t.buffer[t.size:])
+		writtenSize, t.errno = TransferBytes(syscall.SYS_WRITE, descriptor, t.buffer[t.size:])
 		t.size += writtenSize
 	}
 	return t.errno != syscall.EAGAIN || !t.mayWait

@@ -50,12 +50,21 @@ type traceEntry struct {
 }
 
 func (t *trace) addExchange(exchange *Exchange) {
-	t.entries[t.addedCount%traceLength] = traceEntry{
+	entry := &t.entries[t.addedCount%traceLength]
+	*entry = traceEntry{
 		sentAt: newInstant(exchange.SentAt), finishedAt: newInstant(exchange.FinishedAt), number: exchange.Number,
 		status: int32(exchange.Status), headerMilliseconds: int32(max(exchange.HeadersAt.Sub(exchange.SentAt), 0).Milliseconds()),
-		host: unique.Make(exchange.Host), problem: unique.Make(exchange.Problem),
+		host: updateHandle(entry.host, exchange.Host), problem: updateHandle(entry.problem, exchange.Problem),
 	}
 	t.addedCount++
+}
+
+// updateHandle is unique.Make without its lookup if previous has value.
+func updateHandle[Value comparable](previous unique.Handle[Value], value Value) unique.Handle[Value] {
+	if previous != (unique.Handle[Value]{}) && previous.Value() == value {
+		return previous
+	}
+	return unique.Make(value)
 }
 
 // listExchanges returns the retained exchanges, oldest first.

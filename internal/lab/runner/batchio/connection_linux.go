@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/rawsocket"
 )
 
 // connection is a net.Conn for one reader at a time.
@@ -26,8 +26,8 @@ type connection struct {
 	mu           sync.Mutex // Guards the fields below, and each use of descriptor.
 	descriptor   int
 	isClosed     bool
-	isDrained    bool   // The last read has emptied the socket, so an event precedes any further data.
-	instance     *epoll // Nil before the first read.
+	isDrained    bool             // The last read has emptied the socket, so an event precedes any further data.
+	instance     *rawsocket.Epoll // Nil before the first read.
 	readDeadline time.Time
 }
 
@@ -80,20 +80,19 @@ func (c *connection) selectEpoll() error {
 		return nil
 	}
 	if c.instance != nil {
-		_ = unix.EpollCtl(c.instance.descriptor, unix.EPOLL_CTL_DEL, c.descriptor, nil) // A failure only adds wake-ups.
+		_ = c.instance.SetEvents(unix.EPOLL_CTL_DEL, uintptr(c.descriptor), 0, 0) // A failure only adds wake-ups.
 	}
 	c.instance = selected
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(c.descriptor)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(selected.descriptor, unix.EPOLL_CTL_ADD, c.descriptor, &event))
+	return selected.SetEvents(unix.EPOLL_CTL_ADD, uintptr(c.descriptor), unix.EPOLLIN|unix.EPOLLRDHUP, int32(c.descriptor))
 }
 
-// transferData requires c.mu. The socket does not block, and a raw call does not wake the runtime's monitor thread.
+// transferData requires c.mu, and that data is not empty.
 func (c *connection) transferData(systemCall uintptr, data []byte) (int, error) {
-	length, _, errno := unix.RawSyscall(systemCall, uintptr(c.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	length, errno := rawsocket.TransferBytes(systemCall, uintptr(c.descriptor), data)
 	if errno != 0 {
 		return 0, errno
 	}
-	return int(length), nil
+	return length, nil
 }
 
 // Write fails if data does not fit the socket's send buffer.
