@@ -27,23 +27,29 @@ func hangHandshake(request *http.Request) (*http.Response, error) {
 }
 
 func TestViewerMeetsDeadlineWhenTwoOfThreeRegionsFail(t *testing.T) {
-	for limit, failedNode := range map[time.Duration]fakeNode{resumeBound: hangHandshake, 0: nil} {
-		for _, standbys := range []string{"", "http://near, http://far, http://b"} {
-			synctest.Test(t, func(t *testing.T) {
-				directory := newRedirectingNode("b")
-				viewer, transport := startViewer(t, map[string]fakeNode{
-					"d0": newRedirectingNode("a"), "a": addHeaders(serveNextSegment, api.HeaderStandby, standbys),
-					"b": serveNextSegment, "d6": directory, "d7": directory, "d8": directory,
-				}, "d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8")
-				expectDelivery(t, viewer, "a", 10)
-				for _, host := range []string{"a", "near", "far", "d0", "d1", "d2", "d3", "d4", "d5"} {
-					transport.setNode(host, failedNode)
-				}
-				if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > limit {
-					t.Errorf("resume with standbys %q took %v, expected at most %v", standbys, elapsed, limit)
-				}
-			})
-		}
+	const standbys = "http://near, http://far, http://b"
+	for name, testCase := range map[string]struct {
+		failedNode fakeNode
+		standbys   string
+		limit      time.Duration
+	}{
+		"paused": {hangHandshake, standbys, resumeBound}, "paused without TLS": {hangRequest, standbys, resumeBound},
+		"killed": {nil, standbys, 0}, "killed without standbys": {nil, "", 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			directory := newRedirectingNode("b")
+			viewer, transport := startViewer(t, map[string]fakeNode{
+				"d0": newRedirectingNode("a"), "a": addHeaders(serveNextSegment, api.HeaderStandby, testCase.standbys),
+				"b": serveNextSegment, "d6": directory, "d7": directory, "d8": directory,
+			}, "d0", "d1", "d2", "d3", "d4", "d5", "d6", "d7", "d8")
+			expectDelivery(t, viewer, "a", 10)
+			for _, host := range []string{"a", "near", "far", "d0", "d1", "d2", "d3", "d4", "d5"} {
+				transport.setNode(host, testCase.failedNode)
+			}
+			if _, elapsed := expectDelivery(t, viewer, "b", 11); elapsed > testCase.limit {
+				t.Errorf("%s: resume took %v, expected at most %v", name, elapsed, testCase.limit)
+			}
+		})
 	}
 }
 

@@ -26,7 +26,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 	hasBody, notice := response.StatusCode == http.StatusOK, parseRaidNotice(response.Header)
 	v.runUnlocked(func() {
 		defer response.Body.Close()
-		// The other attempt is canceled now, but its body may complete first. It then ends the round.
+		// Other attempts are canceled now, but the body of one may complete first. It then ends the round.
 		v.responseMu.Lock()
 		if err = cmp.Or(err, current.request.Context().Err()); err == nil && hasBody {
 			current.body = bodyReader{attempt: current, content: response.Body}

@@ -45,7 +45,7 @@ type ViewerOptions struct {
 	// FollowRaids makes the Viewer switch to the target of an announced raid, with its slot.
 	// Delivery.Stream shows the switch. If the target is offline, private or full, the Viewer stays.
 	FollowRaids bool
-	// Transport receives one RoundTrip call per HTTP exchange, and at most two at a time. The Viewer
+	// Transport receives one RoundTrip call per HTTP exchange, and at most three at a time. The Viewer
 	// observes its handshakes through net/http/httptrace, and reuses a request after closing its response.
 	// Default: NewViewerTransport of http.DefaultTransport.
 	Transport http.RoundTripper
@@ -57,7 +57,7 @@ type ViewerOptions struct {
 	OnRetry func(cause error, delay time.Duration)
 }
 
-// Viewer receives the segments of a live stream in order. It starts a goroutine only for a second
+// Viewer receives the segments of a live stream in order. It starts a goroutine only for a further
 // attempt. One goroutine at a time may call ReceiveSegment; any goroutine may call SwitchStream
 // and Close.
 type Viewer struct {

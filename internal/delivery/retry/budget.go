@@ -12,8 +12,8 @@ const (
 	handshakeCost = timeouts.FreshnessBound / 2
 	// failureCost is the cost of a refused or broken connection.
 	failureCost = handshakeCost / 2
-	// maxBudget starts four attempts without a delay despite timeouts, or seven despite failures.
-	maxBudget = 3 * handshakeCost
+	// maxBudget starts three attempts without a delay despite timeouts, or five despite failures.
+	maxBudget = 2 * handshakeCost
 )
 
 // budget is a token bucket of time, so each cost is also the mean backoff once the bucket is empty.

@@ -56,10 +56,10 @@ type rotation[Node comparable] struct {
 	last              Node
 }
 
-// selectNext returns the next node that is not in avoided or, if all are, the next node. In an outage
+// selectNext returns the next node that is not in flight or, if all are, the next node. In an outage
 // every second one is the first standby, or all viewers would be at the few directory nodes when it ends.
-func (r *rotation[Node]) selectNext(isOutage bool, avoided ...Node) Node {
-	if isOutage && len(r.standbys) > 0 && r.last != r.standbys[0] && !slices.Contains(avoided, r.standbys[0]) {
+func (r *rotation[Node]) selectNext(isOutage bool, isInFlight func(Node) bool) Node {
+	if isOutage && len(r.standbys) > 0 && r.last != r.standbys[0] && !isInFlight(r.standbys[0]) {
 		r.last = r.standbys[0]
 		return r.last
 	}
@@ -70,7 +70,7 @@ func (r *rotation[Node]) selectNext(isOutage bool, avoided ...Node) Node {
 		} else {
 			r.last = r.entries[r.index-len(r.standbys)]
 		}
-		if r.index++; !slices.Contains(avoided, r.last) {
+		if r.index++; !isInFlight(r.last) {
 			break
 		}
 	}

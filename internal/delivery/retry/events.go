@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -17,10 +18,8 @@ const (
 
 // RecordDial notes that the attempt needs a connection. The target of a redirect may be distant.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil {
-		if dialing.isDialing = true; dialing.redirectCount == 0 {
-			dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
-		}
+	if dialing := p.findAttempt(id); dialing != nil && dialing.redirectCount == 0 {
+		dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
 	}
 }
 
@@ -28,24 +27,22 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && !dialing.isConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
-		dialing.isDialing, dialing.overdueAt = false, max(dialing.startedAt+timeout, p.minOverdueAt)
+		dialing.overdueAt = max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
 
 // RecordHandshake notes that the attempt has a connection. isConfirmed is true after a new TLS
-// handshake, which shows that the node is running. That cancels a newer attempt without one.
+// handshake, which shows that the node is running. That cancels newer attempts without one.
 func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfirmed bool) {
 	connected := p.findAttempt(id)
 	if connected == nil {
 		return
 	}
-	if isConfirmed {
-		connected.isConfirmed, connected.answeredAt = true, now
-		if newer := p.attempts[1]; !newer.isConfirmed {
-			p.removeAttempt(newer.id)
-		}
+	connected.isConfirmed = connected.isConfirmed || isConfirmed
+	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
+		connected.answeredAt = now
+		p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && !other.isConfirmed })
 	}
-	connected.isDialing, connected.overdueAt = false, p.getResponseDeadline(now, connected)
 }
 
 // RecordProcessing notes a 102: the node runs, but lacks CPU time, which handshakes would cost its region.
@@ -57,7 +54,7 @@ func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 }
 
 // RecordRedirect continues the attempt at target. The attempt ends instead if it has had too many
-// redirects, or if the other attempt already waits for target.
+// redirects, or if another attempt already waits for target.
 func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target Node) {
 	redirected := p.findAttempt(id)
 	if redirected == nil {
@@ -70,7 +67,7 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 	}
 }
 
-// RecordHeaders notes the headers of a 200 or 204, and cancels the other attempt. A body that is
+// RecordHeaders notes the headers of a 200 or 204, and cancels the other attempts. A body that is
 // incomplete at bodyDeadline, which may be Never, is abandoned. The viewer is now owed a prompt
 // resume, so it gets its budget back, unless the headers were late or the last body was lost.
 func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadline time.Duration) {
@@ -85,12 +82,12 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 	p.RecordProgress(now, id)
 }
 
-// RecordProgress notes that bytes of a body have arrived, and cancels the other attempt.
+// RecordProgress notes that bytes of a body have arrived, and cancels the other attempts.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
 		winner.answeredAt, winner.overdueAt = now, now+p.silenceTimeout
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
-		p.attempts = [2]attempt[Node]{*winner}
+		p.attempts = append(p.attempts[:0], *winner)
 	}
 }
 
@@ -100,7 +97,7 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 	if !isFound {
 		return
 	}
-	clear(p.attempts[:])
+	p.attempts = p.attempts[:0]
 	if p.notBefore = now; isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
 		p.notBefore = completed.startedAt + timeouts.ProofInterval // Limits the rate of polls that are not held.
 	}
@@ -123,7 +120,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if refused.state == stateSearching || refused.isConfirmed {
 		p.budget.spendTime(now, handshakeCost)
 	}
-	if (!isGeneral || p.refusalCount >= maxRefusalCount) && p.budget.availableAt+handshakeCost <= p.notBefore {
+	if (!isGeneral || p.refusalCount >= maxRefusalCount) && !p.budget.isLow(p.notBefore) {
 		p.state, p.refusalCount = stateSearching, 0
 	}
 }

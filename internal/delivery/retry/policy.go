@@ -4,8 +4,8 @@
 // Its rules:
 //  1. A viewer stays with the node that answers it. Otherwise it tries its next candidate, and
 //     returns to the last node that answered if that one does not.
-//  2. An attempt that is overdue stays open, and a second one starts. A third replaces the one that
-//     has been silent for longer. The first 200 or 204 wins, and cancels the other attempt.
+//  2. An attempt that is overdue stays open, and a second one starts. A third replaces the older. An
+//     overdue poll does not count, because it needs no handshake. The first 200 or 204 cancels all others.
 //  3. Each failed attempt spends a budget that refills with time. Without budget, only a poll starts.
 //  4. After a redirect to a node that does not answer, the viewer asks not to be redirected.
 //
@@ -15,6 +15,7 @@ package retry
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -43,7 +44,6 @@ type attempt[Node comparable] struct {
 	node          Node
 	state         state // That of the Policy at the start of the attempt.
 	redirectCount uint8
-	isDialing     bool          // The TCP handshake is incomplete.
 	isConfirmed   bool          // The process of node has answered on this connection.
 	isReceiving   bool          // The headers of a 200 or 204 have arrived.
 	startedAt     time.Duration // The start of the request to node.
@@ -75,8 +75,8 @@ type Policy[Node comparable] struct {
 	state state
 	// node is the last node that answered, or zero if it has failed since.
 	node Node
-	// attempts are in flight, the older first. An unused element has the zero ID.
-	attempts  [2]attempt[Node]
+	// attempts are in flight, the oldest first.
+	attempts  []attempt[Node]
 	lastID    AttemptID
 	notBefore time.Duration
 	// minOverdueAt is the end of the silence timeout of the viewer's server. No attempt is overdue
@@ -99,7 +99,7 @@ func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration,
 // Advance applies one timeout or starts one attempt, if any is due. Call it after every event, and
 // at GetWakeTime. Then cancel each attempt for which IsInFlight has become false.
 func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
-	for index, current := range p.listAttempts() {
+	for index, current := range p.attempts {
 		if now >= current.bodyDeadline {
 			p.RecordFailure(now, current.id)
 			return Step[Node]{TimedOutNode: current.node}
@@ -117,7 +117,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	}
 	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, bodyDeadline: Never}
 	if p.state = stateSearching; started.state == stateSearching {
-		started.node = p.candidates.selectNext(p.budget.isLow(now), p.attempts[0].node, p.attempts[1].node)
+		started.node = p.candidates.selectNext(p.budget.isLow(now), func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
 		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
 			return Step[Node]{}
 		}
@@ -127,15 +127,15 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	if started.state == stateServed {
 		started.isConfirmed, started.answeredAt, p.minOverdueAt = true, now, started.overdueAt
 	}
-	p.removeAttempt(p.selectReplaced().id)
-	p.lastID, p.attempts[len(p.listAttempts())] = started.id, started
+	p.lastID++
+	p.addAttempt(started)
 	return Step[Node]{Attempt: started.id, Node: started.node, IsPoll: started.state == stateServed, ForbidsRedirect: p.forbidsRedirect}
 }
 
 // GetWakeTime returns when Advance is due if no event occurs. It can be in the past.
 func (p *Policy[Node]) GetWakeTime() time.Duration {
 	wakeAt := p.getStartTime()
-	for index := range p.listAttempts() {
+	for index := range p.attempts {
 		wakeAt = min(wakeAt, p.attempts[index].overdueAt, p.attempts[index].bodyDeadline)
 	}
 	return wakeAt
@@ -150,11 +150,11 @@ func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = st
 // CancelAttempts cancels the attempts in flight at the application's request, as for a channel
 // switch. A served viewer continues at its server at once.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
-	if p.state == stateServed || p.attempts[0].isReceiving || p.attempts[0].state != stateSearching {
+	if p.state == stateServed || (len(p.attempts) > 0 && p.attempts[0].node == p.node) {
 		p.notBefore = now
 		p.repeatIfAnswering()
 	}
-	p.attempts, p.minOverdueAt = [2]attempt[Node]{}, -Never
+	p.attempts, p.minOverdueAt = p.attempts[:0], -Never
 }
 
 // EndSession cancels the attempts after a final response, such as 404. The next one is a new join.
@@ -166,33 +166,32 @@ func (p *Policy[Node]) EndSession(now time.Duration) {
 
 // getStartTime returns the earliest start of another attempt.
 func (p *Policy[Node]) getStartTime() time.Duration {
-	for index := range p.listAttempts() {
+	for index := range p.attempts {
 		if p.attempts[index].overdueAt != Never {
 			return Never
 		}
 	}
-	startAt := p.notBefore
-	if p.state != stateServed {
-		startAt = max(startAt, p.budget.availableAt)
+	if p.state == stateServed {
+		return p.notBefore
 	}
-	if replaced := p.selectReplaced(); replaced.isDialing { // Its node may only be distant.
-		startAt = max(startAt, replaced.startedAt+p.getPathAllowance())
-	}
-	return startAt
+	return max(p.notBefore, p.budget.availableAt)
 }
 
-// selectReplaced returns the element of attempts that a new attempt takes, which may be unused.
-func (p *Policy[Node]) selectReplaced() *attempt[Node] {
-	if p.attempts[1].id == 0 || p.attempts[1].answeredAt < p.attempts[0].answeredAt {
-		return &p.attempts[1]
+// addAttempt replaces one of two attempts that are not polls: the older, unless it has answered last.
+func (p *Policy[Node]) addAttempt(added attempt[Node]) {
+	if index := len(p.attempts) - 2; index >= 0 && p.attempts[index].state != stateServed {
+		if p.attempts[index].answeredAt > p.attempts[index+1].answeredAt {
+			index++
+		}
+		p.attempts = slices.Delete(p.attempts, index, index+1)
 	}
-	return &p.attempts[0]
+	p.attempts = append(p.attempts, added)
 }
 
 // getAwaitedTime returns until when an attempt other than ignored makes a request to node a duplicate.
 func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duration {
 	awaitedUntil := -Never
-	for _, other := range p.listAttempts() {
+	for _, other := range p.attempts {
 		if other.node == node && other.id != ignored {
 			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.silenceTimeout)
 		}
@@ -215,16 +214,8 @@ func (p *Policy[Node]) repeatIfAnswering() {
 	}
 }
 
-func (p *Policy[Node]) listAttempts() []attempt[Node] {
-	count := 0
-	for count < len(p.attempts) && p.attempts[count].id != 0 {
-		count++
-	}
-	return p.attempts[:count]
-}
-
 func (p *Policy[Node]) findAttempt(id AttemptID) *attempt[Node] {
-	for index := range p.listAttempts() {
+	for index := range p.attempts {
 		if p.attempts[index].id == id {
 			return &p.attempts[index]
 		}
@@ -234,11 +225,9 @@ func (p *Policy[Node]) findAttempt(id AttemptID) *attempt[Node] {
 
 // removeAttempt returns false if the attempt is not in flight.
 func (p *Policy[Node]) removeAttempt(id AttemptID) (removed attempt[Node], isFound bool) {
-	found := p.findAttempt(id)
-	if found == nil {
-		return removed, false
+	if found := p.findAttempt(id); found != nil {
+		removed, isFound = *found, true
+		p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id == id })
 	}
-	removed, *found = *found, p.attempts[1]
-	p.attempts[1] = attempt[Node]{}
-	return removed, true
+	return removed, isFound
 }

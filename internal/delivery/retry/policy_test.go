@@ -70,10 +70,9 @@ func TestJoinLeavesSilentRegionAndThenBacksOff(t *testing.T) {
 		p.connectSilently(p.expectAttempt(node, time.Duration(index)*200*millisecond))
 	}
 	p.expectInFlight(2, 3)
-	p.connectSilently(p.expectAttempt("farther", 600*millisecond))
 	p.connectSilently(p.waitForAttempt().Attempt)
 	if p.now < 2*time.Second {
-		t.Fatalf("the fifth attempt started at %v, expected at least 2s", p.now)
+		t.Fatalf("the fourth attempt started at %v, expected at least 2s", p.now)
 	}
 	for range 100 {
 		previousAt := p.now
@@ -144,16 +143,16 @@ func TestSilentPollStaysOpenUntilFirstHeaders(t *testing.T) {
 	}
 }
 
-func TestThirdAttemptReplacesOlderUnlessOnlyThatIsConnected(t *testing.T) {
-	const thirdAt = timeouts.SilenceTimeout + 200*millisecond
+func TestResumeKeepsItsPollAndItsHandshakesAtBusyStandbys(t *testing.T) {
 	p, poll := newServedPolicy(t)
 	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
-	p.expectInFlight(poll, p.expectAttempt("far", thirdAt))
-
-	p, _ = newServedPolicy(t)
-	second := p.expectAttempt("near", timeouts.SilenceTimeout)
-	p.RecordHandshake(p.now, second, true)
-	p.expectInFlight(second, p.expectAttempt("far", 2*timeouts.SilenceTimeout))
+	far := p.expectAttempt("far", p.now+200*millisecond)
+	p.connectSilently(far)
+	third := p.expectAttempt("entry", p.now+200*millisecond)
+	p.expectInFlight(poll, far, third)
+	if p.waitForAttempt(); p.now < timeouts.SilenceTimeout+2*time.Second {
+		t.Errorf("the fourth attempt started at %v, expected at least 2s after the first", p.now)
+	}
 }
 
 func TestLateAnswerDoesNotDelayTheNextResume(t *testing.T) {
@@ -175,12 +174,12 @@ func TestInterimResponsePostponesTheResume(t *testing.T) {
 	p.expectAttempt("near", 3*timeouts.SilenceTimeout)
 }
 
-func TestDialOfDistantStandbyIsNotReplacedEarly(t *testing.T) {
-	p, _ := newServedPolicy(t)
-	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
-	id := p.expectAttempt("far", p.now+200*millisecond)
-	p.RecordDial(p.now, id)
-	p.expectAttempt("entry", p.now+timeouts.PathAllowance)
+func TestThirdAttemptKeepsTheOlderOneIfOnlyThatHasAnswered(t *testing.T) {
+	p := newJoiningPolicy(t, "a", "b", "c")
+	first := p.expectAttempt("a", 0)
+	p.RecordHandshake(0, first, true)
+	p.connectSilently(p.expectAttempt("b", timeouts.SilenceTimeout))
+	p.expectInFlight(first, p.expectAttempt("c", p.now+200*millisecond))
 }
 
 func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
@@ -339,7 +338,7 @@ func TestFailedRedirectForbidsRedirectsUntilANodeAnswers(t *testing.T) {
 func TestLongOutageAlternatesBetweenStandbyAndCandidates(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b", "c", "d", "e", "f")
 	p.SetStandbys([]string{"near", "far"})
-	for index, expected := range []string{"near", "far", "a", "b", "c", "d", "near", "e", "near", "f"} {
+	for index, expected := range []string{"near", "far", "a", "b", "near", "c", "near", "d", "near", "e", "near", "f"} {
 		step := p.waitForAttempt()
 		if p.RecordFailure(p.now, step.Attempt); step.Node != expected {
 			t.Errorf("node of attempt %d = %q, expected %q", index, step.Node, expected)
