@@ -57,9 +57,9 @@ type rotation[Node comparable] struct {
 }
 
 // selectNext returns the next node that is not in flight or, if all are, the next node. In an outage
-// every second one is the first standby, or all viewers would be at the few directory nodes when it ends.
+// the first standby precedes each entry, or all viewers would be at the few directory nodes when it ends.
 func (r *rotation[Node]) selectNext(isOutage bool, isInFlight func(Node) bool) Node {
-	if isOutage && len(r.standbys) > 0 && r.last != r.standbys[0] && !isInFlight(r.standbys[0]) {
+	if isOutage && 0 < len(r.standbys) && len(r.standbys) <= r.index && r.last != r.standbys[0] && !isInFlight(r.standbys[0]) {
 		r.last = r.standbys[0]
 		return r.last
 	}

@@ -75,7 +75,9 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 	if winner == nil {
 		return
 	}
-	if isLate := winner.isConfirmed && winner.overdueAt == Never; !isLate && !p.hasLostBody {
+	if winner.isConfirmed && winner.overdueAt == Never {
+		p.budget.availableAt = min(p.budget.availableAt, now) // The next silence timeout refills two attempts.
+	} else if !p.hasLostBody {
 		p.budget.availableAt, p.candidates.index = -Never, 0
 	}
 	winner.isConfirmed, winner.isReceiving, winner.bodyDeadline = true, true, bodyDeadline

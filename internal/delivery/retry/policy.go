@@ -105,7 +105,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			return Step[Node]{TimedOutNode: current.node}
 		}
 		if now >= current.overdueAt {
-			if p.avoidNode(&current); current.state != stateServed {
+			if p.avoidNode(&current); current.overdueAt > p.minOverdueAt { // The server's silence leaves the budget for the resume.
 				p.budget.spendTime(now, handshakeCost)
 			}
 			p.attempts[index].overdueAt = Never

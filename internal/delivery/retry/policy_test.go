@@ -158,7 +158,10 @@ func TestResumeKeepsItsPollAndItsHandshakesAtBusyStandbys(t *testing.T) {
 func TestLateAnswerDoesNotDelayTheNextResume(t *testing.T) {
 	p, poll := newServedPolicy(t)
 	p.expectAttempt("near", timeouts.SilenceTimeout)
-	p.expectAttempt("far", timeouts.SilenceTimeout+timeouts.PathAllowance)
+	p.expectAttempt("far", p.now+timeouts.PathAllowance)
+	p.expectAttempt("entry", p.now+timeouts.PathAllowance)
+	p.now += timeouts.PathAllowance
+	p.Advance(p.now)
 	p.RecordHeaders(p.now, poll, Never)
 	p.RecordCompletion(p.now, poll, false)
 	p.expectAttempt("own", p.now)
@@ -183,14 +186,13 @@ func TestThirdAttemptKeepsTheOlderOneIfOnlyThatHasAnswered(t *testing.T) {
 }
 
 func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
-	for _, responseTime := range []time.Duration{450 * millisecond, timeouts.HeaderDeadline} {
+	for responseTime, node := range map[time.Duration]string{450 * millisecond: "far", timeouts.HeaderDeadline: "entry"} {
 		p, _ := newServedPolicy(t)
 		p.expectAttempt("near", timeouts.SilenceTimeout)
 		id := p.expectAttempt("far", p.now+timeouts.PathAllowance)
 		p.now += responseTime
 		p.RecordRefusal(p.now, id, 0, false)
-		p.expectAttempt("entry", p.now+time.Second)
-		p.expectAttempt("far", p.now+timeouts.PathAllowance)
+		p.expectAttempt(node, p.now+time.Second)
 	}
 }
 
