@@ -9,10 +9,12 @@ const (
 	maxMoveCredits   = 8 * shareScale
 )
 
-// earnMoveCredits adds the credits of one PlanInterval.
-func (s *serverState) earnMoveCredits(settings *Settings) {
-	earned := settings.MoveCopyShare * float64(len(s.replicas)+1) * float64(PlanInterval) / float64(moveCopyDuration)
-	s.moveDebt.Add(-min(int64(earned*shareScale), s.moveDebt.Load()))
+// addMoveCredits gives each server the credits of one PlanInterval.
+func (r *planningRound) addMoveCredits(meanReplicaCount float64) {
+	earned := r.policy.settings.MoveCopyShare * max(meanReplicaCount, 1) * float64(PlanInterval) / float64(moveCopyDuration)
+	for _, server := range r.topology.servers {
+		server.moveDebt.Add(-min(int64(earned*shareScale), server.moveDebt.Load()))
+	}
 }
 
 func (s *serverState) hasMoveCredit(settings *Settings) bool {

@@ -84,13 +84,13 @@ func (r *planningRound) measureRegion() {
 			replicaCount += len(server.replicas)
 			staleCount += server.staleCount
 			viewerCount += server.load.ViewerCount
-			server.earnMoveCredits(&r.policy.settings)
 			server.degraded.Store(!r.areReportsLate && server.staleCount >= minDegradedReplicas && isMostlyStale(server.staleCount, len(server.replicas)))
 		}
 	}
 	p := r.policy
 	p.availableServerCount.Store(int32(serverCount))
 	p.addPrefetchCredits(1)
+	r.addMoveCredits(float64(replicaCount) / float64(max(serverCount, 1)))
 	r.meanCapacityBps = capacityBps / max(serverCount, 1)
 	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
 	p.hasRecovered = p.hasRecovered || (viewerCount > 0 && staleCount == 0)

@@ -23,8 +23,8 @@ type Settings struct {
 	// SurgeViewersPerServer is the growth of an audience within about 2 s, for each server of the
 	// region and beyond 5 viewers, from which entry servers host the stream.
 	SurgeViewersPerServer float64
-	// MoveCopyShare is the share by which a server may receive more copies, to send a viewer the first
-	// segments of a stream that it will not host. Beyond that, it redirects such joins.
+	// MoveCopyShare is the share by which a region may receive more copies, so that entry servers send
+	// the first segments of streams that they will not host. Beyond that, they redirect such joins.
 	MoveCopyShare float64
 	// SmallStreamReserve is the share of each server's capacity that streams with several replicas
 	// leave to small streams while another region has capacity.
@@ -60,7 +60,7 @@ func DefaultSettings() Settings {
 		MaxSpeculativeReplicas: 48,
 		HostingRule:            HostOnSurge,
 		SurgeViewersPerServer:  0.2,
-		MoveCopyShare:          0.08,
+		MoveCopyShare:          0.06,
 		SmallStreamReserve:     0.01,
 		Prefetch:               true,
 		MaxFanOut:              8,
