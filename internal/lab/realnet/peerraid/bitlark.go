@@ -121,9 +121,19 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 }
 
 func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
-	viewer, err := hlsplayer.NewViewer(client.ViewerOptions{
-		EntryList: b.entryList.Load(), DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport,
-	}, run.IsHLSViewer(int(b.viewerCount.Add(1))))
+	options := client.ViewerOptions{DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport}
+	if stream >= run.Streams { // At servers, the ramp of the background viewers would be a raid on every stream.
+		options.EntryList = b.entryList.Load()
+	}
+	viewer, err := hlsplayer.NewViewer(options, run.IsHLSViewer(int(b.viewerCount.Add(1))))
+	if err != nil {
+		return err
+	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+		defer cancel()
+		_ = viewer.Close(ctx) // After an error, the slot expires.
+	}()
 	for err == nil {
 		var delivery client.Delivery
 		if delivery, err = viewer.ReceiveSegment(ctx); err == nil {

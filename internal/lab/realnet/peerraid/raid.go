@@ -1,4 +1,4 @@
-// Package peerraid runs one raid on real TCP against Bitlark and against HAProxy over nginx
+// Package peerraid runs raids on real TCP against Bitlark and against HAProxy over nginx
 // caches, on the same kernel-shaped server links.
 package peerraid
 
@@ -26,6 +26,9 @@ const (
 	rampStart    = 2 * segmentDuration
 	rampDuration = 8 * time.Second
 	raidStart    = rampStart + rampDuration + 2*segmentDuration
+	// A raid's viewers stay for stayDuration after its last arrival, and the next raid follows after gapDuration.
+	stayDuration = 2 * segmentDuration
+	gapDuration  = segmentDuration
 	// tailDuration follows the last arrival. A join that outlasts it counts as never served.
 	tailDuration = 8 * time.Second
 	zipfExponent = 1.1
@@ -44,13 +47,14 @@ type Options struct {
 	Viewers           int           `help:"Background viewers, spread over the streams by a Zipf law." default:"240"`
 	RaidViewers       int           `help:"Viewers that join one more stream, which had none." default:"160"`
 	RaidDuration      time.Duration `help:"Period over which they arrive." default:"10s"`
+	Raids             int           `help:"Consecutive raids, each on a new stream." default:"7"`
 	CongestionControl string        `help:"Congestion control of all senders." default:"cubic"`
 	LossPercent       float64       `help:"Random loss of the packets to and from each viewer."`
 }
 
 func (o Options) validateOptions() error {
 	if o.Servers < 2 || o.ServerMbps < 1 || o.SegmentBytes < linksim.MinBodyBytes || o.SegmentBytes > 16<<20 ||
-		o.Streams < 2 || o.Viewers < 0 || o.RaidViewers < 1 || o.RaidDuration <= 0 {
+		o.Streams < 2 || o.Viewers < 0 || o.RaidViewers < 1 || o.RaidDuration <= 0 || o.Raids < 1 {
 		return fmt.Errorf("options are %+v, expected positive values, at least 2 servers and streams, and segments of 32 bytes to 16 MiB", o)
 	}
 	if !(o.LossPercent >= 0 && o.LossPercent < 100) {
@@ -93,7 +97,7 @@ type run struct {
 	identity *labtls.Identity
 
 	startedAt time.Time
-	phases    []time.Duration // By stream. The last stream is the raid's.
+	phases    []time.Duration // By stream. The streams of the raids come last.
 
 	mu     sync.Mutex // Guards result.
 	result *Result
@@ -142,38 +146,52 @@ func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, dir
 }
 
 func (r *run) driveLoad(parent context.Context, stack Stack, random *rand.Rand) error {
-	for range r.Streams + 1 {
+	for range r.Streams + r.Raids {
 		r.phases = append(r.phases, time.Duration(random.Int64N(int64(segmentDuration))))
 	}
 	r.startedAt = time.Now()
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	errFinished := errors.New("run has finished")
-	timer := time.AfterFunc(raidStart+r.RaidDuration+tailDuration, func() { cancel(errFinished) })
+	timer := time.AfterFunc(r.computeRaidStart(len(r.phases)-1)+r.RaidDuration+tailDuration, func() { cancel(errFinished) })
 	defer timer.Stop()
 
 	// The first failure ends the run. Errors after its end come from the cancellation.
 	var clients sync.WaitGroup
 	for stream := range r.phases {
-		clients.Go(func() { cancel(stack.publishStream(ctx, r, stream)) })
+		clients.Go(func() {
+			ctx, stop := context.WithDeadline(ctx, r.computeLeaveTime(stream).Add(stayDuration))
+			defer stop()
+			if err := stack.publishStream(ctx, r, stream); ctx.Err() == nil {
+				cancel(err)
+			}
+		})
 	}
 	startViewer := func(stream int, start, duration time.Duration) {
 		arriveAt := r.startedAt.Add(start + time.Duration(random.Int64N(int64(duration))))
-		clients.Go(func() { cancel(r.runViewer(ctx, stack, stream, arriveAt)) })
+		clients.Go(func() {
+			if err := r.runViewer(ctx, stack, stream, arriveAt); err != nil {
+				cancel(err)
+			}
+		})
 	}
 	popularity := rand.NewZipf(random, zipfExponent, 1, uint64(r.Streams-1))
 	for range r.Viewers {
 		startViewer(int(popularity.Uint64()), rampStart, rampDuration)
 	}
-	for range r.RaidViewers {
-		startViewer(r.Streams, raidStart, r.RaidDuration)
+	for index := range r.Raids * r.RaidViewers {
+		stream := r.Streams + index/r.RaidViewers
+		startViewer(stream, r.computeRaidStart(stream), r.RaidDuration)
 	}
-	// As after a long steady period, the raid's viewers know of the background load but not of the raid.
-	if timing.SleepFor(ctx, raidStart-time.Second) {
-		if err := stack.refreshEntries(ctx, r); err != nil {
-			cancel(err)
+	// As after a long steady period, a raid's viewers know of the background load but not of the raid.
+	for stream := r.Streams; stream < len(r.phases); stream++ {
+		if timing.SleepFor(ctx, time.Until(r.startedAt.Add(r.computeRaidStart(stream)-time.Second))) {
+			if err := stack.refreshEntries(ctx, r); err != nil {
+				cancel(err)
+			}
 		}
 	}
+	<-ctx.Done()
 	clients.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, errFinished) {
 		return cause
@@ -187,7 +205,9 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 	}
 	transport := realnet.NewTransport(r.network.Clients.Dial, r.identity)
 	defer transport.CloseIdleConnections()
-	isRaid, lastIndex := stream == r.Streams, -1
+	isRaid, lastIndex := stream >= r.Streams, -1
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
 	err := stack.watchStream(ctx, r, stream, transport, func(body []byte) error {
 		now := time.Now()
 		spec, isIntact := linksim.ParseBody(body)
@@ -198,6 +218,7 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		defer r.mu.Unlock()
 		if lastIndex < 0 && isRaid {
 			r.result.RaidJoins.RecordDuration(now.Sub(arriveAt), 1)
+			time.AfterFunc(time.Until(r.computeLeaveTime(stream)), leave)
 		} else if encodedAt := r.getSegmentTime(stream, int(spec.Index)); lastIndex >= 0 && encodedAt.After(arriveAt) && now.Sub(r.startedAt) > raidStart {
 			r.result.Lags.RecordDuration(now.Sub(encodedAt), 1)
 		}
@@ -209,12 +230,28 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		defer r.mu.Unlock()
 		r.result.RaidJoins.RecordInfinite()
 	}
+	if ctx.Err() != nil {
+		return nil
+	}
 	return err
 }
 
-// getSegmentTime returns when the encoder finishes a segment.
+// computeRaidStart returns the time from startedAt to the raid on stream.
+func (r *run) computeRaidStart(stream int) time.Duration {
+	return raidStart + time.Duration(max(stream-r.Streams, 0))*(r.RaidDuration+stayDuration+gapDuration)
+}
+
+// computeLeaveTime returns when the served viewers of stream leave. For a background stream, that is after the run.
+func (r *run) computeLeaveTime(stream int) time.Time {
+	if stream < r.Streams {
+		stream = len(r.phases)
+	}
+	return r.startedAt.Add(r.computeRaidStart(stream) + r.RaidDuration + stayDuration)
+}
+
+// getSegmentTime returns when the encoder finishes a segment. A stream begins raidStart before its raid.
 func (r *run) getSegmentTime(stream, index int) time.Time {
-	return r.startedAt.Add(r.phases[stream] + time.Duration(index)*segmentDuration)
+	return r.startedAt.Add(r.computeRaidStart(stream) - raidStart + r.phases[stream] + time.Duration(index)*segmentDuration)
 }
 
 func (r *run) generateBody(stream, index int) []byte {
