@@ -46,6 +46,8 @@ const (
 	QueryStale = "stale"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
+	// QueryAwaitedSegment makes an HLS playlist request wait for that segment.
+	QueryAwaitedSegment = "_HLS_msn"
 )
 
 // MaxNameLength is the length limit of a stream name in bytes.

@@ -47,6 +47,7 @@ func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, 
 			if transfer.Class = egress.ClassLive; isFirst {
 				transfer.Class = egress.ClassFirst
 			}
+			s.grantedBytes, served.grantedBytes = served.grantedBytes, 0
 		}
 	})
 	for transfer.Class == egress.ClassLive && ctx.Err() == nil &&

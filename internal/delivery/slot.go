@@ -29,6 +29,10 @@ type slot struct {
 	isRemoved  bool
 	lease      admission.Lease
 	region     string
+	// awaitedNumber is the highest segment for whose grant a playlist request has waited. The viewer's next
+	// segment request uses those grantedBytes.
+	awaitedNumber uint64
+	grantedBytes  int
 	viewerProgress
 }
 

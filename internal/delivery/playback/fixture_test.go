@@ -26,6 +26,7 @@ type fixture struct {
 	mux     *http.ServeMux
 	signer  *token.Signer
 	members []cluster.Member
+	notice  raid.Notice
 
 	mu         sync.Mutex // Guards the fields below.
 	saved      []*segment.Segment
@@ -101,7 +102,7 @@ func (f *fixture) openSession(*http.Request, delivery.SessionRequest) (Session, 
 	return nil, err
 }
 
-func (f *fixture) GetRaidNotice() raid.Notice { return raid.Notice{} }
+func (f *fixture) GetRaidNotice() raid.Notice { return f.notice }
 
 func (f *fixture) CommitSlot() {}
 

@@ -70,6 +70,7 @@ type Options struct {
 type Service struct {
 	options     Options
 	openSession func(*http.Request, delivery.SessionRequest) (Session, error)
+	blockReload func(context.Context, http.ResponseWriter, token.Claims, uint64, delivery.ReloadHandler)
 	catalog     *catalog
 	requests    *prometheus.CounterVec
 	// redirectedAt is the time of the latest redirect of a session request, or nil.
@@ -83,7 +84,8 @@ func New(options Options) *Service {
 		openSession: func(request *http.Request, viewer delivery.SessionRequest) (Session, error) {
 			return options.Delivery.OpenSession(request, viewer)
 		},
-		catalog: newCatalog(options.Window, options.Logger),
+		blockReload: options.Delivery.BlockReload,
+		catalog:     newCatalog(options.Window, options.Logger),
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",
 		}, []string{"resource", "outcome"}),

@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
@@ -223,7 +225,7 @@ func TestEachMP4BroadcastHasItsInitialization(t *testing.T) {
 	for file, expected := range map[string]string{
 		"init-0.mp4": oldSection, "init-1.mp4": newSection, "2.m4s": fragment, "3.m4s": newSection + fragment, "4.m4s": fragment,
 		playlistFile: "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:2\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n" +
-			"#EXT-X-START:TIME-OFFSET=-4\n#EXT-X-MAP:URI=\"init-0.mp4\"\n#EXTINF:2.000,\n2.m4s\n" +
+			"#EXT-X-START:TIME-OFFSET=-4\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n#EXT-X-MAP:URI=\"init-0.mp4\"\n#EXTINF:2.000,\n2.m4s\n" +
 			"#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"init-1.mp4\"\n#EXTINF:2.000,\n3.m4s\n#EXTINF:2.000,\n4.m4s\n",
 	} {
 		response := f.sendGet(f.buildPath(2, file))
@@ -268,6 +270,43 @@ func TestRangeReloadWaitsForANewSegment(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBlockingReloadsEndAtAMoveAndBeforeAnAnnouncedSwitch(t *testing.T) {
+	f := newFixture(t)
+	f.saveSegments(3, nil)
+	target := f.joinStream(t, "index.m3u8") + "?_HLS_msn=4"
+	checkReload := func(target string, expectedNumber uint64, expectsOffer bool) {
+		t.Helper()
+		var actual uint64
+		f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, number uint64, respond delivery.ReloadHandler) {
+			actual = number
+			respond(writer, false)
+		}
+		control := f.expectListed(t, target, 1, 3).ServerControl
+		if actual != expectedNumber || (control != nil && control.CanBlockReload) != expectsOffer {
+			t.Errorf("the reload awaited segment %d and offers %+v, expected %d and CanBlockReload %v", actual, control, expectedNumber, expectsOffer)
+		}
+	}
+	checkReload(target, 4, true)
+	f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: f.SignToken(), Moved: true}}
+	checkReload(f.sendGet(target).Header().Get("Location"), 0, false)
+	for delay, expectsOffer := range map[time.Duration]bool{time.Hour: true, 2 * time.Second: false} {
+		f.notice = raid.Notice{To: "other", SwitchAt: time.Now().Add(delay)}
+		checkReload(target, 4, expectsOffer)
+	}
+}
+
+func TestOutdatedReloadOpensNoSession(t *testing.T) {
+	f := newFixture(t)
+	f.openErrors = []error{errors.New("a session was opened")}
+	f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, respond delivery.ReloadHandler) {
+		respond(writer, true)
+	}
+	target := f.members[0].PublicURL + f.buildPath(1, playlistFile)
+	if response := f.sendGet(target + "?_HLS_msn=4"); response.Code != http.StatusTemporaryRedirect || response.Header().Get("Location") != target+"?hops=0" {
+		t.Errorf("response = %d %v, expected 307 to %s", response.Code, response.Header(), target)
+	}
 }
 
 func TestDrainWaitsForRedirectedPlayers(t *testing.T) {

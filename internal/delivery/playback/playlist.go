@@ -2,6 +2,7 @@ package playback
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,19 +33,22 @@ func formatMultivariantPlaylist(serverURL string, path sessionPath, bitrateBps i
 // formatMediaPlaylist lists infos, which are at least one segment with consecutive numbers. It
 // depends on nothing else, so a player can change servers at any reload. The playlist package of
 // gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
-func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, hasEnded bool) []byte {
+func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, canBlockReload, hasEnded bool) []byte {
 	first := infos[0]
 	discontinuitySequence := first.DiscontinuityCount
 	if hasDiscontinuityTag(first) {
 		discontinuitySequence--
 	}
-	version, extension := 3, "ts"
+	version, suffix := 3, ".ts\n"
 	if isMP4(first) {
-		version, extension = 7, "m4s"
+		version, suffix = 7, ".m4s\n"
 	}
 	playlist := fmt.Appendf(make([]byte, 0, 256+32*len(infos)),
 		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-START:TIME-OFFSET=%d\n",
 		version, targetDuration/time.Second, first.Number, discontinuitySequence, -2*targetDuration/time.Second)
+	if canBlockReload {
+		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
+	}
 	for index, info := range infos {
 		if hasDiscontinuityTag(info) {
 			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
@@ -52,7 +56,8 @@ func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, has
 		if isMP4(info) && (index == 0 || info.Discontinuity) {
 			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%d.mp4\"\n", initializationPrefix, info.DiscontinuityCount)
 		}
-		playlist = fmt.Appendf(playlist, "#EXTINF:%.3f,\n%d.%s\n", info.Duration.Seconds(), info.Number, extension)
+		playlist = strconv.AppendFloat(append(playlist, "#EXTINF:"...), info.Duration.Seconds(), 'f', 3, 64)
+		playlist = append(strconv.AppendUint(append(playlist, ",\n"...), info.Number, 10), suffix...)
 	}
 	if hasEnded {
 		playlist = append(playlist, "#EXT-X-ENDLIST\n"...)

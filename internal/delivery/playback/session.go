@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // Values of the resource label.
@@ -50,25 +51,43 @@ func parseFileName(file string) (resource string, number uint64) {
 }
 
 func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Request) {
+	path, claims, err := parseSessionPath(request, s.options.Signer)
+	if err == nil && request.URL.RawQuery != "" && request.PathValue("file") == playlistFile {
+		if number, err := strconv.ParseUint(request.URL.Query().Get(api.QueryAwaitedSegment), 10, 64); err == nil {
+			request := request.Clone(request.Context()) // The server reuses the original.
+			s.blockReload(request.Context(), writer, claims, number, func(writer http.ResponseWriter, isOutdated bool) {
+				var err error
+				if isOutdated { // Only a player that still runs repeats the request.
+					err = &delivery.Redirect{Target: s.options.Self, Token: path.token, Reason: api.RedirectReasonForward}
+				}
+				s.writeSessionFile(writer, request, path, err)
+			})
+			return
+		}
+	}
+	s.writeSessionFile(writer, request, path, err)
+}
+
+// writeSessionFile sends the requested file, or err if that is not nil.
+func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, err error) {
 	api.SetPlaybackHeaders(writer.Header())
 	writer.Header().Set("Cache-Control", "private") // A shared cache would serve a segment after its signature has expired.
 	file := request.PathValue("file")
 	resource, number := parseFileName(file)
-	path, claims, err := parseSessionPath(request, s.options.Signer)
 	if err == nil {
 		// Chromium's own player, which sends Range, fails if a reload just after its start has no
 		// new segment. Players that time their reloads, such as hls.js, do not send it.
 		needsUnseenSegment := resource == resourcePlaylist && request.Header.Get("Range") != ""
 		if needsUnseenSegment {
-			s.catalog.waitForUnseenSegment(request.Context(), path.stream, claims.ViewerID)
+			s.catalog.waitForUnseenSegment(request.Context(), path.stream, path.viewerID)
 		}
 		if err = s.serveSessionFile(writer, request, path, resource, number); err == nil && needsUnseenSegment {
-			s.catalog.markSeen(path.stream, claims.ViewerID)
+			s.catalog.markSeen(path.stream, path.viewerID)
 		}
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
-		floor := s.catalog.getFloor(path.stream, claims.ViewerID)
+		floor := s.catalog.getFloor(path.stream, path.viewerID)
 		if resource == resourcePlaylist {
 			setTargetDuration(request.URL, max(path.targetDuration, floor.targetDuration))
 		}
@@ -117,7 +136,8 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return err
 	}
-	session.GetRaidNotice().SetHeaders(writer.Header(), snapshot.Ended)
+	notice := session.GetRaidNotice()
+	notice.SetHeaders(writer.Header(), snapshot.Ended)
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(path.stream)
 	}
@@ -133,7 +153,10 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return &delivery.Redirect{Target: s.options.Self, Token: session.SignToken(), Moved: true, Reason: api.RedirectReasonMove}
 	}
 	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
-	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, s.catalog.raiseTargetDuration(path, infos), hasEnded))
+	// A browser caches the 301 of a move for one exact URL, so a player that was redirected must keep its
+	// query constant. An announced switch needs an idle connection.
+	canBlockReload := path.targetDuration == 0 && (notice.To == "" || time.Until(notice.SwitchAt) > timeouts.SilenceTimeout)
+	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, s.catalog.raiseTargetDuration(path, infos), canBlockReload, hasEnded))
 	return nil
 }
 

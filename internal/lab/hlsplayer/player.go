@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -60,6 +61,8 @@ type Player struct {
 	pending    []listedSegment
 	lastNumber uint64
 	hasEnded   bool
+	// awaitedNumber is the segment for which the next reload waits, or 0 if the server cannot block it.
+	awaitedNumber uint64
 	// requestAt is the earliest time of the next entry or playlist request.
 	requestAt time.Time
 }
@@ -178,15 +181,21 @@ func (p *Player) openEntry(ctx context.Context) error {
 	if err := multivariant.Unmarshal(fetched.body); err != nil {
 		return fmt.Errorf("parse %s: %w", fetched.finalURL, err)
 	}
-	p.lastNumber = 0
+	p.lastNumber, p.awaitedNumber = 0, 0
 	p.playlistURL, err = fetched.finalURL.Parse(multivariant.Variants[0].URI)
 	return err
 }
 
-// reloadPlaylist times the next reload as RFC 8216, 6.3.4 requires.
+// reloadPlaylist times the next reload as RFC 8216, 6.3.4 requires. Like hls.js, it uses blocking
+// reloads where the server offers them.
 func (p *Player) reloadPlaylist(ctx context.Context) error {
 	startedAt := time.Now()
-	fetched, err := p.fetchFile(ctx, p.playlistURL, playlistTimeout)
+	target := p.playlistURL
+	if p.awaitedNumber != 0 {
+		target = new(*target)
+		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+api.QueryAwaitedSegment+"="+strconv.FormatUint(p.awaitedNumber, 10), "&")
+	}
+	fetched, err := p.fetchFile(ctx, target, playlistTimeout)
 	if err != nil {
 		return err
 	}
@@ -206,10 +215,15 @@ func (p *Player) reloadPlaylist(ctx context.Context) error {
 		p.pending = append(p.pending, listedSegment{number, segmentURL})
 	}
 	interval := time.Duration(media.TargetDuration) * time.Second
-	if len(p.pending) == 0 {
-		interval /= 2
+	if p.awaitedNumber == 0 { // A browser caches a 301 for one exact URL.
+		p.playlistURL = fetched.permanentURL
 	}
-	p.playlistURL, p.hasEnded, p.requestAt = fetched.permanentURL, media.Endlist, startedAt.Add(interval)
+	if p.awaitedNumber = 0; len(p.pending) == 0 {
+		interval /= 2
+	} else if media.ServerControl != nil && media.ServerControl.CanBlockReload {
+		interval, p.awaitedNumber = 0, p.pending[len(p.pending)-1].number+1
+	}
+	p.hasEnded, p.requestAt = media.Endlist, startedAt.Add(interval)
 	return nil
 }
 

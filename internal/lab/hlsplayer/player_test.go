@@ -19,12 +19,17 @@ type fakeCluster struct {
 	startedAt time.Time
 	// moveStatus, if not 0, redirects playlist requests from host a to host b.
 	moveStatus int
+	canBlock   bool
 	requests   []string
 }
 
 func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	elapsed, file, writer := time.Since(c.startedAt), path.Base(request.URL.Path), httptest.NewRecorder()
 	c.requests = append(c.requests, fmt.Sprintf("%d %s/%s", elapsed/time.Second, request.URL.Host, file))
+	if request.URL.Query().Get("_HLS_msn") == "6" {
+		time.Sleep(3*time.Second - elapsed)
+		elapsed = 3 * time.Second
+	}
 	switch {
 	case request.URL.Host == "full":
 		writer.WriteHeader(http.StatusServiceUnavailable)
@@ -34,6 +39,9 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 		http.Redirect(writer, request, "http://b/s/media.m3u8", c.moveStatus)
 	case file == "media.m3u8":
 		fmt.Fprint(writer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:1\n")
+		if c.canBlock {
+			fmt.Fprint(writer, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
+		}
 		for index := range 5 + int(min(elapsed/(3*time.Second), 1)) {
 			fmt.Fprintf(writer, "#EXTINF:2,\n%d.ts\n", index+1)
 		}
@@ -77,4 +85,18 @@ func TestPlayerSendsAStockPlayersRequests(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPlayerUsesBlockingReloadsUntilOneHasNoNewSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{startedAt: time.Now(), canBlock: true}
+		player := NewPlayer(client.ViewerOptions{DirectoryURLs: []string{"http://a"}, Stream: "show", Transport: cluster})
+		for err := error(nil); err == nil; {
+			_, err = player.ReceiveSegment(t.Context())
+		}
+		expected := []string{"0 a/5.ts", "0 a/media.m3u8", "3 a/6.ts", "3 a/media.m3u8", "4 a/media.m3u8", "5 a/media.m3u8"}
+		if actual := cluster.requests[4:]; !slices.Equal(actual, expected) {
+			t.Errorf("requests end with %q, expected %q", actual, expected)
+		}
+	})
 }

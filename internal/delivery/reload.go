@@ -1,0 +1,65 @@
+package delivery
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// ReloadHandler answers a playlist request. isOutdated is true if the viewer has left, switched or moved
+// during its wait. The request must then not take the slot back.
+type ReloadHandler func(writer http.ResponseWriter, isOutdated bool)
+
+// blockedReload is a playlist request that waits for the segment number.
+type blockedReload struct {
+	scheduler *egress.Scheduler
+	slot      *slot
+	number    uint64
+	deadline  time.Time
+	respond   ReloadHandler
+	waiter    egress.Waiter
+	// needsGrant is true for only one of the slot's requests for number.
+	needsGrant bool
+}
+
+// BlockReload calls respond once the viewer's slot has the segment number, or its proof is overdue, or after
+// timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
+// of the viewer's next segment, so a stream's playlists leave at the link's pace.
+func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, number uint64, respond ReloadHandler) {
+	blocked := s.slots.getSlot(claims.ViewerID)
+	if blocked == nil || blocked.audience.stream != claims.Stream {
+		respond(writer, false)
+		return
+	}
+	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, number: number, deadline: time.Now().Add(timeouts.HoldTime), respond: respond}
+	reload.ContinueRequest(ctx, writer)
+}
+
+// ContinueRequest implements httpserver.Continuation.
+func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.ResponseWriter) {
+	grantedBytes, source := r.scheduler.FinishWait(&r.waiter), r.slot.audience.replica
+	snapshot := source.GetSnapshot()
+	wait := egress.Wait{Changed: snapshot.Changed, Deadline: timing.GetEarlier(r.deadline, source.GetCurrentAt().Add(timeouts.MinEvacuationAge))}
+	newest := snapshot.GetNewest()
+	isOutdated := ctx.Err() != nil
+	isDone := isOutdated || newest == nil || newest.Number >= r.number || time.Until(wait.Deadline) <= 0
+	r.slot.applyUpdate(func(blocked *slot) {
+		isOutdated = isOutdated || blocked.isRemoved
+		blocked.grantedBytes = max(blocked.grantedBytes, grantedBytes)
+		if !isDone && blocked.awaitedNumber < r.number && r.number == newest.Number+1 {
+			blocked.awaitedNumber, r.needsGrant = r.number, true
+		}
+		wait.NeedsGrant, wait.GrantFrom = r.needsGrant, blocked.allowance.GetReadyTime()
+	})
+	if isDone {
+		r.respond(writer, isOutdated)
+		return
+	}
+	httpserver.SuspendRequest(ctx, writer, r, func(resumer httpserver.Resumer) { r.scheduler.StartWait(&r.waiter, resumer, wait) })
+}

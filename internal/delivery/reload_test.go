@@ -1,0 +1,91 @@
+package delivery
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/token"
+)
+
+func (f *fixture) joinPlayer(t *testing.T, stream string) (session *Session, newestNumber uint64) {
+	t.Helper()
+	session, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: stream, IsPlayer: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(session.Close)
+	snapshot, err := session.WaitUntilCurrent(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return session, snapshot.GetNewest().Number
+}
+
+func measureReload(t *testing.T, session *Session, number uint64) (elapsed time.Duration) {
+	startedAt := time.Now()
+	session.service.BlockReload(t.Context(), httptest.NewRecorder(), token.Claims{ViewerID: session.slot.viewerID, Stream: session.Stream}, number,
+		func(http.ResponseWriter, bool) { elapsed = time.Since(startedAt) })
+	return elapsed
+}
+
+func TestBlockedReloadEndsWithTheHoldTimeOrTheProof(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		session, number := f.joinPlayer(t, testStream)
+		for awaited, expected := range map[uint64]time.Duration{number: 0, number + 1: timeouts.HoldTime, number + 9: timeouts.HoldTime} {
+			if actual := measureReload(t, session, awaited); actual != expected {
+				t.Errorf("the wait for segment %d after %d took %v, expected %v", awaited, number, actual, expected)
+			}
+		}
+		f.servers["a"].isCutOff.Store(true)
+		time.Sleep(timeouts.MinEvacuationAge - time.Second)
+		if actual := measureReload(t, session, number+1); actual > time.Second {
+			t.Errorf("the wait without proofs took %v, expected at most 1s", actual)
+		}
+	})
+}
+
+func TestLeaveOutdatesABlockedReload(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		session, number := f.joinPlayer(t, testStream)
+		claims := token.Claims{ViewerID: session.slot.viewerID, Stream: testStream, Server: "a"}
+		time.AfterFunc(timeouts.HoldTime*3/2, func() { session.service.ReleaseSlot(claims) })
+		var actual []bool
+		for range 2 {
+			session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, number+1, func(_ http.ResponseWriter, isOutdated bool) { actual = append(actual, isOutdated) })
+		}
+		if expected := []bool{false, true}; !slices.Equal(actual, expected) {
+			t.Errorf("isOutdated = %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestAwaitedSegmentIsPacedOnlyBeforeItsPlaylist(t *testing.T) {
+	const playerCount = 20
+	runScenarioWithCapacity(t, 1000*shapedBitrateBps, func(t *testing.T, f *fixture) {
+		saveSegment := func() { f.saveSegmentOfSize(shapedStream, shapedBitrateBps, segmentDuration, shapedSegmentSize) }
+		saveSegment()
+		var players sync.WaitGroup
+		waitTimes := make([]time.Duration, playerCount)
+		for index := range playerCount {
+			session, number := f.joinPlayer(t, shapedStream)
+			players.Go(func() {
+				waitTimes[index] = measureReload(t, session, number+1)
+				listedAt, newest := time.Now(), session.slot.audience.replica.GetSnapshot().GetNewest()
+				if err := session.WriteSegment(t.Context(), httptest.NewRecorder(), newest); err != nil || newest.Number != number+1 || time.Since(listedAt) > 0 {
+					t.Errorf("segment %d waited %v with error %v, expected segment %d at once", newest.Number, time.Since(listedAt), err, number+1)
+				}
+			})
+		}
+		time.AfterFunc(time.Second, saveSegment)
+		players.Wait()
+		linkTime := playerCount * segmentDuration / 1000
+		if spread := slices.Max(waitTimes) - slices.Min(waitTimes); spread < linkTime/2 || spread > 3*linkTime/2 {
+			t.Errorf("the playlists left within %v, expected about the segments' link time, %v", spread, linkTime)
+		}
+	})
+}
