@@ -14,6 +14,8 @@ const (
 	// measurement of the link. A connection's first initialByteCount bytes use initialRecordSize.
 	initialRecordSize = maxRecordSize / 4
 	initialByteCount  = 8 * maxRecordSize
+	// maxHandshakePacketSize is below the TCP payload of a packet with the minimum MTU of IPv6.
+	maxHandshakePacketSize = 1200
 	// batchSize is the plaintext that one system call sends. The records fit four offloaded packets of
 	// 64 KiB, and one more record would need a fifth (journal/tls-write-path.md).
 	batchSize = 15 * maxRecordSize
@@ -112,8 +114,9 @@ type batchingConn struct {
 
 	// mu is held during writes: it orders a batch with the alerts and key updates that
 	// crypto/tls sends from a concurrent Read.
-	mu    sync.Mutex
-	batch []byte // nil outside a batch.
+	mu         sync.Mutex
+	batch      []byte // nil outside a batch.
+	hasWritten bool
 }
 
 func (c *batchingConn) Read(buffer []byte) (int, error) { return c.owner.readSocket(buffer) }
@@ -121,11 +124,24 @@ func (c *batchingConn) Read(buffer []byte) (int, error) { return c.owner.readSoc
 func (c *batchingConn) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.hasWritten {
+		c.hasWritten = true
+		return c.writeFirstFlight(record)
+	}
 	if c.batch == nil {
 		return c.Conn.Write(record)
 	}
 	c.batch = append(c.batch, record...)
 	return len(record), nil
+}
+
+// writeFirstFlight sends no packet of full size. A Linux client derives its receive window from the memory overhead of
+// the first such packet. That of a short flight would limit the first segment's slow start (journal/real-peer-comparison.md).
+func (c *batchingConn) writeFirstFlight(flight []byte) (offset int, err error) {
+	for length := 0; offset < len(flight) && err == nil; offset += length {
+		length, err = c.Conn.Write(flight[offset:min(offset+maxHandshakePacketSize, len(flight))])
+	}
+	return offset, err
 }
 
 func (c *batchingConn) beginBatch(buffer []byte) {

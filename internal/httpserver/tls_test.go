@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"strconv"
 	"testing"
@@ -64,6 +65,28 @@ func TestFirstBodyOfAConnectionHasSmallRecords(t *testing.T) {
 		}
 		if response.Body.Close(); maxLength != expected {
 			t.Errorf("the longest read has %d bytes, expected %d", maxLength, expected)
+		}
+	}
+}
+
+type recordingConn struct {
+	net.Conn
+	writes [][]byte
+}
+
+func (c *recordingConn) Write(data []byte) (int, error) {
+	c.writes = append(c.writes, data)
+	return len(data), nil
+}
+
+func TestOnlyTheFirstFlightIsSentInShortPackets(t *testing.T) {
+	socket, flight := new(recordingConn), make([]byte, 2*maxHandshakePacketSize+1)
+	rand.Read(flight)
+	transport := &batchingConn{Conn: socket}
+	for _, expectedCount := range []int{3, 1} {
+		socket.writes = nil
+		if length, err := transport.Write(flight); length != len(flight) || err != nil || len(socket.writes) != expectedCount || !bytes.Equal(bytes.Join(socket.writes, nil), flight) {
+			t.Errorf("Write = %d, %v in %d writes, expected all %d bytes in %d", length, err, len(socket.writes), len(flight), expectedCount)
 		}
 	}
 }
