@@ -46,7 +46,7 @@ func TestDeliveryAndRefusalAllocateLittle(t *testing.T) {
 	runScenarioWithCapacity(t, 25e9, func(t *testing.T, f *fixture) {
 		links := f.joinViewers("a", 1000)
 		f.saveSegment(testStream, testBitrateBps)
-		if actual, limit := f.measureAllocations(links, http.StatusOK), 13.0; actual > limit {
+		if actual, limit := f.measureAllocations(links, http.StatusOK), 10.0; actual > limit {
 			t.Errorf("a delivery has %v allocations, expected at most %v", actual, limit)
 		}
 		f.hasWaitingViewers.Store(true)

@@ -80,6 +80,7 @@ func TestShortageStartsNoMovesAndNoRedirects(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link, server := f.joinViewers("a", 1)[0], f.servers["a"]
 		f.setRouteTarget("b")
+		f.reportTransferTime(segmentDuration / 4)
 		server.isSaturated.Store(true)
 		server.isCutOff.Store(true)
 		server.options.Hub.SetDraining(testStream, true)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/egress"
@@ -95,6 +96,11 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
 		Estimate: p.estimate, IsNewPath: p.history.GetHighestNumber() == 0,
+	}
+	if self := &p.service.options.Self; state.IsNewPath && p.Region != self.Region {
+		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {
+			state.NewPathRoundTrip = cluster.EstimateRoundTrip(origin, self.Coordinates)
+		}
 	}
 	var successor *segment.Segment
 	if state.IsBehind && !p.isFirst {

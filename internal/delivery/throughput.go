@@ -16,7 +16,7 @@ import (
 func (p *poll) loadProgress() error {
 	p.slot.mu.Lock()
 	switch progress := &p.slot.viewerProgress; {
-	case p.report.Size > 0 && !p.service.options.IsSaturated(): // Otherwise the time of a body measures this server.
+	case p.report.Size > 0 && p.acceptsMeasurement(progress.estimate):
 		progress.estimate = selection.Estimate(p.report)
 	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused:
 		progress.estimate = selection.Estimate{Time: p.claims.TransferTime, Size: p.claims.TransferBytes}
@@ -31,6 +31,11 @@ func (p *poll) loadProgress() error {
 		}
 	}
 	return nil
+}
+
+// acceptsMeasurement is false if the time of a body may measure this server, and there is a previous estimate.
+func (p *poll) acceptsMeasurement(previous selection.Estimate) bool {
+	return previous.Size == 0 || !p.service.options.IsSaturated()
 }
 
 // refuseSlowLink discards the throughput estimate, so that the viewer's retry measures its link again.
@@ -51,7 +56,7 @@ func (p *poll) newSlowLinkProblem(format string, arguments ...any) error {
 // RecordTransfer implements httpserver.BodyObserver, for a client that reports no measurement.
 func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool) {
 	// A time beyond every deadline includes a pause of this process.
-	if transferTime > timeouts.FreshnessBound || p.service.options.IsSaturated() {
+	if transferTime > timeouts.FreshnessBound || !p.acceptsMeasurement(p.estimate) {
 		return
 	}
 	lost := lostBodies{}

@@ -120,6 +120,29 @@ func TestSlowEstimateOutlastsTheStartOfAShortage(t *testing.T) {
 	})
 }
 
+func TestSaturatedServerAcceptsAFirstMeasurement(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.servers["a"].isSaturated.Store(true)
+		f.reportTransferTime(7 * time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSlowLink(link)
+	})
+}
+
+func TestLostLastSegmentIsNotRepeatedOnALinkJustBelowTheBitrate(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.reportTransferTime(segmentDuration * 100 / 95)
+		f.saveSegment(testStream, testBitrateBps)
+		f.endBroadcast()
+		f.expectSegment(link, 2, "")
+		time.Sleep(5 * time.Second)
+		f.expectSlowLink(link)
+		f.expectSlowLink(replaceServer(link, "b"))
+	})
+}
+
 func TestRefusalAfterALostBodyPrecedesAnyRedirect(t *testing.T) {
 	for transferTime, expected := range map[time.Duration]int{time.Second: http.StatusTemporaryRedirect, 3 * time.Second: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {

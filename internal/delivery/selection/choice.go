@@ -9,6 +9,9 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
+// slowStartRoundTrips carry 1.5 MB from an initial window of 32 packets.
+const slowStartRoundTrips = 5
+
 // Candidate is a segment that the viewer lacks.
 type Candidate struct {
 	// SavedAt is a lower bound of the segment's first acknowledgement or delivery.
@@ -38,6 +41,8 @@ type State struct {
 	ReplayedUntil time.Time
 	// IsNewPath is true if this server has sent the viewer no body yet, so Estimate is from another path.
 	IsNewPath bool
+	// NewPathRoundTrip is set with IsNewPath for a viewer of another region.
+	NewPathRoundTrip time.Duration
 }
 
 // Action is the response to a live request.
@@ -125,7 +130,7 @@ func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choic
 		idleShare := max(1-float64(transferTime)/float64(max(sent.Duration, 1)), 0)
 		choice.QueueDeadline = sent.SavedAt.Add(time.Duration(idleShare * float64(timeouts.OwedAge)))
 	}
-	choice.limitStart(deadline.Add(-s.predictTransferTime(sent) - timeouts.PathAllowance))
+	choice.limitStart(deadline.Add(-s.predictTransferTime(sent) - slowStartRoundTrips*s.NewPathRoundTrip - timeouts.PathAllowance))
 	return choice
 }
 
@@ -136,7 +141,7 @@ func (c *Choice) limitStart(limit time.Time) {
 
 func (s State) predictTransferTime(sent Candidate) time.Duration {
 	transferTime := s.Estimate.PredictTransferTime(sent.Size)
-	if s.IsNewPath { // Slow start to a distant region takes this long on any link.
+	if s.IsNewPath { // This path may be slower than the measured one.
 		return max(transferTime, timeouts.ResumeAllowance)
 	}
 	return transferTime

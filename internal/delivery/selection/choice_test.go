@@ -15,10 +15,10 @@ func TestChooseSegment(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	// Times are in seconds. A successorAge of 0 means that the newest is the successor.
 	for name, testCase := range map[string]struct {
-		transferTime, successorAge, newestAge, proofAge, queueDelay float64
-		isFirst, isNewPath, isOwed                                  bool
-		expected                                                    Action
-		expectedTimeout                                             float64
+		transferTime, successorAge, newestAge, proofAge, queueDelay, roundTrip float64
+		isFirst, isNewPath, isOwed                                             bool
+		expected                                                               Action
+		expectedTimeout                                                        float64
 	}{
 		"current viewer":                          {transferTime: 0.1, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
 		"successor in time":                       {transferTime: 1, successorAge: 3.5, newestAge: 1, expected: SendSuccessor, expectedTimeout: 1.5},
@@ -26,6 +26,9 @@ func TestChooseSegment(t *testing.T) {
 		"owed successor behind a queue":           {isOwed: true, transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendSuccessor, expectedTimeout: 2.3},
 		"successor behind a queue":                {transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendNewest, expectedTimeout: 4},
 		"slow successor passes a queue":           {transferTime: 1.8, successorAge: 2, newestAge: 1, queueDelay: 1.5, expected: SendSuccessor, expectedTimeout: 3},
+		"successor on a new path":                 {transferTime: 0.1, successorAge: 3, newestAge: 1, isNewPath: true, expected: SendSuccessor, expectedTimeout: 2},
+		"successor on a distant path":             {transferTime: 0.1, successorAge: 3, newestAge: 1, isNewPath: true, roundTrip: 0.15, expected: SendNewest, expectedTimeout: 4},
+		"newest on a distant path":                {transferTime: 0.1, newestAge: 3, isNewPath: true, roundTrip: 0.15, expected: SendNewest, expectedTimeout: 5},
 		"successor in slow start":                 {transferTime: 0.1, successorAge: 4, newestAge: 2, isNewPath: true, expected: SendNewest, expectedTimeout: 3},
 		"owed successor leaves no time":           {isOwed: true, transferTime: 2, successorAge: 2, newestAge: 2, expected: SendSuccessor, expectedTimeout: 3},
 		"successor leaves no time":                {transferTime: 2, successorAge: 2, newestAge: 2, expected: SendNewest, expectedTimeout: 3},
@@ -42,7 +45,7 @@ func TestChooseSegment(t *testing.T) {
 	} {
 		state := State{
 			Now: now, CurrentAt: now.Add(-toDuration(testCase.proofAge)), QueueDelay: toDuration(testCase.queueDelay),
-			IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, IsBehind: testCase.successorAge > 0,
+			NewPathRoundTrip: toDuration(testCase.roundTrip), IsFirst: testCase.isFirst, IsNewPath: testCase.isNewPath, IsBehind: testCase.successorAge > 0,
 			Successor: Candidate{now.Add(-toDuration(testCase.successorAge)), testSize, 2 * time.Second},
 			Newest:    Candidate{now.Add(-toDuration(testCase.newestAge)), testSize, 2 * time.Second},
 		}
