@@ -13,11 +13,11 @@ import (
 type peerRaidCommand struct {
 	peerraid.Options `embed:""`
 
-	Bitlark        string        `help:"The bitlark binary." default:"bitlark"`
-	BalanceFactors []int         `help:"Values of HAProxy's hash-balance-factor." default:"110,150"`
-	CacheLock      bool          `help:"Let nginx coalesce concurrent misses." default:"true" negatable:""`
-	MaxPollDelay   time.Duration `help:"Each of HAProxy's viewers asks for new segments a random part of this time late." default:"2s"`
-	Seeds          []uint64      `help:"One run of each stack for each seed." default:"1,2,3"`
+	Bitlark        string          `help:"The bitlark binary." default:"bitlark"`
+	BalanceFactors []int           `help:"Values of HAProxy's hash-balance-factor." default:"110,150"`
+	CacheLock      bool            `help:"Let nginx coalesce concurrent misses." default:"true" negatable:""`
+	MaxPollDelay   []time.Duration `help:"Each of HAProxy's viewers asks for new segments a random part of this time late. One run for each value." default:"2s"`
+	Seeds          []uint64        `help:"One run of each stack for each seed." default:"1,2,3"`
 }
 
 func (c peerRaidCommand) Run(ctx context.Context) error {
@@ -26,16 +26,18 @@ func (c peerRaidCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if c.MaxPollDelay < 0 {
-		return fmt.Errorf("max-poll-delay is %v, expected 0s or more", c.MaxPollDelay)
-	}
 	names, stacks := []string{"Bitlark"}, []peerraid.Stack{&peerraid.Bitlark{Executable: c.Bitlark}}
 	for _, factor := range c.BalanceFactors {
 		if factor <= 100 {
 			return fmt.Errorf("balance-factors has %d, expected more than 100", factor)
 		}
-		names = append(names, fmt.Sprintf("HAProxy %d + nginx", factor))
-		stacks = append(stacks, peerraid.HAProxy{BalanceFactor: factor, CacheLock: c.CacheLock, MaxPollDelay: c.MaxPollDelay})
+		for _, delay := range c.MaxPollDelay {
+			if delay < 0 {
+				return fmt.Errorf("max-poll-delay has %v, expected 0s or more", delay)
+			}
+			names = append(names, fmt.Sprintf("HAProxy %d + nginx, poll delay %v", factor, delay))
+			stacks = append(stacks, peerraid.HAProxy{BalanceFactor: factor, CacheLock: c.CacheLock, MaxPollDelay: delay})
+		}
 	}
 	fmt.Print("Times in ms. Lag is from the encoder to a viewer's last byte.\n\n",
 		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Deliveries | Late packets | Longest stall |\n|---|---|---|---|---|---|---|---|---|---|\n")
