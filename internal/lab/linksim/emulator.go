@@ -79,16 +79,16 @@ type Emulator struct {
 	startedAt time.Time
 	partition atomic.Pointer[partitionState]
 
-	mu         sync.Mutex // Guards the fields below and every sender.
-	link       sharedLink
-	resumes    timeQueue[*sender] // Senders that wait for their next slow-start round.
-	arrivals   timeQueue[*sender] // Senders by the arrival time of their first chunk in flight.
-	held       map[*sender]struct{}
-	traffic    map[Kind]*ByteCounts // The map itself is constant.
-	buffers    bufferPool
-	nodeFlows  int // Senders between two nodes that have isSending set.
-	timer      *time.Timer
-	timerDueAt time.Duration
+	mu            sync.Mutex // Guards the fields below and every sender.
+	link          sharedLink
+	resumes       timeQueue[*sender] // Senders that wait for their next slow-start round.
+	arrivals      timeQueue[*sender] // Senders by the arrival time of their first chunk in flight.
+	held          map[*sender]struct{}
+	traffic       map[Kind]*ByteCounts // The map itself is constant.
+	buffers       bufferPool
+	nearFlowCount int // Senders that have isSending set, and a round trip below ClientRoundTrip.
+	timer         *time.Timer
+	timerDueAt    time.Duration
 }
 
 // New returns an Emulator.

@@ -56,9 +56,13 @@ func (e *Emulator) deliverAndUnlock(now time.Duration) {
 
 func (e *Emulator) scheduleTimer(now time.Duration) {
 	eventAt := min(e.link.getNextFinishTime(), e.resumes.getNextTime())
-	if e.nodeFlows == 0 && eventAt != never {
-		// No event can be observed sooner than this, so nearby events share one wake-up.
-		eventAt += clientLatency - earlyTolerance
+	if e.nearFlowCount == 0 && eventAt != never {
+		// No event can be observed sooner than this, so it shares a wake-up with a batch or with nearby events.
+		observedAt := eventAt + clientLatency
+		if batchAt := observedAt.Truncate(e.options.BatchInterval); batchAt-earlyTolerance >= eventAt {
+			observedAt = batchAt
+		}
+		eventAt = observedAt - earlyTolerance
 	}
 	dueAt := min(eventAt, e.arrivals.getNextTime()-earlyTolerance)
 	if dueAt >= e.timerDueAt || dueAt >= never-earlyTolerance {

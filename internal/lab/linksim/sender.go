@@ -39,6 +39,7 @@ type sender struct {
 	roundBytes       int64 // Bytes sent in the current slow-start round.
 	roundEndAt       time.Duration
 	isSending        bool // In Emulator.link or Emulator.resumes.
+	isNearFlow       bool // Counted in Emulator.nearFlowCount.
 	isArriving       bool // In Emulator.arrivals.
 	isFlushing       bool
 	isEndQueued      bool
@@ -109,14 +110,13 @@ func (s *sender) startSending(now time.Duration) {
 }
 
 func (s *sender) setSending(isSending bool) {
-	s.isSending = isSending
-	if s.conn.route.hasClient() {
-		return
+	emulator := s.conn.emulator
+	if s.isNearFlow {
+		emulator.nearFlowCount--
 	}
-	if isSending {
-		s.conn.emulator.nodeFlows++
-	} else {
-		s.conn.emulator.nodeFlows--
+	s.isSending, s.isNearFlow = isSending, isSending && emulator.getPath(s.conn.route).RoundTrip < ClientRoundTrip
+	if s.isNearFlow {
+		emulator.nearFlowCount++
 	}
 }
 

@@ -122,13 +122,8 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 func (w *worker) runClients(ctx context.Context) {
 	var viewers []workload.Viewer
 	w.shards, viewers = w.plan.AssignViewers(w.config.Index)
-	raidJoinCount := 0
-	for _, viewer := range viewers {
-		if viewer.Origin == workload.OriginRaid {
-			raidJoinCount++
-		}
-	}
-	w.clients.Go(func() { w.heapBallast = reserveHeap(raidJoinCount) })
+	viewerCounts := countByOrigin(viewers)
+	w.clients.Go(func() { w.heapBallast = reserveHeap(viewerCounts) })
 	if w.config.Profile != nil {
 		w.clients.Go(func() { w.config.Profile.RecordOrLog(ctx, w.logger) })
 	}
