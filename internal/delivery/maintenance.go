@@ -97,7 +97,7 @@ func (s *Service) startMoves(now time.Time, round uint64, excessBps int64) {
 	}
 }
 
-// queueMoveStep makes Run call step. If the queue is full, the move is retried after timeouts.MoveTimeout.
+// queueMoveStep makes Run call step. If the queue is full, the move is retried after timeouts.SilenceTimeout.
 func (s *Service) queueMoveStep(step func(context.Context)) {
 	select {
 	case s.moveSteps <- step:

@@ -14,13 +14,11 @@ const (
 	MinEvacuationAge = MaxFirstProofAge + ProofInterval/2
 	// ProofRenewalTime is how long a server keeps its viewers after a clock step has aged all proofs.
 	ProofRenewalTime = ProofInterval + PathAllowance
-	// RestartWait is how long a join waits on an ended broadcast. A directory node sends a viewer
+	// RestartWait is how long an HLS join waits on an ended broadcast. A directory node sends a viewer
 	// there only if it knows of a newer broadcast, whose first segment is then in flight.
 	RestartWait = 2 * ProofInterval
 	// OwedAge is the age by which a segment must arrive at the declared bitrate to be owed to the viewer.
 	OwedAge = FreshnessBound - SegmentDuration
-	// MoveTimeout bounds the wait for another server to reserve a slot.
-	MoveTimeout = HoldTime + 2*PathAllowance
 	// MoveLease is how long a server relies on a slot that another server has reserved.
 	MoveLease = SlotLease - SegmentDuration
 	// RaidLinger is how long a raid stays announced after its switch, for viewers that were resuming then.

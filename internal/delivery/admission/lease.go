@@ -40,7 +40,7 @@ func (l *Lease) GetState(now time.Time) LeaseState {
 	switch {
 	case l.requestCount == 0 && (l.state == LeaseTentative || now.Sub(l.idleSince) >= timeouts.SlotLease):
 		return LeaseExpired
-	case l.state == LeaseMoveRequested && now.Sub(l.moveRequestedAt) >= timeouts.MoveTimeout,
+	case l.state == LeaseMoveRequested && now.Sub(l.moveRequestedAt) >= timeouts.SilenceTimeout,
 		l.state == LeaseMoveReady && now.Sub(l.moveRequestedAt) >= timeouts.MoveLease:
 		return LeaseActive
 	}

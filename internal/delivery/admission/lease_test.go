@@ -19,7 +19,7 @@ func TestLeaseStates(t *testing.T) {
 		{func() { lease.BeginReservation(); lease.CommitState(LeaseReserved); lease.EndRequest(now) }, LeaseReserved},
 		{func() { lease.BeginRequest(now) }, LeaseActive},
 		{func() { lease.RequestMove(now) }, LeaseMoveRequested},
-		{func() { now = now.Add(timeouts.MoveTimeout) }, LeaseActive},
+		{func() { now = now.Add(timeouts.SilenceTimeout) }, LeaseActive},
 		{func() { lease.RequestMove(now); lease.CancelMove(); lease.ConfirmMove("b") }, LeaseActive},
 		{func() { lease.RequestMove(now); lease.ConfirmMove("b") }, LeaseMoveReady},
 		{func() { now = now.Add(timeouts.SlotLease) }, LeaseActive},
