@@ -35,4 +35,4 @@ An admission hold covered only the displaced viewers' own region, and that regio
 server to new viewers of other regions. Now the hold also covers the region of the lost server, and a region under a hold offers
 nothing. Measured on nine full servers of 400 Mbit/s, with one killed for 25 s and over 400 new viewers waiting, seeds 1 to 3: every
 displaced viewer that was still watching had a segment within 4.8 s of the restart, and no new viewer came first. None was admitted
-in the remaining 25 s either, although the viewer count fell by about 3%; the cause of that was not traced.
+in the remaining 25 s either, although the viewer count fell by about 3%; [the cluster was still full](delivery-rules.md#the-original-failures).
