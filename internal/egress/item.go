@@ -45,13 +45,20 @@ type Item[T any] struct {
 }
 
 // itemHeap implements heap.Interface, ordered by Deadline and arrival.
-type itemHeap[T any] []*Item[T]
+type itemHeap[T any] []heapEntry[T]
+
+// heapEntry repeats the keys of its item, so that a comparison causes no cache miss.
+type heapEntry[T any] struct {
+	deadline time.Duration
+	sequence uint64
+	*Item[T]
+}
 
 func (h itemHeap[T]) Len() int { return len(h) }
 
 func (h itemHeap[T]) Less(i, j int) bool {
-	if h[i].Deadline != h[j].Deadline {
-		return h[i].Deadline < h[j].Deadline
+	if h[i].deadline != h[j].deadline {
+		return h[i].deadline < h[j].deadline
 	}
 	return h[i].sequence < h[j].sequence
 }
@@ -64,13 +71,13 @@ func (h itemHeap[T]) Swap(i, j int) {
 func (h *itemHeap[T]) Push(value any) {
 	item := value.(*Item[T])
 	item.heapIndex = len(*h)
-	*h = append(*h, item)
+	*h = append(*h, heapEntry[T]{item.Deadline, item.sequence, item})
 }
 
 func (h *itemHeap[T]) Pop() any {
 	lastIndex := len(*h) - 1
-	item := (*h)[lastIndex]
-	(*h)[lastIndex] = nil
+	item := (*h)[lastIndex].Item
+	(*h)[lastIndex] = heapEntry[T]{}
 	*h = (*h)[:lastIndex]
 	return item
 }

@@ -107,9 +107,9 @@ func (q *Queue[T]) getHeap(item *Item[T]) *itemHeap[T] {
 // getNextItem returns the item of class, which must have one, that starts first.
 func (q *Queue[T]) getNextItem(class Class) *Item[T] {
 	if continuations := q.heaps[classCount+class]; len(continuations) > 0 {
-		return continuations[0]
+		return continuations[0].Item
 	}
-	return q.heaps[class][0]
+	return q.heaps[class][0].Item
 }
 
 // RemoveItem withdraws a waiting item and sets its Count to 0.
@@ -153,11 +153,11 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 	q.limitCredit(now)
 	for _, items := range q.heaps {
 		if len(items) > 0 && items[0].Deadline <= now {
-			return q.grantItem(now, items[0], items[0].Count), true
+			return q.grantItem(now, items[0].Item, items[0].Count), true
 		}
 	}
 	if len(q.heaps[ClassFirst]) > 0 && q.firstReadyAt <= now {
-		item := q.heaps[ClassFirst][0]
+		item := q.heaps[ClassFirst][0].Item
 		cost := time.Duration(float64(q.computeLinkTime(item.Bytes)) / q.getFirstShare(now))
 		count := countAffordable(now-q.firstReadyAt, cost, item.Count)
 		q.firstReadyAt += cost * time.Duration(count)

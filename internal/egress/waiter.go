@@ -133,8 +133,9 @@ func (s *Scheduler) ResumeWaiters(changed <-chan struct{}, added *segment.Segmen
 // applyChange queues the transfer of added for w, or else makes its timeout due. It requires s.mu.
 func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Segment) {
 	if w.changed = nil; added == nil || now < w.grantFrom {
+		heap.Remove(&s.timeouts, w.timeout.heapIndex)
 		w.timeout.Deadline = min(w.timeout.Deadline, now)
-		heap.Fix(&s.timeouts, w.timeout.heapIndex)
+		heap.Push(&s.timeouts, &w.timeout)
 		return
 	}
 	latestStart := added.SavedAt.Add(timeouts.BodyDeadline - timeouts.PathAllowance - MaxParkedTransferTime)

@@ -4,6 +4,7 @@
 package idle
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"syscall"
@@ -11,8 +12,8 @@ import (
 
 // Waiter is used by one goroutine at a time.
 type Waiter struct {
-	reader, writer *os.File
-	rawReader      syscall.RawConn
+	reader, writer       *os.File
+	rawReader, rawWriter syscall.RawConn
 }
 
 // NewWaiter returns a Waiter that the caller must close.
@@ -22,28 +23,23 @@ func NewWaiter() (*Waiter, error) {
 		return nil, fmt.Errorf("open a pipe: %w", err)
 	}
 	rawReader, _ := reader.SyscallConn() // It fails only for a nil file.
-	return &Waiter{reader, writer, rawReader}, nil
+	rawWriter, _ := writer.SyscallConn()
+	return &Waiter{reader, writer, rawReader, rawWriter}, nil
 }
 
 // WaitForProcessor returns after the scheduler's next poll of the network.
 func (w *Waiter) WaitForProcessor() error {
-	var signal [1]byte
 	var writeErr error
 	isSignaled := false
 	// The pipe becomes readable only after the poller has been armed, so the goroutine always parks.
 	err := w.rawReader.Read(func(descriptor uintptr) (isDone bool) {
 		if isSignaled {
-			size, _ := syscall.Read(int(descriptor), signal[:])
-			return size > 0
+			return readByte(descriptor)
 		}
-		_, writeErr = w.writer.Write(signal[:])
-		isSignaled = true
+		isSignaled, writeErr = true, w.rawWriter.Write(writeByte)
 		return writeErr != nil
 	})
-	if err != nil {
-		return err
-	}
-	return writeErr
+	return cmp.Or(err, writeErr)
 }
 
 // Close ends a running WaitForProcessor with an error.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/bits"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -14,9 +13,10 @@ import (
 
 	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
-// A probe is a byte that a timer writes to a pipe, so it waits in the same queues as a request, whatever
+// A probe waits for a timer and then for the network poller, so it passes the same queues as a request, whatever
 // limits the process: its cores, a quota or other programs. journal/cpu-admission.md explains the values.
 const (
 	probeInterval = 50 * time.Millisecond
@@ -63,19 +63,17 @@ func (m *Monitor) GetQueueDelay() time.Duration {
 
 // Run returns nil within one probe of the end of ctx.
 func (m *Monitor) Run(ctx context.Context) error {
-	reader, writer, err := os.Pipe()
+	waiter, err := idle.NewWaiter()
 	if err != nil {
-		return fmt.Errorf("open the pipe for CPU probes: %w", err)
+		return err
 	}
-	defer reader.Close()
-	defer writer.Close()
-	var delay time.Duration
-	for signal := make([]byte, 1); ctx.Err() == nil; {
-		dueAt := time.Now().Add(probeInterval)
+	defer waiter.Close()
+	for delay := time.Duration(0); ctx.Err() == nil; {
+		dueAt := time.Now().Add(timing.GetTimeUntilTick(probeInterval))
 		m.probe.Store(&probe{dueAt, delay})
-		time.AfterFunc(probeInterval, func() { _, _ = writer.Write([]byte{0}) }) // An empty pipe takes one byte.
-		if _, err := reader.Read(signal); err != nil {
-			return fmt.Errorf("read a CPU probe: %w", err)
+		time.Sleep(time.Until(dueAt))
+		if err := waiter.WaitForProcessor(); err != nil {
+			return fmt.Errorf("send a CPU probe: %w", err)
 		}
 		delay = time.Since(dueAt)
 		m.recordProbe(delay)
