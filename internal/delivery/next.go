@@ -37,8 +37,8 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		wait = egress.Wait{NeedsGrant: p.canWaitForGrant(), GrantFrom: p.allowance.GetReadyTime()}
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
 		switch p.body = nil; {
-		case wait.CanDefer && p.grantedBytes == 0 && time.Since(holdDeadline) > egress.MaxTimeoutDelay:
-			// The server lacks CPU time, and this is the cheapest response that keeps the viewer from reconnecting.
+		case wait.CanDefer && p.grantedBytes == 0 && p.isDelayedByShortage(holdDeadline):
+			// This is the cheapest response that keeps the viewer from reconnecting.
 			writer.WriteHeader(http.StatusProcessing)
 			p.deferredUntil = time.Now().Add(2 * timeouts.HoldTime)
 			if holdDeadline = p.deferredUntil; hasNext {
@@ -73,6 +73,12 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		return wait, nil
 	}
 	return wait, ctx.Err()
+}
+
+// isDelayedByShortage reports whether the hold has ended on a server that lacks CPU time.
+func (p *poll) isDelayedByShortage(holdDeadline time.Time) bool {
+	delay := time.Since(holdDeadline)
+	return delay > egress.MaxTimeoutDelay || delay >= 0 && p.service.options.IsSaturated()
 }
 
 // hasFirstPriority is also true on a new slot without a measurement, whose link may be unable to make up for a wait.
