@@ -134,11 +134,17 @@ func (s *Service) submitToOwner(ctx context.Context, route *ingestpb.Route, requ
 // waitForNewOwner returns a later route than route that does not name owner, or nil once ctx ends.
 func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, route *ingestpb.Route) *ingestpb.Route {
 	startedAt := time.Now()
+	askedAt := startedAt
 	isNewOwner := func(newest *ingestpb.Route) bool {
 		return newest.GetEpoch() > route.GetEpoch() && cmp.Or(newest.Owner, string(s.options.Self.ID)) != owner
 	}
 	for delay := ownerCheckDelay; timing.SleepFor(ctx, delay); delay = ownerCheckInterval {
 		newest := s.getKnownRoute(stream)
+		// In a shortage every owner is slow, and these calls would take the CPU time of the saves.
+		if !isNewOwner(newest) && s.options.IsSaturated() && time.Since(askedAt) < queueTimeout {
+			continue
+		}
+		askedAt = time.Now()
 		isBackupInformed := false
 		if !isNewOwner(newest) && newest.GetBackup() != "" {
 			described := s.describeStream(ctx, newest.Backup, &ingestpb.DescribeRequest{Stream: stream})

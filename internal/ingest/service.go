@@ -71,6 +71,8 @@ type Options struct {
 	Locator  Locator
 	// GetQueueDelay returns how long events currently wait for a processor.
 	GetQueueDelay func() time.Duration
+	// IsSaturated reports whether this server lacks CPU time.
+	IsSaturated func() bool
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams     []ownership.HeldStream
 	MaxSegmentBytes int

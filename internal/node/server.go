@@ -79,6 +79,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
+		IsSaturated:        s.cpuMonitor.IsSaturated,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	hub := replica.New(replica.Options{
@@ -96,8 +97,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		GetQueueDelay: s.cpuMonitor.GetQueueDelay,
-		HeldStreams:   heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
+		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated,
+		HeldStreams: heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err

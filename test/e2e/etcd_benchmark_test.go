@@ -158,8 +158,8 @@ func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, cl
 	f.checkError(err)
 	metrics := prometheus.NewRegistry()
 	service, err := ingest.New(ingest.Options{
-		GetQueueDelay: func() time.Duration { return 0 },
-		Self:          self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
+		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
+		Self: self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
 		MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 	})

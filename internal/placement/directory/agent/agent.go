@@ -47,8 +47,10 @@ type Options struct {
 	// AcceptsConnections reports whether viewers can open connections to the server. While it is false,
 	// the server gets no redirects and is in no entry list. Nil means true.
 	AcceptsConnections func() bool
-	Logger             *slog.Logger
-	Metrics            prometheus.Registerer
+	// IsSaturated, unless nil, reports whether the server lacks CPU time.
+	IsSaturated func() bool
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Agent connects one server to the directory nodes.
@@ -135,7 +137,11 @@ func callDirectory[Response any](ctx context.Context, a *Agent, call func(contex
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	order := a.getCallOrder()
-	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, hedgeDelay, call)
+	delay := hedgeDelay
+	if a.options.IsSaturated != nil && a.options.IsSaturated() { // The answer probably waits in this server.
+		delay = callTimeout / 2
+	}
+	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, delay, call)
 	index := slices.IndexFunc(order.directories, func(member cluster.Member) bool { return member.ID == responder })
 	if index > 0 && order.directories[index].Region == a.options.Self.Region {
 		directories := slices.Clone(order.directories)
