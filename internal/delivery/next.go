@@ -37,12 +37,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		wait = egress.Wait{NeedsGrant: p.canWaitForGrant(), GrantFrom: p.allowance.GetReadyTime()}
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
 		switch p.body = nil; {
-		case wait.CanDefer && p.grantedBytes == 0 && p.isDelayedByShortage(holdDeadline):
-			// This is the cheapest response that keeps the viewer from reconnecting.
-			writer.WriteHeader(http.StatusProcessing)
-			p.deferredUntil = time.Now().Add(2 * timeouts.HoldTime)
+		case wait.CanDefer && p.grantedBytes == 0 && p.deferResponse(writer, holdDeadline):
 			if holdDeadline = p.deferredUntil; hasNext {
-				wait.Pending = findOldestAbove(proven.Snapshot, after)
+				wait.Pending, wait.GrantFrom = findOldestAbove(proven.Snapshot, after), time.Time{}
 			}
 		case hasNext:
 			p.chooseBody(ctx, proven, after)
@@ -75,10 +72,15 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 	return wait, ctx.Err()
 }
 
-// isDelayedByShortage reports whether the hold has ended on a server that lacks CPU time.
-func (p *poll) isDelayedByShortage(holdDeadline time.Time) bool {
-	delay := time.Since(holdDeadline)
-	return delay > egress.MaxTimeoutDelay || delay >= 0 && p.service.options.IsSaturated()
+// deferResponse sends a 102 if the hold has ended on a server that lacks CPU time. That is the cheapest
+// response that keeps the viewer from reconnecting. It reports whether a 102 still extends the hold.
+func (p *poll) deferResponse(writer http.ResponseWriter, holdDeadline time.Time) bool {
+	now := time.Now()
+	if delay := now.Sub(holdDeadline); delay >= egress.MaxTimeoutDelay || delay >= 0 && p.service.options.IsSaturated() {
+		writer.WriteHeader(http.StatusProcessing)
+		p.deferredUntil = now.Add(2 * timeouts.HoldTime)
+	}
+	return now.Before(p.deferredUntil)
 }
 
 // hasFirstPriority is also true on a new slot without a measurement, whose link may be unable to make up for a wait.

@@ -18,36 +18,49 @@ const (
 
 // dispatchWaiters wakes one batch, and schedules the next. Like the functions that it calls, it requires s.mu.
 func (s *Scheduler) dispatchWaiters(now time.Duration) {
-	if s.cpuQueue != nil && s.cpuQueue.HasTask(idle.ClassDelivery) {
-		return
+	defer s.armTimer(now)
+	for len(s.deferrable) > 0 && now-s.deferrable[0].deadline >= MaxTimeoutDelay {
+		s.wakeWaiter(s.deferrable[0].Value, errNoGrant)
 	}
-	for wokenCount := 1; s.wakeTimedOut(now) || s.grantNext(now); wokenCount++ {
+	for wokenCount := 1; !s.isWaitingForCPU() && (s.wakeTimedOut(now) || s.grantNext(now)); wokenCount++ {
 		if wokenCount == batchSize && s.cpuQueue != nil {
 			s.cpuQueue.SubmitTask(idle.ClassDelivery, s.continueDispatch)
 			return
 		}
 	}
-	s.armTimer(now)
+}
+
+func (s *Scheduler) isWaitingForCPU() bool {
+	return s.cpuQueue != nil && s.cpuQueue.HasTask(idle.ClassDelivery)
+}
+
+// getNextTimeout returns nil if there is no waiter.
+func (s *Scheduler) getNextTimeout() *Item[*Waiter] {
+	switch {
+	case len(s.deferrable) > 0 && (len(s.timeouts) == 0 || s.deferrable[0].deadline < s.timeouts[0].deadline):
+		return s.deferrable[0].Item
+	case len(s.timeouts) > 0:
+		return s.timeouts[0].Item
+	}
+	return nil
 }
 
 // continueDispatch is the callback of the timer and of the CPU queue.
 func (s *Scheduler) continueDispatch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.timerDue = 0
 	s.dispatchWaiters(time.Since(s.origin))
 }
 
 // wakeTimedOut wakes the waiter with the earliest timeout, and reports whether that is due. Its transfer
 // passes the queue if the link is free: headers alone would cost nearly as much CPU time.
 func (s *Scheduler) wakeTimedOut(now time.Duration) bool {
-	if len(s.timeouts) == 0 || s.timeouts[0].Deadline > now {
+	timeout := s.getNextTimeout()
+	if timeout == nil || timeout.Deadline > now {
 		return false
 	}
-	w := s.timeouts[0].Value
-	if w.canDefer && now-w.timeout.Deadline > MaxTimeoutDelay {
-		s.wakeWaiter(w, errNoGrant)
-	} else if grant, isGranted := s.queue.PopItem(now, &w.transfer); isGranted {
+	w := timeout.Value
+	if grant, isGranted := s.queue.PopItem(now, &w.transfer); isGranted {
 		s.deliverGrant(now, grant)
 	} else {
 		s.wakeWaiter(w, errNoGrant)
@@ -85,14 +98,17 @@ func (s *Scheduler) wakeWaiter(w *Waiter, outcome error) {
 }
 
 func (s *Scheduler) armTimer(now time.Duration) {
-	if len(s.timeouts) == 0 {
+	timeout := s.getNextTimeout()
+	if timeout == nil {
 		return
 	}
-	next := s.timeouts[0].Deadline
-	if popAt, isPending := s.queue.GetNextPopTime(now); isPending {
+	next := timeout.Deadline
+	if s.isWaitingForCPU() {
+		next = now + batchInterval
+	} else if popAt, isPending := s.queue.GetNextPopTime(now); isPending {
 		next = min(next, max(popAt, now+s.chooseDispatchInterval()))
 	}
-	if s.timerDue != 0 && s.timerDue <= next {
+	if now < s.timerDue && s.timerDue <= next {
 		return
 	}
 	s.timerDue = next

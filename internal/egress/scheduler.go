@@ -50,14 +50,15 @@ type Scheduler struct {
 	metrics        *metrics
 	waiters        sync.Pool
 
-	mu          sync.Mutex // Guards the fields below, and every waiter that has no outcome.
-	queue       *Queue[*Waiter]
-	waitlists   map[<-chan struct{}]*itemHeap[*Waiter]
-	timeouts    itemHeap[*Waiter]
-	waiterCount uint64 // Since New.
-	windowRate  decayingRate
-	timer       *time.Timer
-	timerDue    time.Duration // 0 if the timer must be armed again.
+	mu        sync.Mutex // Guards the fields below, and every waiter that has no outcome.
+	queue     *Queue[*Waiter]
+	waitlists map[<-chan struct{}]*itemHeap[*Waiter]
+	// deferrable has the timeouts of waits with CanDefer, and timeouts has the others.
+	deferrable, timeouts itemHeap[*Waiter]
+	waiterCount          uint64 // Since New.
+	windowRate           decayingRate
+	timer                *time.Timer
+	timerDue             time.Duration
 }
 
 // New returns a Scheduler with an idle link.

@@ -17,7 +17,7 @@ import (
 const MaxParkedTransferTime = timeouts.PathAllowance
 
 // MaxTimeoutDelay is how late a timeout must be to show that the process lacks CPU time.
-const MaxTimeoutDelay = timeouts.PathAllowance / 2
+const MaxTimeoutDelay = timeouts.PathAllowance / 4
 
 // Wait describes what a request waits for.
 type Wait struct {
@@ -29,8 +29,8 @@ type Wait struct {
 	// If NeedsGrant is true, a segment that exists at GrantFrom or later ends the wait only together with a ClassLive grant.
 	NeedsGrant bool
 	GrantFrom  time.Time
-	// CanDefer is true if the request has a cheaper response than its segment. It then gets no grant for a
-	// timeout that is over MaxTimeoutDelay late.
+	// CanDefer is true if the request has a much cheaper response than its segment. Once its timeout is
+	// MaxTimeoutDelay late, it wakes without a grant, and does not wait for an idle processor.
 	CanDefer bool
 }
 
@@ -46,12 +46,12 @@ type Resumer interface {
 // Waiter is the state of one wait. The zero value is ready for use, and FinishWait makes it reusable.
 type Waiter struct {
 	// transfer is in the waitlist of changed, unless that is nil, and otherwise in the Queue while its
-	// Count is 1. timeout is in Scheduler.timeouts while its Count is 1.
+	// Count is 1. timeout is in timeouts while its Count is 1.
 	transfer, timeout     Item[*Waiter]
 	changed               <-chan struct{}
 	grantFrom, enqueuedAt time.Duration
 	resumer               Resumer
-	canDefer              bool
+	timeouts              *itemHeap[*Waiter]
 	outcome               error
 }
 
@@ -93,8 +93,8 @@ func (s *Scheduler) StartWait(w *Waiter, resumer Resumer, wait Wait) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.origin)
-	w.resumer, w.canDefer, w.grantFrom, w.timeout.Deadline = resumer, wait.CanDefer, math.MaxInt64, wait.Deadline.Sub(s.origin)
-	if s.addTimeout(w); wait.NeedsGrant && !s.fairShare {
+	w.resumer, w.grantFrom, w.timeout.Deadline = resumer, math.MaxInt64, wait.Deadline.Sub(s.origin)
+	if s.addTimeout(w, wait.CanDefer); wait.NeedsGrant && (!s.fairShare || wait.Pending != nil) {
 		w.grantFrom = wait.GrantFrom.Sub(s.origin)
 	}
 	if wait.Pending != nil || notify.IsClosed(wait.Changed) {
@@ -133,9 +133,9 @@ func (s *Scheduler) ResumeWaiters(changed <-chan struct{}, added *segment.Segmen
 // applyChange queues the transfer of added for w, or else makes its timeout due. It requires s.mu.
 func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Segment) {
 	if w.changed = nil; added == nil || now < w.grantFrom {
-		heap.Remove(&s.timeouts, w.timeout.heapIndex)
+		heap.Remove(w.timeouts, w.timeout.heapIndex)
 		w.timeout.Deadline = min(w.timeout.Deadline, now)
-		heap.Push(&s.timeouts, &w.timeout)
+		heap.Push(w.timeouts, &w.timeout)
 		return
 	}
 	latestStart := added.SavedAt.Add(timeouts.BodyDeadline - timeouts.PathAllowance - MaxParkedTransferTime)
@@ -169,7 +169,7 @@ func (s *Scheduler) enqueueWaiter(w *Waiter, transfer Transfer, bytes int, timeo
 	if timeoutAt.Before(transfer.Deadline) {
 		w.timeout.Deadline = timeoutAt.Sub(s.origin)
 	}
-	s.addTimeout(w)
+	s.addTimeout(w, false)
 	if transfer.Class == ClassFirst {
 		s.grantNext(now) // Its goroutine has a processor already.
 	}
@@ -188,10 +188,13 @@ func (s *Scheduler) pushTransfer(now time.Duration, w *Waiter, transfer Transfer
 }
 
 // addTimeout requires s.mu.
-func (s *Scheduler) addTimeout(w *Waiter) {
+func (s *Scheduler) addTimeout(w *Waiter, canDefer bool) {
+	if w.timeouts = &s.timeouts; canDefer {
+		w.timeouts = &s.deferrable
+	}
 	s.waiterCount++
 	w.timeout.Value, w.timeout.Count, w.timeout.sequence = w, 1, s.waiterCount
-	heap.Push(&s.timeouts, &w.timeout)
+	heap.Push(w.timeouts, &w.timeout)
 }
 
 func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error {
@@ -208,7 +211,7 @@ func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error 
 
 // removeWaiter requires s.mu.
 func (s *Scheduler) removeWaiter(w *Waiter) {
-	heap.Remove(&s.timeouts, w.timeout.heapIndex)
+	heap.Remove(w.timeouts, w.timeout.heapIndex)
 	if w.timeout.Count = 0; w.transfer.Count > 0 {
 		s.queue.RemoveItem(&w.transfer)
 	} else if w.changed != nil {
