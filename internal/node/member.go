@@ -17,7 +17,6 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/privacy"
-	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -32,7 +31,6 @@ type member struct {
 
 	connections   *httpserver.ConnectionTable
 	cpuQueue      *idle.Queue
-	cpuMonitor    *saturation.Monitor
 	publicAddress string
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
@@ -68,8 +66,6 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			Live:        true,
 		},
 	}
-	m.cpuMonitor = saturation.NewMonitor(m.Logger, m.cpuQueue)
-	m.addServices(m.cpuMonitor.Run)
 	m.uploads = health.NewTracker(m.self.ID, m.Logger)
 	err := m.loadCredentials(settings)
 	if err != nil {

@@ -68,8 +68,6 @@ func (m *Monitor) Run(ctx context.Context) error {
 		return err
 	}
 	defer waiter.Close()
-	var processors processorLimit
-	defer processors.restoreCount()
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		dueAt := time.Now().Add(timing.GetTimeUntilTick(probeInterval))
 		m.probe.Store(&probe{dueAt, delay})
@@ -79,7 +77,6 @@ func (m *Monitor) Run(ctx context.Context) error {
 		}
 		delay = time.Since(dueAt)
 		m.recordProbe(delay)
-		processors.recordProbe(time.Now(), delay >= minCountedDelay, m.IsSaturated(), readCPUTime)
 	}
 	return nil
 }
