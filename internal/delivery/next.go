@@ -38,6 +38,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
 		switch p.body = nil; {
 		case wait.CanDefer && p.grantedBytes == 0 && p.deferResponse(writer, holdDeadline):
+			if p.service.options.IsSaturated() { // As in waitForProof, the proof has the whole hold.
+				wakeAt = p.deferredUntil
+			}
 			if holdDeadline = p.deferredUntil; hasNext {
 				wait.Pending, wait.GrantFrom = findOldestAbove(proven.Snapshot, after), time.Time{}
 			}
