@@ -110,7 +110,7 @@ func (s *Scheduler) AcquireGrant(ctx context.Context, class Class, bytes int, de
 }
 
 // waitForGrant implements AcquireGrant. If flush is not nil, it calls flush when the transfer still
-// waits at transfer.FlushAt, and ends the wait maxSilence later.
+// waits at transfer.FlushAt, and then lets it precede the responses that have not begun, for at most maxSilence.
 func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes int, flush func()) error {
 	classMetrics := &s.metrics.classes[transfer.Class]
 	if transfer.GrantedBytes > 0 {
@@ -135,6 +135,7 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	err := s.waitForLink(ctx, transfer, bytes, transfer.FlushAt)
 	if errors.Is(err, errNoGrant) {
 		flush()
+		transfer.isContinuation = transfer.Class != ClassFirst
 		err = s.waitForLink(ctx, transfer, bytes, time.Now().Add(maxSilence))
 	}
 	if errors.Is(err, errNoGrant) {

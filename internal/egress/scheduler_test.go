@@ -82,6 +82,21 @@ func TestFlushedResponseIsNeverSilentForLong(t *testing.T) {
 	})
 }
 
+func TestFlushedResponsePrecedesEarlierDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startedAt := New(Options{CapacityBps: slowLinkBps}), time.Now()
+		for range 100 {
+			go func() { _ = scheduler.AcquireGrant(t.Context(), ClassLive, 50_000, startedAt.Add(time.Minute)) }()
+		}
+		synctest.Wait()
+		transfer := Transfer{Class: ClassLive, Deadline: startedAt.Add(time.Hour), FlushAt: startedAt.Add(time.Second)}
+		err := scheduler.WriteTransfer(t.Context(), httptest.NewRecorder(), transfer, []byte("body"))
+		if actual, expected := time.Since(startedAt), 1100*time.Millisecond; err != nil || actual > expected {
+			t.Errorf("body after %v with error %v, expected it within %v", actual, err, expected)
+		}
+	})
+}
+
 func TestWindowBodyIsCompletedBeforeLaterOnesBegin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := New(Options{CapacityBps: slowLinkBps})

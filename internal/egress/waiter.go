@@ -138,7 +138,7 @@ func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Seg
 		heap.Push(w.timeouts, &w.timeout)
 		return
 	}
-	latestStart := added.SavedAt.Add(timeouts.BodyDeadline - timeouts.PathAllowance - MaxParkedTransferTime)
+	latestStart := added.SavedAt.Add(timeouts.OwedAge - MaxParkedTransferTime)
 	s.pushTransfer(now, w, Transfer{Class: ClassLive, Deadline: latestStart}, len(s.cutChunk(added.Body)))
 }
 
