@@ -63,12 +63,12 @@ func (s *server) newConnection(socket net.Conn) *connection {
 
 // startConnection serves c until it is first parked.
 func (c *connection) startConnection() {
-	_ = c.server.poller.watchDisconnect(c) // After a failure, watchInput fails too.
+	_ = c.server.workers.poller.watchDisconnect(c) // After a failure, watchInput fails too.
 	if encrypted, isTLS := c.Conn.(*tlsConn); isTLS && !c.runHandshake(encrypted) {
 		c.Close()
 		return
 	}
-	if c.isPolled = c.server.poller.watchInput(c, true) == nil; !c.isPolled {
+	if c.isPolled = c.server.workers.poller.watchInput(c, true) == nil; !c.isPolled {
 		c.server.standard.adoptConnection(c)
 		return
 	}
@@ -138,7 +138,7 @@ func (c *connection) closeSocket() error {
 	c.bodyWatch.finishBody()
 	err := c.Conn.Close()
 	c.cancel()
-	c.server.poller.removeConnection(c)
+	c.server.workers.poller.removeConnection(c)
 	c.server.Connections.setState(c, stateClosed)
 	c.server.open.Done()
 	return err

@@ -2,34 +2,62 @@ package httpserver
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/rawsocket"
 )
 
-// poller reports the input and the disconnects of all connections, so that none needs a goroutine to wait for them.
+// poller reports the input and the disconnects of all connections, so that none needs a goroutine to
+// wait for them. It uses the leader/followers pattern: the leader waits for events, promotes the follower
+// and serves them. Both wait in Go's poller, so the promotion wakes no thread (journal/delivery-cost.md).
 type poller struct {
-	epoll *rawsocket.Epoll
-	used  chan struct{} // Signaled by each added connection.
+	workers     *workerQueue
+	firstWorker sync.Once
+	sockets     *rawsocket.Epoll
+	// waiters contain sockets. Only that of the leader is armed, for one event.
+	waiters []*rawsocket.Epoll
 
 	mu          sync.Mutex // Guards the fields below.
+	hasWorker   [2]bool    // By index in waiters.
 	connections map[int32]*connection
 	lastID      int32
 }
 
-func newPoller() (*poller, error) {
-	epoll, err := rawsocket.NewEpoll(true)
+// newPoller returns a poller that the caller must close.
+func newPoller(workers *workerQueue) (*poller, error) {
+	sockets, err := rawsocket.NewEpoll(false)
 	if err != nil {
 		return nil, err
 	}
-	return &poller{epoll: epoll, used: make(chan struct{}, 1), connections: make(map[int32]*connection)}, nil
+	p := &poller{workers: workers, sockets: sockets, connections: make(map[int32]*connection)}
+	if err = cmp.Or(p.addWaiter(unix.EPOLLIN|unix.EPOLLONESHOT), p.addWaiter(0)); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) addWaiter(events uint32) error {
+	waiter, err := rawsocket.NewEpoll(true)
+	if err != nil {
+		return err
+	}
+	p.waiters = append(p.waiters, waiter)
+	return waiter.SetNestedEvents(unix.EPOLL_CTL_ADD, p.sockets, events)
+}
+
+// Close ends each waitForEvents.
+func (p *poller) Close() {
+	for _, waiter := range p.waiters {
+		waiter.Close()
+	}
+	p.sockets.Close()
 }
 
 // watchDisconnect adds c, until removeConnection. It fails for a connection without a descriptor.
@@ -41,8 +69,8 @@ func (p *poller) watchDisconnect(c *connection) error {
 	p.connections[c.pollerID] = c
 	p.mu.Unlock()
 	err := p.setEvents(c, unix.EPOLL_CTL_ADD, unix.EPOLLRDHUP)
-	if err == nil {
-		notify.SendSignal(p.used)
+	if err == nil { // Until then no goroutine waits for I/O, which would stop virtual time.
+		p.firstWorker.Do(func() { go p.workers.runWorker() })
 	}
 	return err
 }
@@ -60,7 +88,7 @@ func (p *poller) setEvents(c *connection, operation int, events uint32) error {
 	if err != nil {
 		return err
 	}
-	socketErr := rawSocket.Control(func(descriptor uintptr) { err = p.epoll.SetEvents(operation, descriptor, events, c.pollerID) })
+	socketErr := rawSocket.Control(func(descriptor uintptr) { err = p.sockets.SetEvents(operation, descriptor, events, c.pollerID) })
 	return cmp.Or(socketErr, err)
 }
 
@@ -70,19 +98,32 @@ func (p *poller) removeConnection(c *connection) {
 	delete(p.connections, c.pollerID)
 }
 
-// reportEvents runs until ctx ends, and then releases the poller.
-func (p *poller) reportEvents(ctx context.Context) {
-	context.AfterFunc(ctx, p.epoll.Close)
-	select {
-	case <-ctx.Done():
-	case <-p.used: // Until then the goroutine does not wait for I/O, which would stop virtual time.
+// waitForEvents returns true once the calling worker must serve the queue. It returns false if there are
+// a leader and a follower already, or if p is closed.
+func (p *poller) waitForEvents() bool {
+	p.mu.Lock()
+	index := slices.Index(p.hasWorker[:], false)
+	if index >= 0 {
+		p.hasWorker[index] = true
 	}
-	p.epoll.WatchEvents(p.dispatchEvents)
+	p.mu.Unlock()
+	return index >= 0 && p.waiters[index].WatchUntil(func() bool { return p.leadOnce(index) })
 }
 
-func (p *poller) dispatchEvents(events []unix.EpollEvent) {
+// leadOnce dispatches the pending events, and reports whether the worker of waiters[index] has promoted the follower.
+func (p *poller) leadOnce(index int) (hasPromoted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if hasPromoted = p.hasWorker[1-index] && p.workers.reserveStart(); hasPromoted {
+		p.hasWorker[index], index = false, 1-index
+	}
+	p.sockets.DrainEvents(p.dispatchEvents)
+	_ = p.waiters[index].SetNestedEvents(unix.EPOLL_CTL_MOD, p.sockets, unix.EPOLLIN|unix.EPOLLONESHOT) // It fails only after Close.
+	return hasPromoted
+}
+
+// dispatchEvents requires p.mu.
+func (p *poller) dispatchEvents(events []unix.EpollEvent) {
 	for _, reported := range events {
 		if c := p.connections[reported.Fd]; c != nil && reported.Events == unix.EPOLLIN {
 			c.signalEvents(eventInput)

@@ -3,18 +3,18 @@
 package httpserver
 
 import (
-	"context"
 	"errors"
 	"net"
 )
 
 type poller struct{}
 
-func newPoller() (*poller, error) { return &poller{}, nil }
+func newPoller(*workerQueue) (*poller, error) { return &poller{}, nil }
 
 func (*poller) watchDisconnect(*connection) error  { return errors.ErrUnsupported }
 func (*poller) watchInput(*connection, bool) error { return errors.ErrUnsupported }
 func (*poller) removeConnection(*connection)       {}
-func (*poller) reportEvents(context.Context)       {}
+func (*poller) waitForEvents() bool                { return false }
+func (*poller) Close()                             {}
 
 func isDisconnected(net.Conn) bool { return false }

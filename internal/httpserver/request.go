@@ -46,7 +46,7 @@ func (c *connection) serveRequests(e *exchange) {
 		request := e.parser.parseSimpleRequest(e.input[:size])
 		if request == nil {
 			c.unread, c.isPolled = bytes.Clone(e.input[:size]), false
-			_ = c.server.poller.watchInput(c, false) // It fails only for a closed socket.
+			_ = c.server.workers.poller.watchInput(c, false) // It fails only for a closed socket.
 			c.server.standard.adoptConnection(c)
 			return
 		}

@@ -57,7 +57,6 @@ type server struct {
 	handler    http.Handler
 	stopping   <-chan struct{}
 	handshakes *handshakeQueue
-	poller     *poller
 	workers    *workerQueue
 	standard   *standardServer
 	files      *fileCache
@@ -73,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	s := &server{
 		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, listener, options.Metrics),
-		workers: newWorkerQueue(), files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
+		files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {
 		if s.Connections, err = NewConnectionTable(0); err != nil {
@@ -83,7 +82,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
 	}
-	if s.poller, err = newPoller(); err != nil {
+	if s.workers, err = newWorkerQueue(); err != nil {
 		return err
 	}
 	s.standard = newStandardServer(s, listener.Addr())
@@ -95,7 +94,6 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		defer s.handshakes.closeAbandoned()
 		return s.CPUQueue.Run(loopContext)
 	})
-	loops.Go(func() error { s.poller.reportEvents(loopContext); return nil })
 	loops.Go(func() error { s.Connections.expireConnections(loopContext); return nil })
 	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -105,7 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		err = nil
 	}
 	s.closeConnections()
-	s.workers.stopIdleWorkers()
+	s.workers.Close()
 	stopLoops()
 	return errors.Join(loops.Wait(), err)
 }

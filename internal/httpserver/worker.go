@@ -55,6 +55,8 @@ func (c *connection) parkConnection(event eventSet) bool {
 // a stack and buffers that stay in the CPU's caches. While a connection waits, one more goroutine is
 // always runnable, so a handler that blocks delays no other (journal/delivery-cost.md).
 type workerQueue struct {
+	poller *poller
+
 	mu                sync.Mutex // Guards the fields below, and connection.nextInQueue.
 	first, last       *connection
 	hasStartingWorker bool
@@ -63,14 +65,17 @@ type workerQueue struct {
 	needed                  sync.Cond
 }
 
-func newWorkerQueue() *workerQueue {
-	q := &workerQueue{maxIdleCount: runtime.GOMAXPROCS(0)}
+// newWorkerQueue returns a queue that the caller must close.
+func newWorkerQueue() (q *workerQueue, err error) {
+	q = &workerQueue{maxIdleCount: runtime.GOMAXPROCS(0)}
 	q.needed.L = &q.mu
-	return q
+	q.poller, err = newPoller(q)
+	return q, err
 }
 
-// stopIdleWorkers also ends each worker that becomes idle later.
-func (q *workerQueue) stopIdleWorkers() {
+// Close ends each worker once it is idle.
+func (q *workerQueue) Close() {
+	q.poller.Close()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.idleCount, q.maxIdleCount = 0, 0
@@ -103,11 +108,19 @@ func (q *workerQueue) unlockAndStartWorker() {
 	}
 }
 
+// reserveStart makes the caller the starting worker, unless there is one.
+func (q *workerQueue) reserveStart() (isReserved bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	isReserved, q.hasStartingWorker = !q.hasStartingWorker, true
+	return isReserved
+}
+
 func (q *workerQueue) runWorker() {
 	reused := exchanges.Get().(*exchange)
 	defer exchanges.Put(reused)
-	q.mu.Lock()
-	for {
+	for isNeeded := true; isNeeded; isNeeded = q.poller.waitForEvents() || q.waitUntilNeeded() {
+		q.mu.Lock()
 		q.hasStartingWorker = false
 		for c := q.first; c != nil; c = q.first {
 			q.first, c.nextInQueue = c.nextInQueue, nil
@@ -115,11 +128,18 @@ func (q *workerQueue) runWorker() {
 			c.serveRequests(reused)
 			q.mu.Lock()
 		}
-		if q.idleCount == q.maxIdleCount {
-			q.mu.Unlock()
-			return
-		}
-		q.idleCount++
-		q.needed.Wait()
+		q.mu.Unlock()
 	}
+}
+
+// waitUntilNeeded returns false at once if enough workers are idle.
+func (q *workerQueue) waitUntilNeeded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.idleCount == q.maxIdleCount {
+		return false
+	}
+	q.idleCount++
+	q.needed.Wait()
+	return true
 }

@@ -195,3 +195,17 @@ func TestOnlyConnectionsWithoutARequestExpire(t *testing.T) {
 		active.expectBody(t, "")
 	}
 }
+
+// A request that arrives during a change of the leader must not wait for a further event.
+func TestNoRequestIsLostBetweenLeaders(t *testing.T) {
+	server := startServer(t, "http", func(http.ResponseWriter, *http.Request) {})
+	first, second := server.openConnection(t), server.openConnection(t)
+	for index := range 2000 {
+		first.sendRequest("/")
+		for sendAt := time.Now().Add(time.Duration(index%100) * time.Microsecond); time.Now().Before(sendAt); {
+		}
+		second.sendRequest("/")
+		first.expectBody(t, "")
+		second.expectBody(t, "")
+	}
+}

@@ -33,9 +33,27 @@ func NewEpoll(isWatched bool) (*Epoll, error) {
 // SetEvents applies the epoll_ctl operation to descriptor. Its events have id in their Fd field.
 func (e *Epoll) SetEvents(operation int, descriptor uintptr, events uint32, id int32) (err error) {
 	closedErr := e.raw.Control(func(epoll uintptr) {
-		err = unix.EpollCtl(int(epoll), operation, int(descriptor), &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: id})
+		event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: id}
+		if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, uintptr(operation), descriptor, uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+			err = errno
+		}
 	})
 	return cmp.Or(closedErr, os.NewSyscallError("epoll_ctl", err))
+}
+
+// SetNestedEvents is SetEvents for another instance, which is readable while it has events.
+func (e *Epoll) SetNestedEvents(operation int, nested *Epoll, events uint32) (err error) {
+	closedErr := nested.raw.Control(func(descriptor uintptr) { err = e.SetEvents(operation, descriptor, events, 0) })
+	return cmp.Or(closedErr, err)
+}
+
+// WatchUntil calls isDone after each batch of events, until that returns true. It returns false after Close.
+func (e *Epoll) WatchUntil(isDone func() bool) bool {
+	return e.raw.Read(func(epoll uintptr) bool {
+		eventCount := 0
+		e.readEvents(epoll, func(events []unix.EpollEvent) { eventCount += len(events) })
+		return eventCount > 0 && isDone()
+	}) == nil
 }
 
 // WatchEvents passes all events to handle, until Close.
