@@ -97,7 +97,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		return fmt.Errorf("set write deadline: %w", err)
 	}
 	for {
-		if err := httpserver.WriteShared(ctx, writer, chunk); err != nil {
+		if err := httpserver.WriteShared(writer, chunk); err != nil {
 			return fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}
 		if body = body[len(chunk):]; len(body) == 0 {

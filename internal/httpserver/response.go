@@ -18,6 +18,11 @@ const (
 	unknownLength        = -1
 )
 
+// prefixWriter is implemented by *rawsocket.Conn, and by the connections above one.
+type prefixWriter interface {
+	WritePrefix(data []byte) (int, error)
+}
+
 // responseBuffers holds the bytes that a response has not sent yet.
 type responseBuffers struct {
 	output, body bytes.Buffer
@@ -67,7 +72,7 @@ func (r *response) WriteHeader(status int) {
 		return
 	}
 	if status < http.StatusOK {
-		r.sendBytes(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status)))
+		r.sendBytes(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status)), false)
 		return
 	}
 	r.status, r.buffers = status, responseBufferPool.Get().(*responseBuffers)
@@ -146,7 +151,7 @@ func (r *response) Write(data []byte) (int, error) {
 	if r.buffers.body.Len()+len(data) <= maxBufferedBodyBytes {
 		return r.buffers.body.Write(data)
 	}
-	if err := r.flushBuffers(data); err != nil {
+	if err := r.flushBuffers(data, false); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -162,14 +167,14 @@ func (r *response) ReadFrom(source io.Reader) (size int64, err error) {
 	if err := r.reserveLength(shared.Len()); err != nil {
 		return 0, err
 	}
-	if r.flushBuffers(nil) == nil {
+	if r.flushBuffers(nil, true) == nil {
 		size, r.err = r.connection.ReadFrom(shared)
 	}
 	return size, r.err
 }
 
 // flushBuffers sends the buffered bytes, and then unbuffered as a further part of the body.
-func (r *response) flushBuffers(unbuffered []byte) error {
+func (r *response) flushBuffers(unbuffered []byte, isPrefix bool) error {
 	output, body := &r.buffers.output, r.buffers.body.Bytes()
 	if !r.isHeaderEnded && len(body) > 0 {
 		r.endHeader(body)
@@ -183,25 +188,30 @@ func (r *response) flushBuffers(unbuffered []byte) error {
 	output.Write(body)
 	r.buffers.body.Reset()
 	if len(unbuffered) > 0 {
-		r.sendBytes(output.Next(output.Len()))
-		r.sendBytes(unbuffered)
+		r.sendBytes(output.Next(output.Len()), true)
+		r.sendBytes(unbuffered, false)
 	}
 	if isChunk {
 		output.WriteString("\r\n")
 	}
-	r.sendBytes(output.Bytes())
+	r.sendBytes(output.Bytes(), isPrefix)
 	output.Reset()
 	return r.err
 }
 
-func (r *response) sendBytes(data []byte) {
+// sendBytes may leave data for the packet of the next write, if isPrefix promises one.
+func (r *response) sendBytes(data []byte, isPrefix bool) {
 	if r.err != nil || len(data) == 0 {
 		return
 	}
 	if !r.hasDeadline {
 		_ = r.SetWriteDeadline(time.Now().Add(writeTimeout)) // A closed socket fails the write.
 	}
-	_, r.err = r.connection.Write(data)
+	if writer, isPrefixWriter := r.connection.Conn.(prefixWriter); isPrefix && isPrefixWriter {
+		_, r.err = writer.WritePrefix(data)
+	} else {
+		_, r.err = r.connection.Write(data)
+	}
 }
 
 // finishResponse reports whether the response was complete and the connection may stay open.
@@ -210,8 +220,8 @@ func (r *response) finishResponse() bool {
 	if !r.isHeaderEnded && r.declaredLength == unknownLength {
 		r.declaredLength = r.writtenLength
 	}
-	if r.flushBuffers(nil) == nil && r.isChunked {
-		r.sendBytes([]byte("0\r\n\r\n"))
+	if r.flushBuffers(nil, false) == nil && r.isChunked {
+		r.sendBytes([]byte("0\r\n\r\n"), false)
 	}
 	responseBufferPool.Put(r.buffers)
 	r.buffers = nil
@@ -222,7 +232,7 @@ func (r *response) finishResponse() bool {
 
 func (r *response) FlushError() error {
 	r.WriteHeader(http.StatusOK)
-	return r.flushBuffers(nil)
+	return r.flushBuffers(nil, false)
 }
 
 func (r *response) SetWriteDeadline(deadline time.Time) error {

@@ -68,13 +68,13 @@ func TestResponsesEqualThoseOfStandardServer(t *testing.T) {
 		"chunked": func(w http.ResponseWriter, r *http.Request) {
 			_, _ = w.Write(large[:5])
 			_ = http.NewResponseController(w).Flush()
-			_ = WriteShared(r.Context(), w, large)
+			_ = WriteShared(w, large)
 			_, _ = w.Write(large[:7])
 		},
 		"declared": func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Length", fmt.Sprint(len(large)+3))
 			_, _ = w.Write(large[:3])
-			_ = WriteShared(r.Context(), w, large)
+			_ = WriteShared(w, large)
 		},
 		"shorter than declared": func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Length", "9")

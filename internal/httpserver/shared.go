@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bytes"
-	"context"
 	"io"
 )
 
@@ -15,23 +14,13 @@ type sharedReader struct {
 	body []byte
 }
 
-// corkable is a connection that can hold back partial packets.
-type corkable interface{ SetCork(isCorked bool) }
-
-// WriteShared writes body, which must never change, to the response of the request with ctx. On a
+// WriteShared writes body, which must never change, to a response. On a
 // plain TCP connection a body that many responses send is not copied for each.
-func WriteShared(ctx context.Context, writer io.Writer, body []byte) error {
+func WriteShared(writer io.Writer, body []byte) error {
 	readerFrom, isReaderFrom := writer.(io.ReaderFrom)
 	if !isReaderFrom || len(body) < minSharedSize {
 		_, err := writer.Write(body)
 		return err
-	}
-	if c := getConnection(ctx); c != nil {
-		if socket, isCorkable := c.socket.(corkable); isCorkable {
-			// The headers are written by themselves, which would cost a packet.
-			socket.SetCork(true)
-			defer socket.SetCork(false)
-		}
 	}
 	reader := &sharedReader{body: body}
 	reader.Reset(body)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -74,6 +75,12 @@ type tlsConn struct {
 
 func (c *tlsConn) Write(plaintext []byte) (int, error) { return c.writer.Write(plaintext) }
 
+func (c *tlsConn) WritePrefix(plaintext []byte) (int, error) {
+	c.transport.isPrefix.Store(true)
+	defer c.transport.isPrefix.Store(false)
+	return c.Write(plaintext)
+}
+
 func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
 	if len(plaintext) <= initialRecordSize {
 		return c.writeRecords(plaintext)
@@ -110,7 +117,8 @@ func (c *tlsConn) writeRecords(plaintext []byte) (offset int, err error) {
 // batchingConn is the ciphertext side of a connection.
 type batchingConn struct {
 	net.Conn
-	owner *connection
+	owner    *connection
+	isPrefix atomic.Bool
 
 	// mu is held during writes: it orders a batch with the alerts and key updates that
 	// crypto/tls sends from a concurrent Read.
@@ -128,11 +136,14 @@ func (c *batchingConn) Write(record []byte) (int, error) {
 		c.hasWritten = true
 		return c.writeFirstFlight(record)
 	}
-	if c.batch == nil {
-		return c.Conn.Write(record)
+	if c.batch != nil {
+		c.batch = append(c.batch, record...)
+		return len(record), nil
 	}
-	c.batch = append(c.batch, record...)
-	return len(record), nil
+	if socket, isPrefixWriter := c.Conn.(prefixWriter); isPrefixWriter && c.isPrefix.Load() {
+		return socket.WritePrefix(record)
+	}
+	return c.Conn.Write(record)
 }
 
 // writeFirstFlight sends no packet of full size. A Linux client derives its receive window from the memory overhead of

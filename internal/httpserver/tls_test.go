@@ -17,7 +17,7 @@ func startContentServer(t *testing.T, scheme string) (server *testServer, conten
 	return startServer(t, scheme, func(writer http.ResponseWriter, request *http.Request) {
 		size, _ := strconv.Atoi(request.URL.Path[1:])
 		writer.Header().Set("Content-Length", request.URL.Path[1:])
-		if err := WriteShared(request.Context(), writer, content[:size]); err != nil {
+		if err := WriteShared(writer, content[:size]); err != nil {
 			t.Errorf("write %d bytes: %v", size, err)
 		}
 	}), content

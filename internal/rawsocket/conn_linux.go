@@ -7,12 +7,14 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// TransferBytes makes one read or write system call with buffer, which must not be empty.
-func TransferBytes(number, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+// TransferBytes makes one recvfrom or sendto system call with buffer, which must not be empty.
+func TransferBytes(number, descriptor uintptr, buffer []byte, flags uintptr) (int, syscall.Errno) {
 	for {
-		size, _, errno := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		size, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), flags, 0, 0)
 		if errno != syscall.EINTR {
 			return max(int(size), 0), errno
 		}
@@ -23,7 +25,7 @@ func TransferBytes(number, descriptor uintptr, buffer []byte) (int, syscall.Errn
 // to a syscall.RawConn escape to the heap.
 type transfer struct {
 	buffer      []byte
-	mayWait     bool
+	flags       uintptr // Of sendto.
 	size        int
 	errno       syscall.Errno
 	read, write func(descriptor uintptr) (isDone bool)
@@ -35,9 +37,9 @@ var transfers = sync.Pool{New: func() any {
 	return t
 }}
 
-func startTransfer(buffer []byte, mayWait bool) *transfer {
+func startTransfer(buffer []byte, flags uintptr) *transfer {
 	t := transfers.Get().(*transfer)
-	t.buffer, t.mayWait, t.size, t.errno = buffer, mayWait, 0, 0
+	t.buffer, t.flags, t.size, t.errno = buffer, flags, 0, 0
 	return t
 }
 
@@ -49,24 +51,24 @@ func (t *transfer) finishTransfer() (size int, errno syscall.Errno) {
 }
 
 func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
-	t.size, t.errno = TransferBytes(syscall.SYS_READ, descriptor, t.buffer)
+	t.size, t.errno = TransferBytes(unix.SYS_RECVFROM, descriptor, t.buffer, 0)
 	return t.errno != syscall.EAGAIN
 }
 
 func (t *transfer) writeRemainder(descriptor uintptr) (isDone bool) {
 	for t.errno = 0; t.size < len(t.buffer) && t.errno == 0; {
 		var writtenSize int
-		writtenSize, t.errno = TransferBytes(syscall.SYS_WRITE, descriptor, t.buffer[t.size:])
+		writtenSize, t.errno = TransferBytes(unix.SYS_SENDTO, descriptor, t.buffer[t.size:], t.flags|unix.MSG_NOSIGNAL)
 		t.size += writtenSize
 	}
-	return t.errno != syscall.EAGAIN || !t.mayWait
+	return t.errno != syscall.EAGAIN || t.flags&unix.MSG_DONTWAIT != 0
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	started := startTransfer(buffer, true)
+	started := startTransfer(buffer, 0)
 	err := c.raw.Read(started.read)
 	size, errno := started.finishTransfer()
 	if err = c.describeError("read", err, errno); err == nil && size == 0 {
@@ -75,16 +77,19 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (c *Conn) Write(data []byte) (int, error) { return c.writeBytes(data, true) }
+func (c *Conn) Write(data []byte) (int, error) { return c.writeBytes(data, 0) }
+
+// WritePrefix is Write for data that shares a packet with the next write, which must follow at once.
+func (c *Conn) WritePrefix(data []byte) (int, error) { return c.writeBytes(data, unix.MSG_MORE) }
 
 // WriteAvailable writes what the socket accepts at once. The next Write reports any error.
 func (c *Conn) WriteAvailable(data []byte) int {
-	size, _ := c.writeBytes(data, false)
+	size, _ := c.writeBytes(data, unix.MSG_DONTWAIT)
 	return size
 }
 
-func (c *Conn) writeBytes(data []byte, mayWait bool) (int, error) {
-	started := startTransfer(data, mayWait)
+func (c *Conn) writeBytes(data []byte, flags uintptr) (int, error) {
+	started := startTransfer(data, flags)
 	err := c.raw.Write(started.write)
 	size, errno := started.finishTransfer()
 	return size, c.describeError("write", err, errno)
@@ -106,17 +111,6 @@ func (c *Conn) SendFile(file *os.File, start, end int64) (int64, error) {
 		return errno != syscall.EAGAIN
 	})
 	return offset - start, c.describeError("sendfile", err, errno)
-}
-
-// SetCork holds back or releases partial packets. The next write reports a closed socket.
-func (c *Conn) SetCork(isCorked bool) {
-	var value int32
-	if isCorked {
-		value = 1
-	}
-	_ = c.raw.Control(func(descriptor uintptr) {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, syscall.IPPROTO_TCP, syscall.TCP_CORK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
-	})
 }
 
 // describeError returns the error that *net.TCPConn would. pollErr is nil or a *net.OpError.

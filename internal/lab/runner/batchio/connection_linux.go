@@ -59,7 +59,7 @@ func (c *connection) readWithoutBlocking(buffer []byte, hasEvent bool) (length i
 	case !deadline.IsZero() && time.Until(deadline) <= 0:
 		return 0, deadline, os.ErrDeadlineExceeded
 	case hasEvent || !c.isDrained || c.hasEnded.Load():
-		length, err = c.transferData(unix.SYS_READ, buffer)
+		length, err = c.transferData(unix.SYS_RECVFROM, buffer)
 		if c.isDrained = length < len(buffer); length == 0 && err == nil {
 			err = io.EOF
 		}
@@ -88,7 +88,7 @@ func (c *connection) selectEpoll() error {
 
 // transferData requires c.mu, and that data is not empty.
 func (c *connection) transferData(systemCall uintptr, data []byte) (int, error) {
-	length, errno := rawsocket.TransferBytes(systemCall, uintptr(c.descriptor), data)
+	length, errno := rawsocket.TransferBytes(systemCall, uintptr(c.descriptor), data, unix.MSG_NOSIGNAL)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -102,7 +102,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	if c.isClosed {
 		return 0, net.ErrClosed
 	}
-	length, err := c.transferData(unix.SYS_WRITE, data)
+	length, err := c.transferData(unix.SYS_SENDTO, data)
 	if err == nil && length < len(data) {
 		err = io.ErrShortWrite
 	}
