@@ -171,9 +171,10 @@ func (r *region) updateRoom() {
 	r.hasRoom = float64(freeBps) > roomShare*float64(r.simulation.scenario.ServerCapacityBps)*float64(len(r.servers))
 }
 
-// findRegionWithRoom returns the nearest region with room, or fallback if there is none.
-func (r *region) findRegionWithRoom(fallback *region) *region {
-	if r.hasRoom {
+// findRegionWithRoom returns the nearest region with room, or fallback if there is none. It skips r
+// unless includesSelf is true.
+func (r *region) findRegionWithRoom(includesSelf bool, fallback *region) *region {
+	if includesSelf && r.hasRoom {
 		return r
 	}
 	for _, neighbor := range r.neighbors {

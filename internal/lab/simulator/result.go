@@ -32,9 +32,9 @@ func (v *viewer) finishJoin(at time.Duration, source *region, stages stageTimes)
 		RedirectCount: int(j.redirectCount), Refused: j.isRefused, Raid: j.isRaid, Slow: v.isSlow,
 	}
 	if j.hasFailedRegion {
-		outcome.FailedRegionFloor = v.computeRemoteFloor(0, cmp.Or(source, r))
+		outcome.FailedRegionFloor = v.computeRemoteFloor(0, r.findRegionWithRoom(false, cmp.Or(source, r))) // r may have recovered since.
 	} else if at != workload.Never && source != r {
-		outcome.SpillFloor = v.computeRemoteFloor(getClientRoundTrip(r, r), source)
+		outcome.SpillFloor = v.computeRemoteFloor(getClientRoundTrip(r, r), r.findRegionWithRoom(true, source))
 	}
 	if at != workload.Never {
 		convertDuration := func(duration time.Duration) float32 { return float32(report.ConvertDuration(duration)) }
@@ -50,11 +50,11 @@ func (v *viewer) finishJoin(at time.Duration, source *region, stages stageTimes)
 	r.measurements.RecordJoin(r.simulation.scenario, outcome)
 }
 
-// computeRemoteFloor returns the shortest join at the nearest region with room, or else at source.
-func (v *viewer) computeRemoteFloor(redirectRoundTrip time.Duration, source *region) time.Duration {
+// computeRemoteFloor returns the shortest join at target.
+func (v *viewer) computeRemoteFloor(redirectRoundTrip time.Duration, target *region) time.Duration {
 	access := v.region.simulation.options.Access
 	return linksim.ComputeJoinFloor(redirectRoundTrip, linksim.Path{
-		RoundTrip: getClientRoundTrip(v.region, v.region.findRegionWithRoom(source)), RateBps: linksim.ReferenceRateBps,
+		RoundTrip: getClientRoundTrip(v.region, target), RateBps: linksim.ReferenceRateBps,
 		InitialWindow: access.InitialWindow, TLS: access.UsesTLS(),
 	}, v.stream.segmentBytes)
 }
