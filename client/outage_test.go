@@ -142,7 +142,7 @@ func TestPromptResumesDoNotCountAsCongestion(t *testing.T) {
 }
 
 func TestViewerBacksOffFurtherFromCongestionThanFromOutage(t *testing.T) {
-	for maxRate, failedNode := range map[float64]fakeNode{0.7: nil, 0.35: hangHandshake} {
+	for maxDelay, failedNode := range map[time.Duration]fakeNode{2 * time.Second: nil, 4 * time.Second: hangRequest, 10 * time.Second: hangHandshake} {
 		synctest.Test(t, func(t *testing.T) {
 			viewer, transport := startViewer(t, map[string]fakeNode{"d0": failedNode, "d1": failedNode, "d2": failedNode}, "d0", "d1", "d2")
 			var longestDelay time.Duration
@@ -150,8 +150,8 @@ func TestViewerBacksOffFurtherFromCongestionThanFromOutage(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
 			_, _ = viewer.ReceiveSegment(ctx) // It ends with ctx.
-			if rate := float64(len(transport.requests)) / time.Hour.Seconds(); rate > maxRate || longestDelay > 5*time.Second {
-				t.Errorf("%.2f requests a second and delays up to %v, expected at most %v and 5s", rate, longestDelay, maxRate)
+			if interval := time.Hour / time.Duration(len(transport.requests)); interval < maxDelay*2/3 || longestDelay > maxDelay {
+				t.Errorf("mean interval %v and delays up to %v, expected at least %v and at most %v", interval, longestDelay, maxDelay*2/3, maxDelay)
 			}
 		})
 	}

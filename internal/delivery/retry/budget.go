@@ -12,6 +12,9 @@ const (
 	handshakeCost = timeouts.FreshnessBound / 2
 	// failureCost is the cost of a refused or broken connection.
 	failureCost = handshakeCost / 2
+	// queueCost replaces handshakeCost if the budget is low and the node's kernel has accepted the
+	// connection. The node will answer on it once it runs, so another one would only add load.
+	queueCost = timeouts.SlotLease * 3 / 4
 	// maxBudget starts three attempts without a delay despite timeouts, or five despite failures.
 	maxBudget = 2 * handshakeCost
 )
@@ -23,9 +26,9 @@ type budget struct {
 	availableAt time.Duration
 }
 
-// spendTime varies a cost that empties the bucket by a third, in either direction.
+// spendTime varies a cost that empties the bucket by a third, in either direction. It replaces any debt.
 func (b *budget) spendTime(now, cost time.Duration) {
-	if b.availableAt = max(b.availableAt, now-maxBudget) + cost; b.availableAt > now {
+	if b.availableAt = min(max(b.availableAt, now-maxBudget), now) + cost; b.availableAt > now {
 		b.availableAt += time.Duration(b.random.Uint64()%uint64(2*cost/3)) - cost/3
 	}
 }

@@ -27,7 +27,7 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && !dialing.isConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
-		dialing.overdueAt = max(dialing.startedAt+timeout, p.minOverdueAt)
+		dialing.isConnected, dialing.overdueAt = true, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
 
@@ -61,7 +61,9 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 		return
 	}
 	p.state, p.node, redirected.node = stateSearching, redirected.node, target
-	p.beginRequest(now, redirected)
+	if p.beginRequest(now, redirected); redirected.state == stateServed && redirected.redirectCount == 0 {
+		p.state = stateRepeating // Its server still has capacity for the viewer, which a standby may lack.
+	}
 	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)
 	}
@@ -155,7 +157,7 @@ func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
-	started.isConfirmed, started.startedAt = false, now
+	started.isConnected, started.isConfirmed, started.startedAt = false, false, now
 	started.overdueAt = p.getResponseDeadline(now, started)
 }
 

@@ -44,6 +44,7 @@ type attempt[Node comparable] struct {
 	node          Node
 	state         state // That of the Policy at the start of the attempt.
 	redirectCount uint8
+	isConnected   bool          // A TCP handshake with node has completed.
 	isConfirmed   bool          // The process of node has answered on this connection.
 	isReceiving   bool          // The headers of a 200 or 204 have arrived.
 	startedAt     time.Duration // The start of the request to node.
@@ -105,7 +106,11 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			return Step[Node]{TimedOutNode: current.node}
 		}
 		if now >= current.overdueAt {
-			if p.avoidNode(&current); current.overdueAt > p.minOverdueAt { // The server's silence leaves the budget for the resume.
+			switch p.avoidNode(&current); {
+			case current.overdueAt <= p.minOverdueAt: // The server's silence leaves the budget for the resume.
+			case current.isConnected && p.budget.isLow(now):
+				p.budget.spendTime(now, queueCost)
+			default:
 				p.budget.spendTime(now, handshakeCost)
 			}
 			p.attempts[index].overdueAt = Never

@@ -77,8 +77,8 @@ func TestJoinLeavesSilentRegionAndThenBacksOff(t *testing.T) {
 	for range 100 {
 		previousAt := p.now
 		id := p.waitForAttempt().Attempt
-		if interval := p.now - previousAt; interval < 2*time.Second || interval >= 4*time.Second {
-			t.Fatalf("attempt %d started %v after the previous one, expected 2s to 4s", id, interval)
+		if interval := p.now - previousAt; interval < 5*time.Second || interval >= 10200*millisecond {
+			t.Fatalf("attempt %d started %v after the previous one, expected 5s to 10.2s", id, interval)
 		}
 		p.connectSilently(id)
 		p.expectInFlight(id-1, id)
@@ -196,11 +196,11 @@ func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
 	}
 }
 
-func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
+func TestMovedViewerWaitsForItsHandshakeAndThenReturns(t *testing.T) {
 	p, poll := newServedPolicy(t)
 	p.RecordRedirect(0, poll, "distant")
 	p.RecordDial(0, poll)
-	p.expectAttempt("near", timeouts.SilenceTimeout)
+	p.expectAttempt("own", timeouts.SilenceTimeout)
 }
 
 func TestResumeTriesStandbysBeforeEntries(t *testing.T) {
@@ -305,19 +305,17 @@ func TestCandidatesReachOtherRegionsEarly(t *testing.T) {
 	}
 }
 
-func TestRedirectWithoutBudgetStaysOpenForItsHandshake(t *testing.T) {
+func TestRedirectBeyondBudgetExtendsTimeout(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b")
 	for p.now == 0 {
 		p.RecordFailure(p.now, p.waitForAttempt().Attempt)
 	}
 	id := p.waitForAttempt().Attempt
 	redirectedAt := p.now
-	p.RecordHandshake(p.now, id, true)
 	p.RecordRedirect(p.now, id, "busy")
-	for p.connectSilently(id); p.now-redirectedAt < 6*time.Second; {
-		if p.connectSilently(p.waitForAttempt().Attempt); !p.IsInFlight(id) {
-			t.Fatalf("attempt was replaced %v after its redirect, expected at least 6s", p.now-redirectedAt)
-		}
+	p.connectSilently(id)
+	if p.waitForAttempt(); p.now-redirectedAt < 5*time.Second || p.now-redirectedAt > 10200*millisecond || !p.IsInFlight(id) {
+		t.Errorf("next attempt started %v after the redirect, expected 5s to 10.2s and both in flight", p.now-redirectedAt)
 	}
 }
 
