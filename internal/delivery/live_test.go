@@ -234,3 +234,19 @@ func TestRedirectedSwitchIsADiscontinuity(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstSegmentAfterAJumpInNumbersIsNotSkipped(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		joined := f.expectSegment(formatJoinURL("a"), 1, "")
+		time.Sleep(segmentDuration)
+		f.mu.Lock()
+		broadcast, previousNumber := f.streams[testStream], joined.number
+		for _, number := range []uint64{2002, 2003} {
+			saved := *broadcast.segments[0]
+			saved.Number, saved.PreviousNumber, saved.SavedAt, previousNumber = number, previousNumber, time.Now(), number
+			f.servers["a"].options.Hub.PublishSegment(broadcast.location, &saved)
+		}
+		f.mu.Unlock()
+		f.expectSegment(f.expectSegment(joined.next, 2002, "2-2001").next, 2003, "")
+	})
+}

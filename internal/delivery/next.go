@@ -137,15 +137,15 @@ func findOldestAbove(snapshot *replica.Snapshot, after uint64) *segment.Segment 
 	return snapshot.Segments[slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number > after })]
 }
 
-// findSuccessor returns segment after+1, or nil. A replica starts with the newest segment, so a viewer
+// findSuccessor returns the first saved segment above after, or nil. A replica starts with the newest segment, so a viewer
 // that has just arrived may need an older one from another server.
 func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, after uint64) *segment.Segment {
 	oldest := findOldestAbove(snapshot, after)
-	if oldest.Number == after+1 {
+	if oldest.PreviousNumber <= after {
 		return oldest
 	}
 	isRepeat := after < p.history.GetHighestNumber()
-	if p.hasFetched || isRepeat || oldest.PreviousNumber <= after || time.Since(oldest.SavedAt)+oldest.Duration > timeouts.BodyDeadline {
+	if p.hasFetched || isRepeat || time.Since(oldest.SavedAt)+oldest.Duration > timeouts.BodyDeadline {
 		return nil
 	}
 	p.hasFetched = true
