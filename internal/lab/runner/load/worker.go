@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -34,8 +35,12 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
-// lagProbeInterval is how often a worker measures the delay of its own timers.
-const lagProbeInterval = 20 * time.Millisecond
+const (
+	// lagProbeInterval is how often a worker measures the delay of its own timers.
+	lagProbeInterval = 20 * time.Millisecond
+	// maxBackgroundThreadCount limits a worker without a raid's handshakes, because each batch of deliveries wakes all threads.
+	maxBackgroundThreadCount = 2
+)
 
 // Config is the JSON value on a worker's standard input.
 type Config struct {
@@ -78,6 +83,9 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	}
 	if w.plan, err = plan.New(w.config.Spec); err != nil {
 		return err
+	}
+	if w.config.Index < w.plan.BackgroundWorkers.Count {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxBackgroundThreadCount))
 	}
 	poller, err := batchio.StartPoller(w.plan.ReadInterval)
 	if err != nil {
