@@ -185,3 +185,40 @@ Rejected without being built:
 | Compressed responses | etcd would compress once for each receiver, and its CPU is the limit |
 | Watching only the node's own region | Backups, observers and spill need the other regions |
 | Watching only the raids of hosted streams | It needs a watch for each replica instead of one for each server |
+
+## A relay for each region
+
+Every node must learn of every other, so the total stays quadratic, but etcd need not send it. Only the last option was built.
+
+| Option | Why it lost |
+|---|---|
+| Directory nodes relay | Servers that start before them, or beside those of 1924d69, all fall back to etcd |
+| A cache in the metadata node | That host still sends everything, and an external etcd has none |
+| A leased relay key | A paused relay keeps it for 10 s, and a node needs its lease before its roster |
+| **An unleased key for each region. A node that finds it absent, or its holder silent, replaces it by compare-and-swap** | Chosen. It needs no start order, and a wrong replacement costs only reconnections |
+
+The relay keeps the newest event of each key, and a subscriber names its revision. So a node moves between relays and etcd without a new list, and never goes back in time.
+Below 100 members nodes watch etcd as before: it costs little there, and a paused relay delays rosters by 5 s.
+
+| Nodes | Sent, MB: d88aed5, one run; with the relay, three | etcd's CPU, s | Time, s |
+|---|---|---|---|
+| 300 | 41; 5.0 | 6.0; 4.6 to 4.9 | 5.3; 5.1 to 5.3 |
+| 600 | 169; 5.7 to 5.8 | 9.6; 5.8 to 7.5 | 5.6; 5.7 to 5.8 |
+| 1,200 | 784; 7.2 to 7.5 | 26.3; 8.8 to 10.5 | 13.8; 8.4 to 9.0 |
+
+The benchmark has one region. Each further relay adds one copy of the membership. One lab run with 111 processes killed a region, paused another and then restarted every node,
+without an unexcused violation.
+
+## The region-loss benchmark measured its own network
+
+The collector's trace showed gigabytes of allocation during the takeovers. The in-memory network allocated 128 KiB of buffers for each dial to a stopped server before it refused it.
+Alternating, on 8 cores:
+
+| 15,600 takeovers | Time, s | etcd's CPU, s |
+|---|---|---|
+| d88aed5 | 3.7, 3.0, 3.8 | 5.2, 4.0, 4.4 |
+| A refused dial allocates no buffers; also the relay and aligned timers | 2.3, 2.5, 3.0 | 3.3, 3.7, 4.8 |
+| And ac5e1e4: one list of backup candidates for each owner, and watches that decode only the location | 2.8, 2.5, 2.5 | 4.5, 3.9, 3.8 |
+
+So the gain is probably the benchmark's, and none is established for the product, although the last row's two items had 6% and 18% of the nodes' profile. Later runs took 4.2, 2.0 and 2.0 s.
+The 321 nodes need about 16 s of CPU time together, or 50 ms each. etcd's 3 to 6 s are what a real fleet would wait for, divided by the member's cores.

@@ -20,8 +20,8 @@ These were compared by reasoning; only the last was built.
 | **A key for each writing process, modified in each of its transactions** | Chosen. Only that process can raise it, and it knows of its own writes. One comparison in the same transaction tests all earlier history |
 
 A shared key names the last writer, so every node gets the newest checkpoint from any read. The cost is one small read for each node every 2 s, and one empty
-key for each process start. Only a restore deletes those keys, because a stopped server's disk may name any writer of the current generation. No node lists or watches
-them. A daily restart of 1,242 nodes adds 450,000 a year. Each way to bound them that I considered weakens the fence or raises it falsely:
+key for each process start. At first only a restore deleted those keys, because a stopped server's disk may name any writer of the current generation. No node lists or watches
+them. A daily restart of 1,242 nodes adds 450,000 a year. Each way to bound them that I first considered weakens the fence or raises it falsely:
 
 | Option | Why it lost |
 |---|---|
@@ -30,6 +30,10 @@ them. A daily restart of 1,242 nodes adds 450,000 a year. Each way to bound them
 | Delete old keys, and accept checkpoints below that revision | An old etcd whose deletions pass the checkpoint of a stopped server is accepted by it |
 | Delete old keys, and refuse their checkpoints | A server that returns after a long stop fences an intact etcd |
 | A registration writes no key | Its checkpoint also covers the earlier swaps of 1924d69, and every server that swaps still leaves a key |
+
+The third option works with one more rule: **the deletions never pass the oldest registration of any member.** A registration verifies the node's checkpoint. In an old etcd, a server
+with evidence has its last registration before the lost transactions, so the horizon stays below them until it returns. That leaves a server which the old etcd does not list, because it
+joined after the copy or was removed. The newest 10,000 keys stay for it: its evidence can lapse only after every member has restarted and 10,000 processes have started on the old etcd, all while it was away.
 
 The position file lags by up to 0.5 s. Syncing it before a swap returns would make a handover from a failed disk wait for that disk. Instead, each segment's log
 entry carries its record's checkpoint: both holders have the evidence before the acknowledgement, with no further sync.
@@ -65,4 +69,6 @@ proves no absence below the floor for one window, and its tail must be an entry 
 ## Limits
 
 - The seeded schedules drive the real state machine and its log entries, but a stand-in for `internal/metadata` that fences at once. The 1 s delay has a unit test only.
+- An owner that restarts during a loss cannot show that its last segment was saved, if the backup has lost its disk. Its disk looks the same just before and after the backup's
+  acknowledgement. Only a second sync before each acknowledgement would tell them apart; the tail in `held-streams.json` would still lag by 0.5 s.
 - A server that reaches etcd later than that second still fences it, but servers with empty disks may have reused numbers by then.
