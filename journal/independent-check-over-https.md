@@ -66,6 +66,16 @@ for a third of the time. Each host sends a datagram to all others every 50 ms, a
 | 420 to 428, 455 | Power loss of all hosts, after which all etcd members have empty disks; `bitlark etcd restore` |
 | 480 to 510 | Pause of region 3 |
 
+**Run 9** was added after `ffccd35`, and committed before its first run. The same 21 nodes run on one machine, under `blackbox record --seed 2009 --duration 240s`.
+The faults of etcd members have the scope `transparent`, so they excuse nothing.
+
+| Seconds | Fault |
+|---|---|
+| 20, 55, 125, 195 | SIGKILL of a stream's owner for 6 s, so that a takeover needs etcd |
+| 45, 85 | The first member restarts on its disk of second 10; it is [replaced](../docs/operations.md#remove-or-replace-a-node) |
+| 115, 155 | The second member restarts with an empty disk; it is replaced |
+| 185 to 210 | SIGKILL of the third member, so that the two replacements are the majority |
+
 ## Results
 
 Measured. **Neither round is clean.** No run lost a saved segment, gave a number two contents, or had disorder or a wrong marker. No check changed.
