@@ -3,7 +3,7 @@
 ## Problem
 
 The workers took a third of a lab run's CPU, which limits the scale that a machine can run. The goal was half of 1924d69's cost for
-each viewer. **It was missed: the cost fell by about a quarter.**
+each viewer. **It was missed: the cost fell by a quarter in the first round, and by two fifths in all.**
 
 ## Roofline
 
@@ -13,7 +13,7 @@ and the checks of the body. At their shares of the profiles below, that is about
 At 1924d69 the Go profile had system calls at 25%, the scheduler at 22%, and `net/http`'s codec at 11%. A further fifth of the process's
 time was outside the profile, presumably in the runtime's monitor thread.
 
-## Results
+## First round
 
 Measured with `bitlark-lab run workloads/raid-click.yaml --scale 0.005 --transport plain` on one 8-core virtual machine. Each figure is one run.
 
@@ -27,7 +27,7 @@ Measured with `bitlark-lab run workloads/raid-click.yaml --scale 0.005 --transpo
 Batching could flatter the servers, whose requests now arrive in bursts. Their cost stayed within the noise: 398 µs without it and 393 with it.
 Joins, moves and resumes are never batched.
 
-## Not kept
+### Not kept then
 
 The last five rows are 25 s runs, in which the reference was 209 µs. The last four include huge pages.
 
@@ -40,8 +40,63 @@ The last five rows are 25 s runs, in which the reference was 209 µs. The last f
 | Two threads for each worker | 178 | Less headroom for bursts of handshakes |
 | One thread | 160 | The generator fell 91 ms behind at p99 |
 
+## Second round
+
+### Where a host's time goes
+
+`perf` and `top` on five 8-core hosts at d88aed5, with 8,600 TLS viewers and four servers each, and coalesced responses. One run:
+
+| Cores | Use |
+|---|---|
+| 1.7 | Nodes. Go's scheduler has 21% of that, and the link emulator 9%, nearly all of it the socket writes |
+| 0.7 to 1.1 | Workers. In the profiled period, **page faults had 22%** |
+| 1.1 | The hosts' tunnel, for 14,000 packets a second in each direction. Its main thread has 0.5 |
+| 0.7 | Stolen by the hypervisor |
+
+A delivery has three packets: the request, its bare acknowledgement, and the response. Linux cannot delay that acknowledgement for the 2 s of a poll.
+The report's `sent_tcp_packets` is almost three times the count inside the tunnel, because the tunnel uses TCP too.
+
+The page faults had two causes. With `GOGC=400` a worker's heap grows for most of a short run. And a new virtual machine writes to untouched memory at 240 MB/s,
+against 1,300 to 1,700 MB/s afterwards. Runs now touch 4 GB first.
+
+### On four hosts
+
+20 servers, 43,000 TLS viewers and a 5 s raid of 6,600, which is the density of full scale on 256 hosts. One run each, in the order B, A, C, D, E.
+The stolen time differed by a factor of two, so the tails are not established.
+
+| Run | Worker µs | Server µs | Busy; stolen cores | Raid join p99 |
+|---|---|---|---|---|
+| A: 5b82bb3, whose client already reuses its context and request | 198 | 350 | 4.1; 0.8 | 343 |
+| B: 008ef08 | 186 | 347 | 4.1; 0.8 | 334 |
+| C: B with two threads in every process | 162 | 319 | 3.8; 0.7 | 286 |
+| D: B with huge pages in every process | 160 | 323 | 3.8; 0.4 | 269 |
+| E: D with one thread, and `--read-interval 25ms` | 127 | 261 | 3.3; 0.5 | 338 |
+
+008ef08 batches the emulator's writes, reuses its buffers and the header maps, watches a viewer's context once, and selects Reno. These were not measured apart, and together
+they gained 6% where I had expected 20. Its shared connections for the ramp's lookups cut that run's client timeouts from 1,324 to 160.
+Run E sent 16% more packets through the tunnel, probably because a request then follows its response by more than the 40 ms of a delayed acknowledgement.
+
+### On one host
+
+`raid-click.yaml` cut to 24 s, at scale 0.005, plain, at 35ddedc's change. Each of four hosts ran every row, in rotating order.
+
+| Version | Worker µs for each delivery | Of 1924d69 |
+|---|---|---|
+| 1924d69 (f3c8bc6) | 259, 251, 251, 253 | |
+| Without huge pages | 179, 184, 187, 163 | 0.70 |
+| The heap requests huge pages (35ddedc) | 156, 158, 172, 163 | 0.64 |
+| **Also two threads** (kept for workers without a raid, 4586a9c) | 146, 143, 158, 154 | 0.59 |
+| Huge pages, four threads, `--coalesce-responses` | 149, 140, 151, 143 | 0.58 |
+
+The first round had dismissed huge pages after one run.
+
+### Collections during a raid
+
+A raid's worker began with an empty heap, and each TLS join allocates about 100 KiB, so it was collected four times within the raid. Since 606602c a ballast
+raises the collector's goal, and the pages are touched beforehand. `GODEBUG=gctrace=1` then shows no collection in the raid. The effect on the tail was not measured by itself.
+
 ## What remains
 
-By `perf`, the kernel has 47%: writes 16%, context switches 11% and page faults 6%. No Go function has over 2%. The likely cause is that each
-wake-up passes through five layers whose state has left the caches. Reaching half would need an event loop without a goroutine for each
-viewer, and the lab would then no longer run the public client. The cost of the clients' TLS handshakes is unchanged.
+By `perf`, with two threads: socket writes 17%, which on loopback include the server's receive path; Go's scheduler 15%; reads 7%; parsing 7%; page faults 6%;
+the history's checks 6%; waking the readers 5%. No Go function has over 2%. One thread would probably reach half, but its run had the worst schedule lag, 276 ms, and the lab exists to
+measure tails. An event loop without a goroutine for each viewer would no longer run the public client.

@@ -48,9 +48,10 @@ type Options struct {
 	// InitialWindow is Path.InitialWindow for everything that this process sends.
 	InitialWindow int
 	// CoalesceResponses delivers the headers of a response to a client together with its body, if
-	// the client's link carries that body in 250 ms and it is not the connection's first. It saves a packet and two system calls for
-	// each delivery. It is off because the headers then arrive late, by seconds on a saturated
-	// link. Turn it on when the hosts' CPU limits a run. See journal/load-generator.md.
+	// the client's link carries that body in 250 ms and it is not the connection's first.
+	// That leaves three packets for each delivery, and saves a tenth of the load's CPU time. It is off
+	// because the headers then arrive late, by seconds on a saturated link. Turn it on when the
+	// hosts' CPU limits a run. See journal/load-generator-cpu.md.
 	CoalesceResponses bool
 	// BatchInterval, if positive, delays the bytes of continuing deliveries to the next multiple of
 	// it, so that they share a wake-up: bytes to a client that follow the connection's first body,
