@@ -7,30 +7,36 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
+// Each cost is also the mean backoff once the budget is spent.
 const (
 	// handshakeCost is the cost of a timeout, or of a refusal on a new connection. Both load a running node.
 	handshakeCost = timeouts.FreshnessBound / 2
 	// failureCost is the cost of a refused or broken connection.
 	failureCost = handshakeCost / 2
-	// queueCost replaces handshakeCost if the budget is low and the node's kernel has accepted the
+	// queueCost replaces handshakeCost if the budget is spent and the node's kernel has accepted the
 	// connection. The node will answer on it once it runs, so another one would only add load.
 	queueCost = timeouts.SlotLease * 3 / 4
-	// maxBudget starts three attempts without a delay despite timeouts, or five despite failures.
+	// maxBudget starts three attempts without a backoff despite timeouts, or five despite failures.
 	maxBudget = 2 * handshakeCost
 )
 
-// budget is a token bucket of time, so each cost is also the mean backoff once the bucket is empty.
+// budget is the backoff that a viewer may still omit. Only a 200 or 204 restores it.
 type budget struct {
-	random rand.PCG
-	// availableAt is the instant at which the balance is zero.
-	availableAt time.Duration
+	random        rand.PCG
+	balance       time.Duration
+	backoffEndsAt time.Duration
 }
 
-// spendTime varies a cost that empties the bucket by a third, in either direction. It replaces any debt.
+// spendTime starts a backoff of two to four thirds of cost, if that exceeds the balance.
 func (b *budget) spendTime(now, cost time.Duration) {
-	if b.availableAt = min(max(b.availableAt, now-maxBudget), now) + cost; b.availableAt > now {
-		b.availableAt += time.Duration(b.random.Uint64()%uint64(2*cost/3)) - cost/3
+	if b.balance -= cost; b.balance < 0 {
+		b.balance, b.backoffEndsAt = 0, now+2*cost/3+time.Duration(b.random.Uint64()%uint64(2*cost/3))
 	}
 }
 
-func (b *budget) isLow(now time.Duration) bool { return b.availableAt > now-failureCost }
+func (b *budget) restoreBalance(balance time.Duration) {
+	b.balance, b.backoffEndsAt = max(b.balance, balance), -Never
+}
+
+// hasBackedOff reports whether a backoff has started since the last call of restoreBalance.
+func (b *budget) hasBackedOff() bool { return b.backoffEndsAt != -Never }

@@ -40,7 +40,7 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	}
 	connected.isConfirmed = connected.isConfirmed || isConfirmed
 	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
-		connected.answeredAt = now
+		connected.answeredAt, p.node = now, connected.node
 		p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && !other.isConfirmed })
 	}
 }
@@ -61,9 +61,7 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 		return
 	}
 	p.state, p.node, redirected.node = stateSearching, redirected.node, target
-	if p.beginRequest(now, redirected); redirected.state == stateServed && redirected.redirectCount == 0 {
-		p.state = stateRepeating // Its server still has capacity for the viewer, which a standby may lack.
-	}
+	p.beginRequest(now, redirected)
 	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)
 	}
@@ -78,9 +76,10 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 		return
 	}
 	if winner.isConfirmed && winner.overdueAt == Never {
-		p.budget.availableAt = min(p.budget.availableAt, now) // The next silence timeout refills two attempts.
+		p.budget.restoreBalance(handshakeCost) // It pays for the failure of one region.
 	} else if !p.hasLostBody {
-		p.budget.availableAt, p.candidates.index = -Never, 0
+		p.budget.restoreBalance(maxBudget)
+		p.candidates.index = 0
 	}
 	winner.isConfirmed, winner.isReceiving, winner.bodyDeadline = true, true, bodyDeadline
 	p.RecordProgress(now, id)
@@ -110,7 +109,7 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 
 // RecordRefusal notes a 503 with the hint retryAfter. isGeneral is true if every node would give
 // the same refusal, as for lack of capacity. The viewer then keeps its connection and asks again,
-// as it does after the first refusal by its own server, and without budget.
+// as it does after the first refusal by its own server. It checks other nodes only within its budget.
 func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter time.Duration, isGeneral bool) {
 	refused, isFound := p.removeAttempt(id)
 	if !isFound {
@@ -124,7 +123,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if refused.state == stateSearching || refused.isConfirmed {
 		p.budget.spendTime(now, handshakeCost)
 	}
-	if (!isGeneral || p.refusalCount >= maxRefusalCount) && !p.budget.isLow(p.notBefore) {
+	if !isGeneral || (p.refusalCount >= maxRefusalCount && !p.budget.hasBackedOff()) {
 		p.state, p.refusalCount = stateSearching, 0
 	}
 }

@@ -6,7 +6,7 @@
 //     returns to the last node that answered if that one does not.
 //  2. An attempt that is overdue stays open, and a second one starts. A third replaces the older. An
 //     overdue poll does not count, because it needs no handshake. The first 200 or 204 cancels all others.
-//  3. Each failed attempt spends a budget that refills with time. Without budget, only a poll starts.
+//  3. Each failed attempt spends a budget. Without budget, it starts a jittered backoff instead.
 //  4. After a redirect to a node that does not answer, the viewer asks not to be redirected.
 //
 // Every instant is an offset from an origin that the caller chooses.
@@ -93,7 +93,7 @@ type Policy[Node comparable] struct {
 func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration, seed uint64) *Policy[Node] {
 	return &Policy[Node]{
 		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
-		budget: budget{random: *rand.NewPCG(seed, seed), availableAt: -Never}, notBefore: -Never, minOverdueAt: -Never,
+		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never,
 	}
 }
 
@@ -107,8 +107,8 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 		}
 		if now >= current.overdueAt {
 			switch p.avoidNode(&current); {
-			case current.overdueAt <= p.minOverdueAt: // The server's silence leaves the budget for the resume.
-			case current.isConnected && p.budget.isLow(now):
+			case current.state == stateServed || current.overdueAt <= p.minOverdueAt: // The server's silence leaves the budget for the resume.
+			case current.isConnected && p.budget.balance < handshakeCost:
 				p.budget.spendTime(now, queueCost)
 			default:
 				p.budget.spendTime(now, handshakeCost)
@@ -122,7 +122,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	}
 	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, bodyDeadline: Never}
 	if p.state = stateSearching; started.state == stateSearching {
-		started.node = p.candidates.selectNext(p.budget.isLow(now), func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
+		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
 		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
 			return Step[Node]{}
 		}
@@ -179,7 +179,7 @@ func (p *Policy[Node]) getStartTime() time.Duration {
 	if p.state == stateServed {
 		return p.notBefore
 	}
-	return max(p.notBefore, p.budget.availableAt)
+	return max(p.notBefore, p.budget.backoffEndsAt)
 }
 
 // addAttempt replaces one of two attempts that are not polls: the older, unless it has answered last.
@@ -210,7 +210,11 @@ func (p *Policy[Node]) avoidNode(failed *attempt[Node]) {
 		var none Node
 		p.state, p.node = stateSearching, none
 	}
-	p.forbidsRedirect = p.forbidsRedirect || (failed.redirectCount > 0 && !failed.isConfirmed)
+	if failed.redirectCount > 0 && !failed.isConfirmed {
+		if p.forbidsRedirect = true; failed.state == stateServed {
+			p.repeatIfAnswering() // The viewer's server still has capacity for it, which a standby may lack.
+		}
+	}
 }
 
 func (p *Policy[Node]) repeatIfAnswering() {

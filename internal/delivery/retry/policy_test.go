@@ -186,13 +186,13 @@ func TestThirdAttemptKeepsTheOlderOneIfOnlyThatHasAnswered(t *testing.T) {
 }
 
 func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
-	for responseTime, node := range map[time.Duration]string{450 * millisecond: "far", timeouts.HeaderDeadline: "entry"} {
+	for _, responseTime := range []time.Duration{450 * millisecond, timeouts.HeaderDeadline} {
 		p, _ := newServedPolicy(t)
 		p.expectAttempt("near", timeouts.SilenceTimeout)
 		id := p.expectAttempt("far", p.now+timeouts.PathAllowance)
 		p.now += responseTime
 		p.RecordRefusal(p.now, id, 0, false)
-		p.expectAttempt(node, p.now+time.Second)
+		p.expectAttempt("entry", p.now+time.Second)
 	}
 }
 
@@ -201,6 +201,32 @@ func TestMovedViewerWaitsForItsHandshakeAndThenReturns(t *testing.T) {
 	p.RecordRedirect(0, poll, "distant")
 	p.RecordDial(0, poll)
 	p.expectAttempt("own", timeouts.SilenceTimeout)
+}
+
+func TestFailureAfterAMoveLeavesTheBudgetForAllStandbys(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.RecordRedirect(0, poll, "target")
+	p.RecordHandshake(40*millisecond, poll, true)
+	for index, node := range []string{"near", "far", "own"} {
+		p.connectSilently(p.expectAttempt(node, timeouts.SilenceTimeout+time.Duration(40+200*index)*millisecond))
+	}
+}
+
+func TestViewerThatLacksCapacityStopsReconnecting(t *testing.T) {
+	p, nodes := newJoiningPolicy(t, "a", "b", "c", "d"), []string{}
+	for range 100 {
+		step := p.waitForAttempt()
+		nodes = append(nodes, step.Node)
+		p.RecordRefusal(p.now, step.Attempt, time.Second, true)
+	}
+	if actual, expected := slices.Compact(nodes), []string{"a", "b", "c"}; !slices.Equal(actual, expected) {
+		t.Errorf("refused viewer asked %v, expected %v", actual, expected)
+	}
+	p.waitForAttempt()
+	sentAt := p.now
+	if p.waitForAttempt(); p.now-sentAt < timeouts.SilenceTimeout+2*time.Second {
+		t.Errorf("refused viewer left a silent node after %v, expected the silence timeout and a backoff", p.now-sentAt)
+	}
 }
 
 func TestResumeTriesStandbysBeforeEntries(t *testing.T) {
@@ -338,7 +364,7 @@ func TestFailedRedirectForbidsRedirectsUntilANodeAnswers(t *testing.T) {
 func TestLongOutageAlternatesBetweenStandbyAndCandidates(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b", "c", "d", "e", "f")
 	p.SetStandbys([]string{"near", "far"})
-	for index, expected := range []string{"near", "far", "a", "b", "near", "c", "near", "d", "near", "e", "near", "f"} {
+	for index, expected := range []string{"near", "far", "a", "b", "c", "near", "d", "near", "e", "near", "f"} {
 		step := p.waitForAttempt()
 		if p.RecordFailure(p.now, step.Attempt); step.Node != expected {
 			t.Errorf("node of attempt %d = %q, expected %q", index, step.Node, expected)
