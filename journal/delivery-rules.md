@@ -105,6 +105,11 @@ never refused. A unit test has that case.
 | `TestViewersOnShapedLinksMeetEveryDeadline`, which now also checks owed segments | 7 | 1 |
 | `TestStockViewersMeetEveryDeadline`, with the variations that it had at 1924d69 | 15 | 0 |
 
+### A resume that waits for a replica
+
+In one of four runs of `faults/dense.yaml`, a resume waited 1.5 s for a replica, and so had its headers after 4.5 s instead of 4. Refusing it after 0.6 s would meet the clause. That
+was not built: the retry hint brings the segment no sooner, and a first copy into a region can take longer than that at every server that the viewer tries.
+
 ## Clauses that cannot both hold
 
 - **A reset counts only if the next request gets 503, and a stopped node excuses no lateness.** A stock viewer at 40 kbit/s was reset in time at 16.65 s. It asked a paused

@@ -15,6 +15,7 @@ import (
 // poll and to the claims of its next token. It refuses the request that follows a lost body on a link without headroom.
 func (p *poll) loadProgress() error {
 	p.slot.mu.Lock()
+	previous := p.slot.estimate
 	switch progress := &p.slot.viewerProgress; {
 	case p.report.Size > 0 && p.acceptsMeasurement(progress.estimate):
 		progress.estimate = selection.Estimate(p.report)
@@ -25,10 +26,11 @@ func (p *poll) loadProgress() error {
 	p.slot.mu.Unlock()
 	p.claims.TransferTime, p.claims.TransferBytes = p.estimate.Time, p.estimate.Size
 	p.isFirst = p.after == 0 || p.Token == "" || p.isRefused
-	if hasLostBody := p.after < p.history.GetHighestNumber() && !p.isRefused && !p.isSwitch(); hasLostBody {
-		if newest := p.slot.audience.replica.GetSnapshot().GetNewest(); newest != nil && !p.estimate.HasHeadroom(describeSegment(newest)) {
-			return p.refuseSlowLink(newest)
-		}
+	newest := p.slot.audience.replica.GetSnapshot().GetNewest()
+	hasLostBody := newest != nil && p.after < p.history.GetHighestNumber() && !p.isRefused && !p.isSwitch()
+	// A part of a body can arrive in one burst, so its measurement does not outweigh the previous one.
+	if hasLostBody && (!previous.HasHeadroom(describeSegment(newest)) || !p.estimate.HasHeadroom(describeSegment(newest))) {
+		return p.refuseSlowLink(newest)
 	}
 	return nil
 }

@@ -143,6 +143,17 @@ func TestLostLastSegmentIsNotRepeatedOnALinkJustBelowTheBitrate(t *testing.T) {
 	})
 }
 
+func TestFastPartOfALostBodyDoesNotHideASlowLink(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.reportTransferTime(2 * segmentDuration)
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(link, 2, "")
+		f.transferReport.Store(&api.TransferReport{Size: segmentSize / 2})
+		f.expectSlowLink(link)
+	})
+}
+
 func TestRefusalAfterALostBodyPrecedesAnyRedirect(t *testing.T) {
 	for transferTime, expected := range map[time.Duration]int{time.Second: http.StatusTemporaryRedirect, 3 * time.Second: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {
