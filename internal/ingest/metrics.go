@@ -1,8 +1,6 @@
 package ingest
 
 import (
-	"math"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -35,8 +33,9 @@ func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Su
 		func(summary ownership.Summary) int { return summary.EntryCount })
 	addGauge("bitlark_ingest_unrepaired_segments", "Segments of the window that this server lacks, or holds while its partner is lost.",
 		func(summary ownership.Summary) int { return summary.UnrepairedCount })
-	addGauge("bitlark_ingest_repair_age_seconds", "Longest time for which one stream has had unrepaired segments on this server.",
-		func(summary ownership.Summary) int { return int(math.Ceil(summary.RepairAge.Seconds())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bitlark_ingest_repair_age_seconds", Help: "Longest time for which one stream has had unrepaired segments on this server."},
+		func() float64 { return getSummary().RepairAge.Seconds() })
 	return &metrics{
 		uploads: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_ingest_uploads_total", Help: "Uploads that this server received from clients, by HTTP status."}, []string{"status"}),

@@ -138,7 +138,9 @@ func (n *Node) GetSummary() Summary {
 		}
 		if s.role != roleNone && s.hasPartnerFailed() {
 			summary.UnrepairedCount += len(s.window.byNumber)
-			summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.silentSince))
+			if s.transition != nil {
+				summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.transition.startedAt))
+			}
 		}
 		switch s.role {
 		case roleOwner:

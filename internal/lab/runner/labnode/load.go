@@ -56,6 +56,6 @@ func (r *loadReader) readLoad() (telemetry.Load, error) {
 	load.CopyBytes = copyBytes
 	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
 	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps
-	load.RepairAge = time.Duration(gauges[metricRepairAge]) * time.Second
+	load.RepairAge = time.Duration(gauges[metricRepairAge] * float64(time.Second))
 	return load, nil
 }
