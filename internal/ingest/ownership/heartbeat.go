@@ -37,23 +37,9 @@ func (n *Node) isSuspected(id cluster.NodeID) bool {
 	return p != nil && (p.disconnected || (!p.answeredPingAt.IsZero() && p.lastPingAt.Sub(p.answeredPingAt) >= silenceTimeout))
 }
 
-// getSilenceTimeout returns the timeout for a partner that has been silent since silentSince. It is
-// damped by recent round trips, by recent stalls of this process, and by recent failovers.
-func (n *Node) getSilenceTimeout(id cluster.NodeID, silentSince time.Time) time.Duration {
-	p := n.openPeer(id)
-	timeout := silenceTimeout + min(p.roundTrip.getValue(n.now)+n.stall.getValue(n.now), maxDamping)
-	if !p.disconnected && silentSince.After(n.firstFailoverAt) && silentSince.Sub(n.lastFailoverAt) < failoverDampingTime {
-		timeout += failoverDamping
-	}
-	return timeout
-}
-
-// recordFailover extends the current series of failovers, or starts one.
-func (n *Node) recordFailover() {
-	if n.now.Sub(n.lastFailoverAt) > failoverDampingTime {
-		n.firstFailoverAt = n.now
-	}
-	n.lastFailoverAt = n.now
+// getSilenceTimeout returns the timeout for server id, damped by recent round trips and by recent stalls of this process.
+func (n *Node) getSilenceTimeout(id cluster.NodeID) time.Duration {
+	return silenceTimeout + min(n.openPeer(id).roundTrip.getValue(n.now)+n.stall.getValue(n.now), maxDamping)
 }
 
 // sendPings sends one ping for all streams that this server shares with a partner.
@@ -187,7 +173,7 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 // hasPartnerFailed reports whether the partner of a holder must be replaced.
 func (s *stream) hasPartnerFailed() bool {
 	now := s.node.now
-	isOverdue := s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID, s.silentSince)
+	isOverdue := s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
 	return s.partnerRestarted || (isOverdue && !s.mayPartnerBeSlow())
 }
 

@@ -51,8 +51,6 @@ type Node struct {
 	shortage shortage
 	// saveDelay is the recent peak of the delay that TakeSaveDelayGrowth has reported.
 	saveDelay decayingMax
-	// The most recent series of failovers that this server has completed.
-	firstFailoverAt, lastFailoverAt time.Time
 
 	streamsByName        map[string]*stream
 	streams              []*stream // Ascending by name.

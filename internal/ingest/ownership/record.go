@@ -114,9 +114,6 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 			n.effects.ReportEpoch(current, attempt.reason)
 			s.announceEpoch(current, attempt)
 		}
-		if swapped && attempt.reason == ReasonFailover {
-			n.recordFailover()
-		}
 		s.handleMetadataAnswer(current, attempt.startedAt)
 	}
 	n.endEvent(s)

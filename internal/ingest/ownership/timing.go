@@ -24,10 +24,6 @@ const (
 	maxDamping = 2 * time.Second
 	// dampingDecayRatio is the elapsed time that lowers the damping by one unit of time.
 	dampingDecayRatio = 10
-	// For failoverDampingTime after a failover, a new silence gets failoverDamping more. Displaced
-	// viewers and repair load the survivors then, and each false failover would add more repair.
-	failoverDamping     = 2 * time.Second
-	failoverDampingTime = 20 * time.Second
 	// stallThreshold is the gap between two events that shows that this process did not run.
 	stallThreshold = 3 * TickInterval
 	// partnerGrace is the extra silence allowed to a partner that is changing the epoch.
