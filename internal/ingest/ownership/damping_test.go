@@ -42,6 +42,20 @@ func TestBackupSucceedsAPausedOwner(t *testing.T) {
 	})
 }
 
+func TestSecondFailoverIsAsPromptAsTheFirst(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, _ *server) {
+		for range 2 {
+			backup := sim.findServer(sim.record.Backup.ID)
+			backup.pausedUntil = sim.now.Add(15 * time.Second)
+			if !sim.runUntil(2500*time.Millisecond, func() bool { return sim.record.Backup.ID != backup.member.ID }) {
+				sim.reportViolation("record = %+v, expected another backup than %s", sim.record, backup.member.ID)
+			}
+			sim.runFor(5 * time.Second)
+		}
+		sim.runFor(15 * time.Second)
+	})
+}
+
 func TestResumedBackupDoesNotDateAnOldAppendAsNew(t *testing.T) {
 	runScenarios(t, func(sim *simulation, _, backup *server) {
 		backup.pausedUntil = sim.now.Add(5 * time.Second)

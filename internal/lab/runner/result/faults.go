@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
@@ -73,4 +74,12 @@ func (m *Merger) computeRepairTime(faultAt time.Duration) report.Milliseconds {
 		}
 	}
 	return repairTime
+}
+
+func (m *Merger) findLongestRepair() report.Milliseconds {
+	var total telemetry.Load
+	for _, load := range m.sum.Seconds {
+		total.AddLoad(load)
+	}
+	return report.ConvertDuration(total.RepairAge)
 }

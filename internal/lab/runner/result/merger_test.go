@@ -105,6 +105,9 @@ func TestRepairTimeExcludesOnlyRepairsOfLaterFaults(t *testing.T) {
 		if actual := outcome.Details.Faults[0].RepairTime; actual != expected {
 			t.Errorf("with a second repair from %d s, the first fault's repair time = %v ms, expected %v", secondStart, actual, expected)
 		}
+		if actual, expected := outcome.Details.LongestRepair, report.Milliseconds(1000*(50-secondStart)); actual != expected {
+			t.Errorf("LongestRepair = %v ms, expected %v", actual, expected)
+		}
 	}
 }
 

@@ -41,11 +41,13 @@ type Details struct {
 	RaidJoins       *JoinBreakdown `json:"raid_join_breakdown,omitempty"`
 	BackgroundJoins *JoinBreakdown `json:"background_join_breakdown,omitempty"`
 
-	Phases    []Phase                    `json:"phases"`
-	Faults    []FaultFigures             `json:"faults,omitempty"`
-	Roles     map[cluster.Role]RoleUsage `json:"usage_by_role"`
-	Processes []ProcessUsage             `json:"processes"`
-	Hosts     []HostUsage                `json:"hosts"`
+	Phases []Phase        `json:"phases"`
+	Faults []FaultFigures `json:"faults,omitempty"`
+	// LongestRepair is the highest age of a repair that any server has reported.
+	LongestRepair report.Milliseconds        `json:"longest_repair_ms,omitzero"`
+	Roles         map[cluster.Role]RoleUsage `json:"usage_by_role"`
+	Processes     []ProcessUsage             `json:"processes"`
+	Hosts         []HostUsage                `json:"hosts"`
 }
 
 // detailsKey is the key of Details in report.Run.Details.
@@ -82,7 +84,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.ComputePercentiles(), Failures: m.sum.Failures,
 		History: m.checker.CheckPromises(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
-		Phases: m.listPhases(), Faults: m.listFaultFigures(), Processes: m.sum.Processes,
+		Phases: m.listPhases(), Faults: m.listFaultFigures(), LongestRepair: m.findLongestRepair(), Processes: m.sum.Processes,
 		Roles:     summarizeRoles(m.sum.Processes, m.summarizePeriod(0, len(m.sum.Seconds)).deliveryCount),
 		RaidJoins: m.buildBreakdown(client.RaidJoins), BackgroundJoins: m.buildBreakdown(client.BackgroundJoins),
 		Hosts: m.listHosts(), MeasuredClockError: report.ConvertDuration(computeClockError(m.sum.HostUsages)),

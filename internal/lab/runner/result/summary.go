@@ -66,6 +66,9 @@ func (o *Outcome) FormatSummary() string {
 				100*shortage.CPUShare, 100*shortage.DeliveryShare, shortage.ConnectionsPerViewer, shortage.DeliveryRecovery, shortage.JoinRecovery)
 		}
 	}
+	if details.LongestRepair > 0 {
+		printLine("longest repair", "%v ms from its takeover", details.LongestRepair)
+	}
 	printCounts := func(label string, counts map[string]int64) {
 		for _, key := range slices.Sorted(maps.Keys(counts)) {
 			printLine(label, "%d x %s", counts[key], key)
