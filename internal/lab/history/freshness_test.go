@@ -74,6 +74,9 @@ func TestFailureOfTheViewersServer(t *testing.T) {
 	newScript := func(watch func(float64, ...Exchange) func(*scenario), failureSeconds, resumeSeconds float64) func(*scenario) {
 		return withFault(failureSeconds, 20, false, watch(resumeSeconds, first, truncateBody(4, newDelivery(failureSeconds, 2)), newResume(resumeSeconds)))
 	}
+	listRefusals := func(seconds float64) []Exchange {
+		return []Exchange{first, setHost(otherServer, newResponse(seconds, 503)), modifyExchange(newResponse(7, 503), func(e *Exchange) { e.SentAt = first.FinishedAt })}
+	}
 	runScenarios(t, []scenarioTest{
 		{"recent segment in time", newScript(newWatchScript, 5, 9.9), nil},
 		{"recent segment late", newScript(newWatchScript, 5.9, 10.1), expectOne(ClauseLate)},
@@ -85,6 +88,8 @@ func TestFailureOfTheViewersServer(t *testing.T) {
 		{"refusal while a first body is still open", withFault(7, 20, false, newSlowWatchScript(12, setHost(otherServer, newResponse(10, 503)),
 			modifyExchange(truncateBody(4, newDelivery(7, 2)), func(e *Exchange) { e.FinishedAt = getTime(11.5) }),
 			setHost(otherServer, newDelivery(11.5, 5)))), nil},
+		{"refusal in time before the paused server answers", withFault(2.5, 7, false, newSlowWatchScript(7, listRefusals(6.1)...)), nil},
+		{"late refusal before the paused server answers", withFault(2.5, 7, false, newSlowWatchScript(7, listRefusals(6.3)...)), expectOne(ClauseResumeLate)},
 		{"server that is only cut off", addFault(7, 20, Fault{Kind: FaultNetwork, Hosts: []string{testServer}},
 			newWatchScript(10.9, first, truncateBody(4, newDelivery(7, 2)), newResume(10.9))), expectOne(ClauseLate)},
 	})

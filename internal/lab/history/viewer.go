@@ -116,7 +116,13 @@ func (v *Viewer) closeAt(at time.Time) {
 	v.isClosed, v.session = true, session{}
 }
 
-func (s *session) measureSilence(until time.Time) { s.silence = until.Sub(s.lastByteAt) - s.idleTime }
+// measureSilence ends the silence at until, or at a concurrent refusal that followed the last byte.
+func (s *session) measureSilence(until time.Time) {
+	if refusal := s.concurrentRefusal; refusal != nil && refusal.HeadersAt.After(s.lastByteAt) && refusal.HeadersAt.Before(until) {
+		until = refusal.HeadersAt
+	}
+	s.silence = until.Sub(s.lastByteAt) - s.idleTime
+}
 
 // RecordExchange checks the next exchange of the viewer.
 func (v *Viewer) RecordExchange(exchange Exchange) {
