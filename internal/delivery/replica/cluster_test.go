@@ -39,6 +39,7 @@ type testCluster struct {
 	chargedBytes    atomic.Int64
 	clockOffset     atomic.Int64 // Of suspendedServer.
 	saturatedServer atomic.Value // A cluster.NodeID.
+	areAllSaturated atomic.Bool
 	locateCount     atomic.Int64
 	windowReadCount atomic.Int64
 
@@ -103,7 +104,7 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 			}
 			return time.Duration(c.clockOffset.Load())
 		},
-		IsSaturated:  func() bool { return c.saturatedServer.Load() == id },
+		IsSaturated:  func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
 		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)

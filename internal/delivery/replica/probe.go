@@ -66,7 +66,7 @@ func (r *Replica) checkAlternatives(now time.Time) {
 	probeAfter, replaceAfter := r.computeSilenceLimits()
 	probeAge := min(minProbeAge+time.Duration(max(len(u.ancestors)-1, 0))*probeAgePerHop+r.computeTimeoutExtension(), maxProbeAge)
 	isSilent := u.source != "" && now.Sub(u.heardAt) >= probeAfter
-	isOutdated := now.Sub(r.getNewestProofTime()) > probeAge && now.Sub(u.subscribedAt) >= probeInterval
+	isOutdated := now.Sub(r.getNewestProofTime()) > probeAge && now.Sub(u.subscribedAt) >= probeInterval && !r.sharesShortage(now)
 	if !isSilent {
 		u.responsive, u.current = alternative{}, alternative{}
 	}

@@ -40,3 +40,20 @@ func TestReplicaThatHearsNoServerKeepsItsSource(t *testing.T) {
 		c.assertSource("c", "b")
 	})
 }
+
+func TestSharedShortageExcusesALateSourceButNotASilentOne(t *testing.T) {
+	for isSilent, expected := range map[bool]cluster.NodeID{false: "a", true: "d"} {
+		runClusterTest(t, func(t *testing.T, c *testCluster) {
+			c.areAllSaturated.Store(true)
+			c.startTree()
+			c.network.setBlockRule(func(from, _ cluster.NodeID, carriesSegments bool) bool {
+				return from == "a" && (isSilent || carriesSegments)
+			})
+			time.Sleep(8 * time.Second)
+			assertEqual(t, "source", c.getReport("b").Source, expected)
+			c.areAllSaturated.Store(false)
+			time.Sleep(time.Second)
+			c.assertSource("b", "d")
+		})
+	}
+}

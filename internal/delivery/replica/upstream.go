@@ -186,6 +186,12 @@ func (r *Replica) computeTimeoutExtension() time.Duration {
 	return extension
 }
 
+// sharesShortage reports whether this server and its source, which still answers, both lack CPU time.
+// That explains late proofs and segments, and the probes and lookups of all replicas would prolong it.
+func (r *Replica) sharesShortage(now time.Time) bool {
+	return r.upstream.isSourceSaturated && now.Sub(r.upstream.heardAt) < timeouts.MaxProofAge && r.hub.options.IsSaturated()
+}
+
 // checkUpstream enforces the timeouts of the subscription.
 func (r *Replica) checkUpstream(now time.Time) {
 	u := &r.upstream
@@ -194,7 +200,7 @@ func (r *Replica) checkUpstream(now time.Time) {
 		r.fetchUnpublishedSegment(now)
 	case u.source == "":
 		r.selectSource(now)
-	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension():
+	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension() && !r.sharesShortage(now):
 		r.failSource(u.source, reasonStalled, now)
 	case now.Sub(u.heardAt) > failureRetention:
 		r.failSource(u.source, reasonSilent, now) // No candidate answers, and the source may have lost the subscription.
