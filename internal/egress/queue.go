@@ -204,8 +204,9 @@ func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
 // isLiveUrgent reports whether the link, from now on, cannot start all waiting live deliveries and a firstBurst
 // before the earliest of their deadlines.
 func (q *Queue[T]) isLiveUrgent(now time.Duration) bool {
-	live := q.heaps[ClassLive]
-	return len(live) > 0 && live[0].Deadline < max(q.linkReadyAt, now)+q.computeLinkTime(q.waitingBytes[ClassLive])+firstBurst
+	lastStart := max(q.linkReadyAt, now) + q.computeLinkTime(q.waitingBytes[ClassLive]) + firstBurst
+	waiting, begun := q.heaps[ClassLive], q.heaps[classCount+ClassLive]
+	return len(waiting) > 0 && waiting[0].Deadline < lastStart || len(begun) > 0 && begun[0].Deadline < lastStart
 }
 
 func (q *Queue[T]) getFirstShare(now time.Duration) float64 {

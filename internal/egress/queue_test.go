@@ -266,3 +266,12 @@ func TestRepeatedPausesMakeNoLiveDeliveryOverdue(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPauseEndangersABodyThatHasBegun(t *testing.T) {
+	queue := NewQueue[string](capacityBps)
+	queue.Push(0, &Item[string]{Class: ClassLive, Bytes: segmentBytes, Count: 1, Deadline: time.Second, IsContinuation: true})
+	queue.PauseGrants(0, time.Second)
+	if _, isGranted := queue.Pop(0); !isGranted {
+		t.Error("a pause until the deadline delayed a continuation")
+	}
+}

@@ -79,10 +79,8 @@ func New(options Options) *Scheduler {
 }
 
 // ChargeBytes accounts for a save or a copy of bytes, which the caller sends without waiting.
-func (s *Scheduler) ChargeBytes(bytes int) { s.chargeLink(s.metrics.chargedBytes, bytes) }
-
-func (s *Scheduler) chargeLink(counter prometheus.Counter, bytes int) {
-	counter.Add(float64(bytes))
+func (s *Scheduler) ChargeBytes(bytes int) {
+	s.metrics.chargedBytes.Add(float64(bytes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue.ChargeBytes(time.Since(s.origin), bytes)
@@ -135,13 +133,8 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	err := s.waitForLink(ctx, transfer, bytes, transfer.FlushAt)
 	if errors.Is(err, errNoGrant) {
 		flush()
-		transfer.isContinuation = transfer.Class != ClassFirst
-		err = s.waitForLink(ctx, transfer, bytes, time.Now().Add(maxSilence))
-	}
-	if errors.Is(err, errNoGrant) {
-		classMetrics.overdueCount.Inc()
-		s.chargeLink(classMetrics.bytes, bytes)
-		return nil
+		transfer.isContinuation, transfer.Deadline = transfer.Class != ClassFirst, timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence))
+		return s.waitForLink(ctx, transfer, bytes, transfer.Deadline)
 	}
 	return err
 }
