@@ -104,7 +104,7 @@ func (l *lookup) routeEntry() Decision {
 	case slices.ContainsFunc(replicas, func(replica *replicaState) bool { return replica.server == entry }), // Its replica is starting.
 		l.appliesHostingRule(replicas):
 		return l.hostAtEntryServer()
-	case l.CanMove && entry.hasMoveCredit(&l.policy.settings):
+	case l.CanMove && entry.moveCredits.Load() > 0:
 		return l.hostUntilMove(entry, replicas)
 	}
 	return Decision{}

@@ -111,8 +111,8 @@ func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {
 		}
 		f.advanceTime(time.Second)
 	}
-	if expected := maxMoveCredits / shareScale; servedCount != expected {
-		t.Fatalf("the entry server served %d of 30 viewers, expected %d", servedCount, expected)
+	if servedCount != 1 {
+		t.Fatalf("the entry server served %d of 30 viewers, expected 1", servedCount)
 	}
 	f.advanceTime(2 * time.Minute)
 	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
@@ -126,8 +126,8 @@ func TestReplicaThatRestartsBeforeItsEndIsReportedHasASourceInTheRegion(t *testi
 	f := newFixture(t, 20, DefaultSettings())
 	f.joinViewers(1, 1)
 	entry := f.findServerWithoutReplica()
-	request := RouteRequest{EntryServer: entry.id, CanMove: true}
-	f.joinViewer(request)
+	f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
+	request := RouteRequest{EntryServer: entry.id, Kind: ViewerDisplaced, ViewerID: 1}
 	if sources := f.lookUp(request).Commands[0].Sources; len(sources) == 0 || f.findServer(sources[0]) == nil {
 		t.Fatalf("sources = %q, expected a server of the region first", sources)
 	}

@@ -3,22 +3,17 @@ package placement
 // An entry server that will not host a stream can still spare a viewer the redirect before its first
 // segment: it serves the viewer from a replica that drains from its start. Credits bound the copies
 // that this costs. journal/hosting-rule.md has the measurements.
-const (
-	// moveCopyDuration is the media duration that such a replica copies: the newest segment and its successor.
-	moveCopyDuration = 2 * nominalSegmentDuration
-	maxMoveCredits   = 8 * shareScale
-)
 
-// addMoveCredits gives each server the credits of one PlanInterval.
+// moveCopyDuration is the media duration that such a replica copies: the newest segment and its successor.
+const moveCopyDuration = 2 * nominalSegmentDuration
+
+// addMoveCredits gives each server the credits of one PlanInterval. It keeps those of one
+// moveCopyDuration, and may overdraw them by one join.
 func (r *planningRound) addMoveCredits(meanReplicaCount float64) {
-	earned := r.policy.settings.MoveCopyShare * max(meanReplicaCount, 1) * float64(PlanInterval) / float64(moveCopyDuration)
+	limit := int64(r.policy.settings.MoveCopyShare * max(meanReplicaCount, 1) * shareScale)
 	for _, server := range r.topology.servers {
-		server.moveDebt.Add(-min(int64(earned*shareScale), server.moveDebt.Load()))
+		server.moveCredits.Add(min(limit/int64(moveCopyDuration/PlanInterval), limit-server.moveCredits.Load()))
 	}
-}
-
-func (s *serverState) hasMoveCredit(settings *Settings) bool {
-	return settings.MoveCopyShare > 0 && s.moveDebt.Load()+shareScale <= maxMoveCredits
 }
 
 // hostUntilMove starts a replica on entry, and drains it unless the stream needs another one anyway.
@@ -29,7 +24,7 @@ func (l *lookup) hostUntilMove(entry *serverState, replicas []*replicaState) Dec
 	l.stream.mutex.Lock()
 	defer l.stream.mutex.Unlock()
 	if started := l.stream.findReplica(entry); isSurplus && started != nil && len(decision.Commands) > 0 {
-		entry.moveDebt.Add(shareScale)
+		entry.moveCredits.Add(-shareScale)
 		decision.Commands = append(decision.Commands, l.stream.drainReplica(l.now, started))
 	}
 	return decision

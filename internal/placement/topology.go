@@ -60,8 +60,8 @@ type serverState struct {
 	id      cluster.NodeID
 	hash    uint64
 	// degraded is true while most of the server's replicas cannot prove their freshness.
-	degraded atomic.Bool
-	moveDebt atomic.Int64 // The spent move credits, in parts per shareScale.
+	degraded    atomic.Bool
+	moveCredits atomic.Int64 // In parts per shareScale.
 
 	// Only the serialized methods use these.
 	replicas           map[string]*replicaState // The reported replicas by stream.
