@@ -60,7 +60,7 @@ func DefaultSettings() Settings {
 		MaxSpeculativeReplicas: 48,
 		HostingRule:            HostOnSurge,
 		SurgeViewersPerServer:  0.2,
-		MoveCopyShare:          0.06,
+		MoveCopyShare:          0.05,
 		SmallStreamReserve:     0.01,
 		Prefetch:               true,
 		MaxFanOut:              8,
