@@ -95,3 +95,35 @@ A server that lacks the descriptions of older segments starts the playlist later
 One case remains: a server that gets no listing from either holder, and then crashes within 15 segments. Its floor cannot reach the
 steering manifest's backup URLs. Refusing the short playlist would close the case, and was rejected: ffmpeg and `playbin` exit at a 503,
 whereas only hls.js survives the crash, and it then loads another URL.
+
+## Lag and round trips
+
+A player that polls got its segments 2.4 s after the encoder at p99, and the guard is 1.5 s. Each of its reloads already finds a new segment, so
+holding only an unchanged playlist changes nothing.
+
+| Option | Verdict |
+|---|---|
+| Withhold an available segment once, to shift every player's phase | Not built. It takes up to 1.5 s of a buffer that has 2 s left, and again whenever a player drifts |
+| List the next segment before it exists, and hold that request | Not built. Its duration and discontinuity are unknown |
+| **`CAN-BLOCK-RELOAD`** | Chosen. Only hls.js of the tested players uses it, at the price of a second connection |
+
+Measured with `raid-click` at scale 0.02 on one 32-core machine, alternating, seeds 1 to 3. The lab's player follows the tag, on one connection.
+
+| Variant | Raid join p99 | Lag p99 | Server memory, MB |
+|---|---|---|---|
+| Polling | 658 (invalid), 384, 317 | 2,422-2,426 | 85 |
+| Blocking, with a goroutine for each reload | 958 (invalid), 343, 477 | 962-1,074 | 137 |
+| Polling at `16b8233`, whose load generator collects no garbage in a raid | 379, 318, 290 | 2,443-2,445 | 84 |
+| **Blocking as a suspended request**, `16b8233` | 326, 300, 295 | 942-1,051 | 94 |
+
+The join times are a tie: the worst runs were those in which the host took CPU time from the machine. A reload wakes with the egress grant of its segment,
+which the segment's request then uses. Otherwise a large stream's playlists would all leave at once. There is still one reload for each segment.
+
+Two traps: hls.js changes its server only through a cached 301, which a changing `_HLS_msn` would defeat. And a reload that outlived its page's `DELETE` took the slot
+back, which `TestWatchPageFollowsRaidsWithOneSlot` found.
+
+A join keeps its five round trips:
+
+- **A media playlist as the entry** is reloaded at the entry's URL, which has no token. It also cannot carry content steering, and pages read the variant's URL.
+- **Padding the playlists** to open the congestion window would gain 13 to 19 ms at 100 Mbit/s, and lose up to 110 ms at 10 Mbit/s (calculated).
+- **An entry that does not wait for the two older segments** would gain 20 ms for the joins that start a replica. It could not tell whether a broadcast has just restarted.

@@ -72,6 +72,41 @@ listed, a moved viewer had canceled its second attempt, and got its segment from
 The extra copies date from the warm-up, which is a raid on every stream: 454 replicas against 317 when the 25 s began. With a
 warm-up through directory nodes the simulator gives 0.0562 for `surge` and 0.0557 for `replica-target`.
 
+## Serve first, move afterwards
+
+`surge` left every small raid, and over half of the background joins, with a redirect. But only the first segment is urgent. An entry server can copy it
+inside the region, on a replica that drains from its start, and the planned move then costs the same second handshake outside the join.
+
+Simulated at scale 0.25. Each cell has `move_copy_share` 0, then 0.06 (`3b4747d`).
+
+| Workload | Raid p50 | Raid p99 | Background p50 | Copy bytes | Moves |
+|---|---|---|---|---|---|
+| 500 in 5 s | 279; 218 | 413; 413 | 279; 217 | 0.1089; 0.1129 | 2; 28,257 |
+| 5,000 in 60 s | 279; 217 | 279; 243 | 279; 217 | 0.1086; 0.1127 | 27; 65,427 |
+| 5,000 in 5 s | 217; 217 | 279; 234 | 279; 217 | 0.1090; 0.1130 | 630; 28,856 |
+| 40,000 in 60 s | 217; 217 | 279; 220 | 279; 217 | 0.1081; 0.1121 | 4,639; 68,957 |
+| 40,000 in 5 s | 217; 217 | 279; 219 | 279; 217 | 0.1080; 0.1119 | 4,718; 32,850 |
+| `raid-click`, full scale | 217; 217 | 218; 218 | 279; 218 | 0.0991; 0.1032 | 10; 128,550 |
+| `channel-surfing` | 217; 217 | 217; 217 | 279; 279 | 0.1013; 0.1092 | 1,693; 83,625 |
+
+| What went wrong | Figure | Change |
+|---|---|---|
+| No limit on such joins | `channel-surfing` copied 0.1531, 51% more | Credits, in proportion to the replica count |
+| Each server earned by its own replicas, and entry lists favor empty servers | 5,000 in 60 s: p99 279 | The region's mean: 247 |
+| A server saved up 8 credits | `many-small-servers` copied 21% more | It keeps those of 4 s: 10 to 12% more, in five seeds |
+| The command that cancels a drain had no sources, and the replica had already ended | Single joins took 1.1 s, from the origin | It has sources |
+
+The default share is 0.05, a compromise. At 0.045 `many-small-servers` copies 8 to 9% more, but 5,000 in 60 s is back at 279. That small fleet
+gains nothing, because its surfers spend the credits: its raid has about 1% of redirects either way, and a p99 of 241 to 279 against 233 to 279.
+
+Other prices:
+
+- A viewer is exposed to one more server in its first seconds. Fault runs found a drop when that server paused during the move, so the viewer now returns to the first.
+- Such a replica lives for about 3 s. Counted as a replica, it made 22 reversals in the raid of 5,000 in 60 s, and none in `raid-click`. Reports now count
+  a raid's replica until its drain begins.
+- HLS players are still redirected, because ffmpeg and VLC would send every later request through their first server.
+- Its CPU cost in a shortage was not measured by itself. A saturated server admits no new viewer and starts no move.
+
 ## Even load
 
 Weights are free capacity. A raid of 1.65 million in 20 s, about nine tenths of the fleet's room, then has 0.5% of its joins

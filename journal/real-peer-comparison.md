@@ -117,3 +117,27 @@ first 2 s, from three alternating runs (two for the last row):
 | Copies on an unshaped second link, as the peer has | 241 | 254 | 528, 549 |
 
 Neither change was kept. Copies matter only in the first 2 s, where the second link took p90 from 301 to 245 ms.
+
+## Eleven milliseconds in the receive window
+
+On idle links a body took 171 ms from Bitlark and 157 from HAProxy, at 400 Mbit/s and at 25 Gbit/s alike, so shaping was not the cause.
+A packet trace in the forwarder showed the second round of slow start: 48 kB against 93 kB. The client advertised 48 to 51 KiB to Bitlark, and 86 to 103 KiB to HAProxy.
+
+Our reading is that Linux scales its receive window by the ratio of payload to memory in the packet from which it learns the sender's segment size.
+A post-quantum handshake of 1,801 bytes contains a full-size packet with a poor ratio. HAProxy's classical one has 741 bytes, so there the body's first packets set it.
+With the handshake in writes of 1,200 bytes, three joins took 224, 227 and 224 ms instead of 236, 235 and 234 (one run each; HAProxy 225 to 226).
+The ratio depends on the client's kernel and driver, so other clients may gain nothing. It costs one more write for each 1,200 bytes of the handshake.
+
+## Seven raids in a run
+
+A run now has 1,120 raid joins, and its background viewers enter at the directory node. [Serving first](hosting-rule.md#serve-first-move-afterwards) removed the
+redirects at a raid's start, **but not the tail**: p99 was 316 ms against HAProxy's 268, in one traced run of four raids. Its 25 slowest joins had three causes:
+
+| Joins | Cause | Extra time |
+|---|---|---|
+| 14 | The entry server was full, in a raid's last 1.2 s. A server has about 20 free slots, so random entry fills one early | A redirect, 75 ms |
+| 7 | The first copy crossed a 400 Mbit/s link beside a live burst | 70 to 110 ms |
+| 4 | The body shared that link | 60 ms |
+
+All three shrink with the server's size. HAProxy has no admission, balances each request, and fills its caches over unlimited links.
+Half of its p99 is below the 225 ms of an idle join, so no server can meet the target of 2x against viewers that poll like stock players.
