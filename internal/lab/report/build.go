@@ -84,7 +84,7 @@ func (r *Report) addSeries(scenario *workload.Scenario, m *Measurements, samples
 	r.CopyBytesPerDeliveredByte = computeRatio(m.CopyBytes, deliveredBytes)
 }
 
-// ReplicaFigures describe the replica counts over time. A replica of the raid stream counts until its drain begins.
+// ReplicaFigures describe the replica counts over time.
 type ReplicaFigures struct {
 	MeanReplicaCount      float64 `json:"mean_replica_count"`
 	PeakRaidReplicaCount  int     `json:"peak_raid_replica_count"`

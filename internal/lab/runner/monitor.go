@@ -45,11 +45,9 @@ func (m *monitor) sampleRaidStream(ctx context.Context) []result.RaidSample {
 		if err != nil {
 			continue
 		}
-		sample := result.RaidSample{Second: int(at/time.Second) - 1}
+		sample := result.RaidSample{Second: int(at/time.Second) - 1, ReplicaCount: len(status.Replicas)}
 		for _, replica := range status.Replicas {
-			if sample.ViewerCount += replica.ViewerCount; !replica.Draining {
-				sample.ReplicaCount++
-			}
+			sample.ViewerCount += replica.ViewerCount
 		}
 		samples = append(samples, sample)
 		m.mu.Lock()

@@ -70,9 +70,8 @@ func (s *simulation) sampleCluster() report.ClusterSample {
 			sample.ReplicaCount += len(candidate.replicas)
 			sample.BusiestServerShare = max(sample.BusiestServerShare, float64(load.ViewerBps)/float64(candidate.member.CapacityBps))
 			if held := candidate.replicas[raidStream]; held != nil {
-				if sample.RaidViewerCount += len(held.slots); !held.isDraining {
-					sample.RaidReplicaCount++
-				}
+				sample.RaidReplicaCount++
+				sample.RaidViewerCount += len(held.slots)
 			}
 		}
 	}
