@@ -96,7 +96,9 @@ func (p *regionPolicy) applyReplicaReport(now instant, server *serverState, repo
 		server.replicas[stream.name] = replica
 	}
 
+	previousCount := stream.demand.viewerCount
 	stream.demand.viewerCount += report.ViewerCount - replica.viewerCount
+	stream.trend.recordChange(now, p.settings.ShrinkDelay, previousCount, stream.demand.viewerCount)
 	if !complete {
 		stream.demand.growthSum += float32(report.ViewerCount - replica.viewerCount)
 		admittedCount := int(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))

@@ -97,7 +97,25 @@ func TestViewerOfASmallStreamIsServedAtItsEntryAndThenMoved(t *testing.T) {
 		}
 		f.advanceTime(holdDuration + time.Second)
 		f.checkReplicaCount(1, 1)
+		f.advanceTime(time.Minute)
 	}
+}
+
+func TestSlowlyGrowingAudienceLosesNoReplica(t *testing.T) {
+	f := newFixture(t, 60, DefaultSettings())
+	f.joinViewers(1, 1)
+	peakCount := 0
+	for index, entry := range f.servers {
+		f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
+		f.advanceTime(time.Second)
+		if index >= 10 {
+			f.checkReplicaCount(peakCount, len(f.servers))
+			peakCount = len(f.listReplicas())
+		}
+	}
+	f.checkReplicaCount(50, 60)
+	f.advanceTime(2 * time.Minute)
+	f.checkReplicaCount(1, 1)
 }
 
 func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {

@@ -1,5 +1,10 @@
 package placement
 
+import (
+	"math"
+	"time"
+)
+
 // An entry server that will not host a stream can still spare a viewer the redirect before its first
 // segment: it serves the viewer from a replica that drains from its start. Credits bound the copies
 // that this costs. journal/hosting-rule.md has the measurements.
@@ -16,16 +21,43 @@ func (r *planningRound) addMoveCredits(meanReplicaCount float64) {
 	}
 }
 
-// hostUntilMove starts a replica on entry, and drains it unless the stream needs another one anyway.
+// hostUntilMove starts a replica on entry, and drains it unless the stream needs another one or its
+// audience is growing. The planner drains those.
 func (l *lookup) hostUntilMove(entry *serverState, replicas []*replicaState) Decision {
 	replica := l.chooseReplica(replicas)
 	isSurplus := replica != nil && !l.needsReplica(len(replicas), replica)
 	decision := l.hostAtEntryServer()
 	l.stream.mutex.Lock()
 	defer l.stream.mutex.Unlock()
-	if started := l.stream.findReplica(entry); isSurplus && started != nil && len(decision.Commands) > 0 {
+	switch started := l.stream.findReplica(entry); {
+	case !isSurplus || started == nil || len(decision.Commands) == 0:
+	case l.now < l.stream.trend.growingUntil:
+		// The replica lasts for the rest of the growth, and for one ShrinkDelay after it.
+		entry.moveCredits.Add(-shareScale * int64(1+2*l.policy.settings.ShrinkDelay/moveCopyDuration))
+	default:
 		entry.moveCredits.Add(-shareScale)
 		decision.Commands = append(decision.Commands, l.stream.drainReplica(l.now, started))
 	}
 	return decision
+}
+
+// minGrowthCount viewers above the random changes of its recent mean make an audience a growing one.
+const minGrowthCount = 3
+
+// trend detects growth that is too slow for a surge. The stream's mutex guards it.
+type trend struct {
+	meanViewerCount         float64 // A moving average, as of updatedAt.
+	updatedAt, growingUntil instant
+}
+
+// recordChange records that the audience has changed from previousCount to viewerCount.
+func (t *trend) recordChange(now instant, window time.Duration, previousCount, viewerCount int) {
+	if t.updatedAt != 0 {
+		t.meanViewerCount += (float64(previousCount) - t.meanViewerCount) * (1 - math.Exp(-float64(now-t.updatedAt)/float64(max(window, 1))))
+	} else {
+		t.meanViewerCount = float64(viewerCount)
+	}
+	if t.updatedAt = now; viewerCount > previousCount && float64(viewerCount) > t.meanViewerCount+minGrowthCount+math.Sqrt(t.meanViewerCount)/2 {
+		t.growingUntil = now + window
+	}
 }
