@@ -83,7 +83,9 @@ func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
 		p.after = 0 // The number belongs to the previous stream.
 	}
-	p.acceptsProcessing = slices.Contains(request.Header["Prefer"], "processing")
+	// Some proxies take a 102 for the final response.
+	isDirect := request.TLS != nil && request.ProtoAtLeast(1, 1) && request.Header["X-Forwarded-For"] == nil
+	p.acceptsProcessing = isDirect && slices.Contains(request.Header["Prefer"], "processing")
 	var joinAddress netip.Addr
 	if p.Token == "" && request.Header[api.HeaderTransfer] == nil {
 		joinAddress = p.service.options.GetClientAddress(request)

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"crypto/tls"
 	"fmt"
 	"maps"
 	"net/http"
@@ -33,15 +34,18 @@ func (r *statusRecorder) WriteHeader(status int) {
 func TestLatePollGetsAnInterimResponseOnlyIfItAcceptsOne(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const viewerCount, batchSize = 20, 16
-	for _, test := range []struct {
-		preference string
-		hasSegment bool
-		expected   map[string]int
+	keepRequest := func(*http.Request) {}
+	for name, test := range map[string]struct {
+		editRequest func(*http.Request)
+		hasSegment  bool
+		expected    map[string]int
 	}{
-		{"processing", true, map[string]int{"[] 200": batchSize, "[102] 200": viewerCount - batchSize}},
-		{"processing", false, map[string]int{"[] 204": batchSize, "[102] 204": viewerCount - batchSize}},
-		{"", true, map[string]int{"[] 200": viewerCount}},
-		{"", false, map[string]int{"[] 204": viewerCount}},
+		"segment":       {keepRequest, true, map[string]int{"[] 200": batchSize, "[102] 200": viewerCount - batchSize}},
+		"no segment":    {keepRequest, false, map[string]int{"[] 204": batchSize, "[102] 204": viewerCount - batchSize}},
+		"no preference": {func(request *http.Request) { clear(request.Header) }, true, map[string]int{"[] 200": viewerCount}},
+		"plain":         {func(request *http.Request) { request.TLS = nil }, false, map[string]int{"[] 204": viewerCount}},
+		"HTTP/1.0":      {func(request *http.Request) { request.ProtoMinor = 0 }, false, map[string]int{"[] 204": viewerCount}},
+		"proxy":         {func(request *http.Request) { request.Header.Set("X-Forwarded-For", "192.0.2.7") }, false, map[string]int{"[] 204": viewerCount}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cpuQueue, responses, actual := idle.NewQueue(), make(chan string, viewerCount), make(map[string]int)
@@ -49,7 +53,8 @@ func TestLatePollGetsAnInterimResponseOnlyIfItAcceptsOne(t *testing.T) {
 			for _, link := range f.joinViewers("a", viewerCount) {
 				go func() {
 					request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil), statusRecorder{ResponseRecorder: httptest.NewRecorder()}
-					request.Header.Set("Prefer", test.preference)
+					request.TLS, request.Header["Prefer"] = new(tls.ConnectionState), []string{"processing"}
+					test.editRequest(request)
 					f.servers["a"].mux.ServeHTTP(&recorder, request)
 					responses <- fmt.Sprint(recorder.interimStatuses, recorder.Code)
 				}()
@@ -63,7 +68,7 @@ func TestLatePollGetsAnInterimResponseOnlyIfItAcceptsOne(t *testing.T) {
 				actual[<-responses]++
 			}
 			if !maps.Equal(actual, test.expected) {
-				t.Errorf("%+v: responses = %v", test, actual)
+				t.Errorf("%s: responses = %v, expected %v", name, actual, test.expected)
 			}
 		})
 	}
