@@ -94,7 +94,7 @@ func (a *attempt) recordEvent(record func(now time.Duration, id retry.AttemptID)
 func (v *Viewer) runAttempt(now time.Duration, current *attempt) (retryCause error) {
 	for {
 		v.applyPolicy(now)
-		location, err := v.exchangeRequest(current)
+		location, isMove, err := v.exchangeRequest(current)
 		if !v.policy.IsInFlight(current.id) || v.round.ctx.Err() != nil {
 			return nil //nolint:nilerr // The attempt is complete or canceled, so its node has not failed.
 		}
@@ -102,7 +102,7 @@ func (v *Viewer) runAttempt(now time.Duration, current *attempt) (retryCause err
 		if now = v.readClock(); err != nil {
 			return v.handleFailure(now, current, v.wrapError(host, err))
 		}
-		if v.policy.RecordRedirect(now, current.id, getOrigin(location)); !v.policy.IsInFlight(current.id) {
+		if v.policy.RecordRedirect(now, current.id, getOrigin(location), isMove); !v.policy.IsInFlight(current.id) {
 			return v.wrapError(host, fmt.Errorf("redirect to %s repeats an earlier request", location.Host))
 		}
 		if location.Query().Has(api.QueryToken) {
@@ -113,14 +113,15 @@ func (v *Viewer) runAttempt(now time.Duration, current *attempt) (retryCause err
 }
 
 // exchangeRequest returns an error or the location of a redirect, unless the attempt has ended.
-func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, err error) {
+func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, isMove bool, err error) {
 	var response *http.Response
 	if v.runUnlocked(func() { response, err = v.options.Transport.RoundTrip(current.request) }); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
-		return nil, v.receiveResponse(current, response)
+		return nil, false, v.receiveResponse(current, response)
 	}
+	isMove = response.Header.Get(api.HeaderRedirectReason) == api.RedirectReasonMove
 	reference := response.Header.Get("Location")
 	isRedirect := reference != "" && response.StatusCode < http.StatusBadRequest
 	if !isRedirect && v.policy.IsInFlight(current.id) {
@@ -140,7 +141,7 @@ func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, err error
 		discardBody(response)
 		location, err = resolveReference(current.request.URL, reference)
 	})
-	return location, err
+	return location, isMove, err
 }
 
 // handleFailure returns err if the Viewer retries it, and otherwise ends the round.

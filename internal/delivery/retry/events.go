@@ -54,13 +54,14 @@ func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 }
 
 // RecordRedirect continues the attempt at target. The attempt ends instead if it has had too many
-// redirects, or if another attempt already waits for target.
-func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target Node) {
+// redirects, or if another attempt already waits for target. isMove is true if target has just
+// reserved a slot, so that its failure says nothing about other redirects.
+func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target Node, isMove bool) {
 	redirected := p.findAttempt(id)
 	if redirected == nil {
 		return
 	}
-	p.state, p.node, redirected.node = stateSearching, redirected.node, target
+	p.state, p.node, redirected.node, redirected.isMoved = stateSearching, redirected.node, target, isMove
 	p.beginRequest(now, redirected)
 	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)

@@ -44,6 +44,7 @@ type attempt[Node comparable] struct {
 	node          Node
 	state         state // That of the Policy at the start of the attempt.
 	redirectCount uint8
+	isMoved       bool          // The last redirect was a planned move.
 	isConnected   bool          // A TCP handshake with node has completed.
 	isConfirmed   bool          // The process of node has answered on this connection.
 	isReceiving   bool          // The headers of a 200 or 204 have arrived.
@@ -210,11 +211,7 @@ func (p *Policy[Node]) avoidNode(failed *attempt[Node]) {
 		var none Node
 		p.state, p.node = stateSearching, none
 	}
-	if failed.redirectCount > 0 && !failed.isConfirmed {
-		if p.forbidsRedirect = true; failed.state == stateServed {
-			p.repeatIfAnswering() // The viewer's server still has capacity for it, which a standby may lack.
-		}
-	}
+	p.forbidsRedirect = p.forbidsRedirect || (failed.redirectCount > 0 && !failed.isMoved && !failed.isConfirmed)
 }
 
 func (p *Policy[Node]) repeatIfAnswering() {

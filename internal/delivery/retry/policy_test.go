@@ -118,11 +118,11 @@ func TestRedirectToSilentNodeIsFollowedOnce(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b", "far")
 	first := p.expectAttempt("a", 0)
 	p.RecordHandshake(40*millisecond, first, true)
-	p.RecordRedirect(60*millisecond, first, "paused")
+	p.RecordRedirect(60*millisecond, first, "paused", false)
 	p.RecordDial(60*millisecond, first)
 	p.RecordConnect(80*millisecond, first)
 	second := p.expectAttempt("b", 260*millisecond)
-	p.RecordRedirect(320*millisecond, second, "paused")
+	p.RecordRedirect(320*millisecond, second, "paused", false)
 	p.expectInFlight(first)
 }
 
@@ -196,16 +196,20 @@ func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
 	}
 }
 
-func TestMovedViewerWaitsForItsHandshakeAndThenReturns(t *testing.T) {
-	p, poll := newServedPolicy(t)
-	p.RecordRedirect(0, poll, "distant")
-	p.RecordDial(0, poll)
-	p.expectAttempt("own", timeouts.SilenceTimeout)
+func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
+	for _, isMove := range []bool{true, false} {
+		p, poll := newServedPolicy(t)
+		p.RecordRedirect(0, poll, "distant", isMove)
+		p.RecordDial(0, poll)
+		if step := p.waitForAttempt(); step.Node != "near" || p.now != timeouts.SilenceTimeout || step.ForbidsRedirect == isMove {
+			t.Errorf("step at %v = %+v, expected the standby after the silence timeout, with redirects allowed: %v", p.now, step, isMove)
+		}
+	}
 }
 
 func TestFailureAfterAMoveLeavesTheBudgetForAllStandbys(t *testing.T) {
 	p, poll := newServedPolicy(t)
-	p.RecordRedirect(0, poll, "target")
+	p.RecordRedirect(0, poll, "target", false)
 	p.RecordHandshake(40*millisecond, poll, true)
 	for index, node := range []string{"near", "far", "own"} {
 		p.connectSilently(p.expectAttempt(node, timeouts.SilenceTimeout+time.Duration(40+200*index)*millisecond))
@@ -338,7 +342,7 @@ func TestRedirectBeyondBudgetExtendsTimeout(t *testing.T) {
 	}
 	id := p.waitForAttempt().Attempt
 	redirectedAt := p.now
-	p.RecordRedirect(p.now, id, "busy")
+	p.RecordRedirect(p.now, id, "busy", false)
 	p.connectSilently(id)
 	if p.waitForAttempt(); p.now-redirectedAt < 5*time.Second || p.now-redirectedAt > 10200*millisecond || !p.IsInFlight(id) {
 		t.Errorf("next attempt started %v after the redirect, expected 5s to 10.2s and both in flight", p.now-redirectedAt)
@@ -348,7 +352,7 @@ func TestRedirectBeyondBudgetExtendsTimeout(t *testing.T) {
 func TestFailedRedirectForbidsRedirectsUntilANodeAnswers(t *testing.T) {
 	p := newJoiningPolicy(t, "a", "b")
 	id := p.expectAttempt("a", 0)
-	p.RecordRedirect(0, id, "failed")
+	p.RecordRedirect(0, id, "failed", false)
 	for _, expected := range []string{"b", "a"} {
 		p.RecordFailure(0, id)
 		step := p.waitForAttempt()

@@ -99,7 +99,7 @@ func (q *request) sendDecision(sender *node, at time.Duration, decision placemen
 func (q *request) reportRedirect(current *region, at time.Duration, target *node, hopCount int) {
 	q.reportEvent(current, at, func(at time.Duration) {
 		q.join.redirectCount++
-		if q.join.policy.RecordRedirect(at, q.attempt, target); q.isInFlight() {
+		if q.join.policy.RecordRedirect(at, q.attempt, target, false); q.isInFlight() {
 			next := *q
 			next.hopCount, next.isForwarded = hopCount, q.viewer.region.simulation.serversByID[target.member.ID] == nil
 			next.sendTo(at, target)

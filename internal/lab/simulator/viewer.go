@@ -71,7 +71,7 @@ func (v *viewer) startJoin(at time.Duration, started *join, current *server) {
 		return
 	}
 	id := started.policy.Advance(at).Attempt
-	started.policy.RecordRedirect(at, id, &current.node)
+	started.policy.RecordRedirect(at, id, &current.node, false)
 	started.policy.RecordCompletion(at, id, false)
 	started.policy.SetStandbys(v.listStandbys(current))
 }
