@@ -88,5 +88,5 @@ So the tunnel gave way first, under a burst that the product had concentrated.
 ## What it costs
 
 Evacuated viewers stay in the other regions until they leave, some of them further away than the nearest. A partition of 2.75 to 4.5 s now moves some viewers that would have stayed. A region that survives all others takes itself for
-isolated and sends viewers to dead servers, as it sent them to dead directory nodes before. A viewer's last attempt is therefore
-always routed in the region that answers it ([client-failover.md](client-failover.md)).
+isolated and sends viewers to dead servers, as it sent them to dead directory nodes before. A request with `hops=3` is therefore
+always routed in the region that answers it, and the Go viewer sends that after such a redirect ([retry-budget.md](retry-budget.md)).
