@@ -107,8 +107,9 @@ never refused. A unit test has that case.
 
 ### A resume that waits for a replica
 
-In one of four runs of `faults/dense.yaml`, a resume waited 1.5 s for a replica, and so had its headers after 4.5 s instead of 4. Refusing it after 0.6 s would meet the clause. That
-was not built: the retry hint brings the segment no sooner, and a first copy into a region can take longer than that at every server that the viewer tries.
+In one of four runs of `faults/dense.yaml`, a resume waited 1.5 s for a replica, and so had its headers after 4.5 s instead of 4. That was first left alone, because a refusal
+brings the segment no sooner. Then the independent check found it after a single pause of an owner, so the wait now ends after 0.8 s. The cost is a retry for a viewer whose
+first copy takes longer. It was not measured.
 
 ## Clauses that cannot both hold
 

@@ -21,7 +21,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}
 	}
-	ctx, cancel := context.WithDeadline(ctx, s.getHoldDeadline())
+	ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
 	defer cancel()
 	source, err := options.Hub.AcquireReplica(ctx, s.Stream)
 	if errors.Is(err, cluster.ErrStreamUnknown) {

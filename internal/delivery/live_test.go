@@ -11,6 +11,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -126,6 +127,20 @@ func TestDisplacedViewerWaitsAtOneStaleServerOnly(t *testing.T) {
 		f.expectStatus(replaceServer(link, "b"), http.StatusServiceUnavailable)
 		// The retry does not wait, so there is time for another server.
 		f.expectStatus(replaceServer(link, "b"), http.StatusTemporaryRedirect)
+	})
+}
+
+func TestResumeWaitsUnderOneSecondForAReplica(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.servers["b"].isCutOff.Store(true)
+		f.saveSegment("other", testBitrateBps)
+		link := f.expectSegment("http://a/v1/streams/other/live", 1, "").next
+		// Server b learns of the stream, but gets no segment.
+		f.servers["b"].options.Hub.PublishProof(f.streams["other"].location, segment.Proof{NewestNumber: 1, ValidAt: time.Now()})
+		f.isWindowSilent.Store(true)
+		if elapsed := f.expectStatus(replaceServer(link, "b"), http.StatusServiceUnavailable).elapsed; elapsed == 0 || elapsed >= time.Second {
+			t.Errorf("refusal after %v, expected a wait of under 1s", elapsed)
+		}
 	})
 }
 

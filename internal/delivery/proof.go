@@ -44,7 +44,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		if time.Until(proven.expiresAt) > 0 && (len(proven.Segments) > 0 || proven.Ended) {
 			return proven, nil
 		}
-		deadline := s.getHoldDeadline()
+		deadline := s.getReplicaDeadline()
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
 		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
 			renewalDueAt := s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime)
@@ -54,6 +54,15 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 			return provenSnapshot{}, err
 		}
 	}
+}
+
+// getReplicaDeadline returns when the wait for a current replica ends. A viewer whose server has failed may
+// have spent all but timeouts.ResumeAllowance on its timeout. The replica outlasts its refusal.
+func (s *Session) getReplicaDeadline() time.Time {
+	if s.isResume() && s.after > 0 && !s.FollowsStale && !s.service.options.IsSaturated() {
+		return s.receivedAt.Add(timeouts.ResumeAllowance - timeouts.PathAllowance/2)
+	}
+	return s.getHoldDeadline()
 }
 
 // waitForReplica waits for the successor of snapshot until deadline. Called after deadline, it returns causeStale.
