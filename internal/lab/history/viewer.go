@@ -71,6 +71,8 @@ type interruption struct {
 	isDropCounted bool
 	// peer is the host of the last failure or refusal.
 	peer string
+	// silentTarget is the host to which the server has redirected the viewer, until an exchange with it ends.
+	silentTarget string
 	// failedAt is the end of the last exchange if that one failed. The failure counts as a drop
 	// only if the viewer retries, because a viewer that leaves cancels its own request.
 	failedAt time.Time
@@ -185,6 +187,9 @@ func (v *Viewer) newViolation(clause Clause, number uint64, at time.Time) Violat
 func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 	session := &v.session
 	isOwnServer := exchange.Host == session.server
+	if exchange.Host == session.silentTarget {
+		session.silentTarget = ""
+	}
 	hasOutcome := exchange.Status != http.StatusTemporaryRedirect && !exchange.HeadersAt.IsZero()
 	switch {
 	case isOwnServer && session.isRedirected && session.peer == "": // Redirects that only lead back count for nothing.
@@ -218,7 +223,7 @@ func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 		if isOwnServer && session.isServed && !session.isRedirected {
 			v.observeWaiting(exchange.FinishedAt)
 			session.releasedAt, session.lastByteAt = exchange.FinishedAt, exchange.FinishedAt
-			session.hasLeftServer, session.isRedirected, session.peer = true, true, ""
+			session.hasLeftServer, session.isRedirected, session.peer, session.silentTarget = true, true, "", exchange.RedirectHost
 		}
 	case http.StatusServiceUnavailable:
 		if v.info.SlowLink && exchange.HasRetryHint {
@@ -402,7 +407,9 @@ func (v *Viewer) reportDrop(cause *Exchange) {
 		return
 	}
 	session.isDropCounted = true
-	v.recorder.state.reportFinding(findingKey{Scope: session.getScope(), IsStaleRefusal: cause.Problem == api.ProblemStaleReplica},
+	dropScope := session.getScope()
+	dropScope.Peer = cmp.Or(session.silentTarget, dropScope.Peer)
+	v.recorder.state.reportFinding(findingKey{Scope: dropScope, IsStaleRefusal: cause.Problem == api.ProblemStaleReplica},
 		v.newViolation(ClauseDropped, session.position, cause.FinishedAt),
 		"admitted viewer of %s received status %d (0 is a closed or silent connection)", session.server, cause.Status)
 }
