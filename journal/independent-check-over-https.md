@@ -76,6 +76,8 @@ The faults of etcd members have the scope `transparent`, so they excuse nothing.
 | 115, 155 | The second member restarts with an empty disk; it is replaced |
 | 185 to 210 | SIGKILL of the third member, so that the two replacements are the majority |
 
+Outside the plan, runs 1 to 6 are repeated once with the seeds 2011 to 2016, to look for further bugs.
+
 ## Results
 
 Measured. **Neither round is clean.** No run lost a saved segment, gave a number two contents, or had disorder or a wrong marker. No check changed.
