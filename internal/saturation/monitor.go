@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/bits"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -69,7 +68,6 @@ func (m *Monitor) Run(ctx context.Context) error {
 		return err
 	}
 	defer waiter.Close()
-	governor := processorGovernor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
 	for delay := time.Duration(0); ctx.Err() == nil; {
 		dueAt := time.Now().Add(timing.GetTimeUntilTick(probeInterval))
 		m.probe.Store(&probe{dueAt, delay})
@@ -79,7 +77,6 @@ func (m *Monitor) Run(ctx context.Context) error {
 		}
 		delay = time.Since(dueAt)
 		m.recordProbe(delay)
-		governor.recordProbe(m.delayedIntervals&1 != 0)
 	}
 	return nil
 }
