@@ -109,7 +109,11 @@ func (s *Scheduler) StartWait(w *Waiter, resumer Resumer, wait Wait) {
 	}
 	w.changed, w.transfer = wait.Changed, Item[*Waiter]{Value: w, Deadline: w.timeout.Deadline, sequence: w.timeout.sequence}
 	heap.Push(waitlist, &w.transfer)
-	s.armTimer(now)
+	if s.timerDue <= now { // Arming a timer that is about to fire would postpone its batch.
+		s.dispatchWaiters(now)
+	} else {
+		s.armTimer(now)
+	}
 }
 
 // ResumeWaiters must follow the closing of a channel that was passed to StartWait. added is the

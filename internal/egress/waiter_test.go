@@ -25,7 +25,7 @@ func addSegment(scheduler *Scheduler, changed chan struct{}, size int) {
 func checkWaiterCount(scheduler *Scheduler, expected int) error {
 	scheduler.mu.Lock()
 	defer scheduler.mu.Unlock()
-	if len(scheduler.timeouts) != expected || len(scheduler.waitlists)+scheduler.queue.itemCount > expected {
+	if len(scheduler.timeouts)+len(scheduler.deferrable) != expected || len(scheduler.waitlists)+scheduler.queue.itemCount > expected {
 		return fmt.Errorf("%d timeouts, %d waitlists and %d transfers, expected %d waiters",
 			len(scheduler.timeouts), len(scheduler.waitlists), scheduler.queue.itemCount, expected)
 	}
@@ -113,6 +113,19 @@ func TestGrantedBytesDoNotWaitAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDeferrableWaitEndsWithoutAnIdleProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cpuQueue, deadline := idle.NewQueue(), time.Now().Add(time.Second)
+		cpuQueue.SubmitTask(idle.ClassDelivery, func() {})
+		scheduler := New(Options{CapacityBps: slowLinkBps, CPUQueue: cpuQueue})
+		wait := Wait{Pending: &segment.Segment{Body: []byte("body")}, Deadline: deadline, NeedsGrant: true, CanDefer: true}
+		grantedBytes, err := scheduler.WaitForChange(t.Context(), wait)
+		if delay := time.Since(deadline); grantedBytes != 0 || err != nil || delay < MaxTimeoutDelay || delay > MaxTimeoutDelay+batchInterval {
+			t.Errorf("%d bytes and error %v, %v after the deadline; expected neither after %v", grantedBytes, err, delay, MaxTimeoutDelay)
+		}
+	})
 }
 
 func TestOnlyOneBatchWakesUntilAProcessorIsIdle(t *testing.T) {
