@@ -4,24 +4,22 @@
 
 Large runs collapsed once their hosts were saturated. At 1924d69 a delivery of a small segment cost a server 302 µs, where a minimal
 `net/http` long poll cost 131 and bare writes 43. Without pacing it cost 191, so the scheduler's wake-ups alone took 111.
-The goals were half the CPU time, and 30 KiB for a TLS viewer. **Both were missed:** CPU time fell by a fifth, and memory by two fifths.
+The goals are half the CPU time, and 30 KiB for a TLS viewer. **Memory reaches its goal and CPU time does not.** [Performance](../docs/performance.md#one-node) has the current figures.
 
-All figures are measured on 8-core virtual machines. Their speeds differ by a factor of two or more, and one machine drifts by 20% within minutes.
+All figures are measured on virtual machines. Their speeds differ by a factor of two or more, and one machine's cost of a packet changed by a factor of three within ten minutes.
 Compare figures only within a column.
 
 ## Roofline
 
 | For each delivery | Least for a long poll | Now |
 |---|---|---|
-| System calls | A read, a write, and a share of one `epoll_wait` | Also a read that fails. A client that reports no transfer time adds 4 for the kernel's measurement; `strace -c` counts 7.2 in all. A full-size plain body adds `sendfile` and 2 for the cork |
-| Goroutine wake-ups | 0, in an event loop | Up to 3: the request, the segment, the grant |
-| Thread wake-ups | 1 for the request; a batch of grants shares another | More on several cores, because each runnable goroutine wakes an idle thread |
-| Allocations | 0 | About 21, with 2.1 KiB, by the lab's heap profile. Parsing with `net/http` is the largest part |
+| System calls | A read, a write, and a share of one `epoll_wait` | A read and a write. A batch of requests shares five epoll calls. A client that reports no transfer time adds 4 for the kernel's measurement, and a full-size plain body adds `sendfile` |
+| Goroutine wake-ups | 0, in an event loop | A share of 2: one for a batch of requests, one for a batch of grants |
+| Thread wake-ups | 1 for the request; a batch of grants shares another | 1 for a request that arrives alone. A batch wakes up to `GOMAXPROCS` |
+| Allocations | 0 | 3 in the parser. The poll, the token and the `Link` have most of the bytes |
 | Packets, for 1,500 bytes | 3 down and 2 up | Not counted again; the protocol is the same |
 
-A minimal event loop that parses, verifies, signs and responds takes about 40% of the product's time ([below](#viewers-without-goroutines)).
-
-## Kept
+## Small changes
 
 Server µs for each delivery in `bitlark-lab run workloads/raid-click.yaml --scale 0.005 --transport plain`, cut to 24 s. That includes ingest,
 replication and link emulation. Each row adds to the previous one, and is **one run**, so steps under 5% are not established.
@@ -51,7 +49,7 @@ replication and link emulation. Each row adds to the previous one, and is **one 
 Only the memory gain is outside the noise. The last two rows include 6638155, and their runs with 277 and 327 spilled some viewers. Allocations
 fell from 31 to 21, and I had expected that to show in the CPU time.
 
-## Not kept
+### Not kept
 
 | Option | Result | Why not |
 |---|---|---|
@@ -62,6 +60,8 @@ fell from 31 to 21, and I had expected that to show in the CPU time.
 | Pooling the link emulator's copies, a quarter of the allocated bytes (6638155) | 470, 464, 486 µs against 498, 505, 469, two clusters at once at scale 0.002 | Within the noise, and no user gains |
 
 ## Viewers without goroutines
+
+### The prototype
 
 446d213 has a prototype. Its four designs do the same work: parse, verify and sign a token, build the headers, and write 1 kB in batches 25 ms apart.
 They have no slots, replication, deadlines, metrics or TLS. `small-1500-1`, one core, three alternating runs:
@@ -77,22 +77,90 @@ They have no slots, replication, deadlines, metrics or TLS. `small-1500-1`, one 
 An event loop would save about 87 µs, a fifth of the product's time, and up to 19 KiB a viewer. A full-size TLS delivery takes 1,600 µs on such a machine,
 so there it would save 5%.
 
-The goroutines stay. `crypto/tls` cannot continue after a write that would block, so a loop would need its own buffers of ciphertext. The waits
-for a proof, a segment and a grant would become a state machine, beside the handler that `net/http` connections still need. Merging the last two waits has
-over half of the gain, and is the next thing to try. The scheduler would then have to queue requests that have not chosen their segment.
+I first kept the goroutines, because `crypto/tls` cannot continue after a write that would block, and because the handler would become a state machine. At d88aed5
+CPU time was 0.82 of 1924d69's. A TLS viewer took 44 KiB: an 8 KiB stack, 5.7 KiB in `crypto/tls`, its request, and the collector's doubling of the heap.
+
+### The product
+
+Both objections apply only to a loop that must never block. A worker that may block needs neither: while connections are queued, one more worker is runnable, and takes over.
+Only the poll's one long wait is a suspension. `crypto/tls` does continue after a temporary error of a *read*.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| Workers, our own parser of simple requests, no failing read, no read deadline (114d7fb); suspended polls (34e3f67). **One run** against d88aed5, so it includes the CPU queue and the rebuilt delivery | Lab server: µs a delivery; peak MB | 250; 96 | 224; 47 |
+| | `lookup-1`, a second | 25,400 | 50,100 |
+| The same, two runs | `tls-small-7500-1`: µs a delivery; peak MiB | 105, 124; 322, 334 | 141, 124; 234, 239 |
+| Idle workers are kept (52b1cd6) | Stack growth of workers, share of one lab profile | 2.3% | 0.7% |
+| Leader/followers (a5fa544). An empty handler, single requests 1 ms apart, 4 cores, five alternating runs; d88aed5 has 190 (174-199) and 1.03 | µs a request; context switches | 253 (246-267); 2.19 | 161 (131-167); 1.02 |
+| `MSG_MORE` for the headers instead of a cork (ee3c20c) | Share of one `plain-cadence` profile | 2.5% in the cork | Within the noise end to end |
+| An entry lookup parks once instead of twice (563abfd) | Thousands a second, 512 waiting | 196, 229, 161 | 247, 212, 294 |
+
+Wrong guesses:
+
+- I expected the warm stack to save a fifth of a small delivery. On one core it saved nothing measurable: over half of that time is the kernel's, and the egress queue's heaps, which
+  compared through pointers into cold polls, took 5% until their keys moved inline.
+- The first version had one polling goroutine, which woke a second thread for each request that arrived alone. That was a third worse than a goroutine for each connection, and neither closed loops
+  nor the lab showed it, because their requests arrive in batches. Any `go` or channel send wakes an idle thread, so the follower has to wait in Go's poller, on an epoll instance of its own.
+- The first promotion disabled one instance and enabled the other, and lost wake-ups: `EPOLL_CTL_MOD` probably wakes nobody for an item that is still on the ready list. A test now sends a second request at each offset from 0 to 99 µs.
+
+### Fewer processors at a light load
+
+`GOMAXPROCS=1` saves a lab server 16% (189 µs against 224, one run) to 26% ([background cost](background-cost.md#not-kept)). 4784f2d takes all processors at the first 50 ms with a queue or with 85% use, and after 2 s
+keeps those that the peak needed. bbcd212 removes it.
+
+| | Fixed | Following the load |
+|---|---|---|
+| `raid-click` at scale 0.002, plain, both at once: µs a delivery | 283, 287, 279 | 264, 273, 265 |
+| Its raid join p99, ms | 205, 206, 206 | 205, 206, 205 |
+| `peer-raid` on two servers, real TCP and full-size segments, two seeds: join p90; p99 | 233, 235; 243, 252 | 238, 236; 270, 251 |
+
+It keeps only 5%, probably because the peaks of 50 ms need a second processor. It adds no capacity to a busy server, and a join may pay for it.
+
+### Not built
+
+| Option | Estimate, from profiles |
+|---|---|
+| Reading continuing requests only on a tick | They start 27% of a lab server's busy periods, so about 5%. The sockets would have to leave Go's poller, and a switch would wait |
+| Uploads on the simple path | `net/http`'s own part is 1.5% of a lab server, and nothing beside a full-size body |
+| A cheaper handshake | Two thirds are the standard library's cryptography, mostly ML-KEM, X25519 and ECDSA. Stack growth is 6% |
+| Releasing the buffers that a ClientHello grows | 3.5 KiB of a viewer's live heap. They are private fields of `crypto/tls` |
+| Suspending HLS requests | A held playlist reload and a segment that waits for its grant still have a goroutine |
 
 ## What remains
 
-| Share of a lab server's profile | % |
-|---|---|
-| Requests: handler 19, parsing 3.5, headers 3, and their reads and writes | 36 |
-| Ingest, replication and reports, with 4 in `fdatasync` | 21 |
-| Go's scheduler | 17 |
-| The link emulator's delayed writes | 13 |
-| Garbage collection; allocation, which is part of the rows above | 4; 7 |
+| Share of a lab server's profile, % | d88aed5 | With the changes above |
+|---|---|---|
+| Requests, with their reads | 40 | 24 |
+| Ingest, replication and reports | 21 | 26 |
+| Go's scheduler, without its monitor thread | 16 | 20 |
+| The link emulator's delayed writes | 15 | 18 |
+| Garbage collection | 5 | 3 |
 
-By `perf`, no Go function has over 2%. A viewer's state is touched three times in 2 s, so it has probably left the caches each time. Half of
-1924d69 in the lab would need nearly the whole first row to vanish.
+Half of 1924d69 would need the whole first row to vanish.
 
-A TLS viewer has an 8 KiB stack. `crypto/tls` keeps another 5.7 KiB, of which 3 are buffers that the post-quantum ClientHello has grown, and the collector
-doubles the heap. The benchmark first showed 35 KiB a viewer, because its clients offered only X25519. With a browser's key exchange (c4612ff) it shows 44.
+## Earlier figures
+
+Time for one 1.5 MB segment in a closed loop, from throughput and profiles on a 32-vCPU machine before 1924d69:
+
+| Part | µs | Limit per core so far |
+|---|---|---|
+| TCP, veth and interrupts, without a copy (all of nginx's time) | 320 | 37 Gbit/s |
+| The copy into fresh socket pages, and `net/http` | 170 | 24 Gbit/s |
+| AES-GCM in Go's standard library | 370 | 14 Gbit/s |
+| Two copies of the record, in `crypto/tls` and into the batch | 160 | 12 Gbit/s |
+
+### Churn
+
+```sh
+BITLARK_CHURN_DURATION=30m go test ./test/e2e -run TestChurnLeavesNoState -v -timeout 1h
+```
+
+One run before `1924d69`, on four servers and two directory nodes, with 12,489 short broadcasts, four joins each, and 149,868
+lookups of unknown names. The heap target is the size at which Go next collects garbage.
+
+| Time | Server: goroutines | heap target, MiB | resident, MiB | Directory: goroutines | heap target, MiB | resident, MiB |
+|---|---|---|---|---|---|---|
+| Start | 62 | 5.5 | 31 | 62 | 7.5 | 32 |
+| 7 to 8 min, with a full window | 79 | 46.0 | 82 | 82 | 13.0 | 45 |
+| 27 to 28 min | 75 | 48.9 | 82 | 70 | 12.5 | 45 |
+| 5.5 min after the end | 72 | 11.9 | 52 | 60 | 8.0 | 41 |

@@ -34,12 +34,14 @@ each send. With one huge page that cost is gone. I also believed in raw system c
 | **Huge pages, and `TCP_CORK` around headers and body** | **31.5 (30.2-33.4)** |
 | nginx 1.31 | 37.4 (37.4-38.5) |
 
+Removing the cork sent the end of the body as a packet of its own, so ee3c20c sends the headers with `MSG_MORE` instead.
+
 ## Rejected without a run
 
 - `vmsplice` or `MSG_ZEROCOPY` from the Go heap. The kernel may refer to the pages after the collector has reused
   them, which would send other memory to a viewer.
 - An HTTP server of our own. `net/http` is about a quarter of a lookup's time here and the kernel 65%, so it could
-  not close the gap to 40,000 a second on this link.
+  not close the gap to 40,000 a second on this link. That was [wrong](delivery-cost.md#the-product).
 
 ## Cost
 

@@ -46,3 +46,8 @@ Three alternating runs of 2 s each, which are noisy. Compare within a row.
 
 The last was my wrong guess: I expected the gain of batching to come from fuller packets, which a cork gives for
 free. It needs the fewer system calls.
+
+## At the real cadence
+
+One profile of `tls-cadence` at 34e3f67 has 48% in the kernel, 33% in AES-GCM and 9% in the two copies. Twice nginx would need about 30% less, which only wider AES could give.
+d33a9f2 shortened a batch to 15 records, because 16 with their tags exceed four offloaded packets of 64 KiB. That is calculated; its gain was not measured by itself.
