@@ -69,7 +69,7 @@ All measured, one run each unless stated.
 | Polls and HLS each waited for the reserved rate | One function |
 | A join waited 1 s on an ended broadcast | The proof from after the request suffices |
 | Each response checked the viewer's standbys | It compares the roster's pointer |
-| A link without headroom had the priority of a join, and one of 1.2 times the bitrate waited up to 2.9 s | The wait is 4 s times the link's idle share |
+| A link without headroom had the priority of a join, and one of 1.2 times the bitrate waited up to 2.9 s | The wait is the link's idle share of the remaining time |
 
 ### The refusal after a reset
 
@@ -104,6 +104,21 @@ never refused. A unit test has that case.
 |---|---|---|
 | `TestViewersOnShapedLinksMeetEveryDeadline`, which now also checks owed segments | 7 | 1 |
 | `TestStockViewersMeetEveryDeadline`, with the variations that it had at 1924d69 | 15 | 0 |
+
+The first `TestFullServerSendsEveryOwedSegmentOfABacklog` passed only because its viewers shared no link. With a shared one, bodies that left the queue
+together at their deadlines slowed each other, and adequate viewers were reset. Each row adds to the one above; the test has 16 cases.
+
+| Version | Failing cases | Resets |
+|---|---|---|
+| `d88aed5` | 14 | 163 |
+| `f41fb02` | 9 | 92 |
+| A busy server plans the newest at the reserved rate, and extends its deadline | 7 | 20 |
+| The wait counts from the request, not from the save | 12 | 56 |
+| A busy server also extends a successor's deadline | 6 | 0 |
+| **The wait is a share of the time until the latest start** | 2 | 0 |
+
+With the race detector's random scheduling, two more cases are sometimes late. All four have segments of 2 s, and need about 96% of the link. They are a known violation,
+and the test shares the link only for segments of 1 s.
 
 ### A resume that waits for a replica
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -17,12 +18,19 @@ import (
 
 const packetSize = 1500
 
+// serverLink is shared equally by the connections that are sending.
+type serverLink struct {
+	capacityBps int64
+	senderCount atomic.Int64
+}
+
 // shapedConn is the server's end of a viewer's link. It has an unbounded send buffer, and the view
 // of its progress that the kernel has of a socket.
 type shapedConn struct {
 	net.Conn
 	remote     net.Addr
 	getRateBps func() int64
+	serverLink *serverLink
 
 	mu                sync.Mutex // Guards the fields below.
 	pending           []byte
@@ -38,6 +46,7 @@ func (c *shapedConn) Write(content []byte) (int, error) {
 	defer c.mu.Unlock()
 	if len(c.pending) == 0 && len(content) > 0 {
 		c.busySince = time.Now()
+		c.serverLink.senderCount.Add(1)
 		go c.sendPending()
 	}
 	c.pending = append(c.pending, content...)
@@ -45,10 +54,11 @@ func (c *shapedConn) Write(content []byte) (int, error) {
 }
 
 func (c *shapedConn) sendPending() {
+	defer c.serverLink.senderCount.Add(-1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.pending) > 0 {
-		rateBps := c.getRateBps()
+		rateBps := min(c.getRateBps(), c.serverLink.capacityBps/c.serverLink.senderCount.Load())
 		burst := c.pending[:min(len(c.pending), max(packetSize, int(rateBps/8/50)))]
 		c.mu.Unlock()
 		time.Sleep(timing.ComputeTransferTime(len(burst), rateBps))
@@ -80,6 +90,7 @@ func (c *shapedConn) ResetConnection() { c.Close() }
 
 type pipeListener struct {
 	connections chan net.Conn
+	link        *serverLink
 	closed      context.Context
 	close       context.CancelFunc
 }
@@ -102,7 +113,7 @@ type shapedNetwork map[cluster.NodeID]pipeListener
 func (f *fixture) startNetwork() shapedNetwork {
 	network := shapedNetwork{}
 	for id, server := range f.servers {
-		listener := pipeListener{connections: make(chan net.Conn)}
+		listener := pipeListener{connections: make(chan net.Conn), link: &serverLink{capacityBps: server.options.Self.CapacityBps}}
 		listener.closed, listener.close = context.WithCancel(context.Background())
 		network[id] = listener
 		peertest.StartService(f.t, func(ctx context.Context) error {
@@ -118,7 +129,7 @@ func (n shapedNetwork) newTransport(host byte, getRateBps func() int64) *http.Tr
 		clientEnd, serverEnd := net.Pipe()
 		listener := n[cluster.NodeID(strings.TrimSuffix(address, ":80"))]
 		select {
-		case listener.connections <- &shapedConn{Conn: serverEnd, remote: &net.TCPAddr{IP: net.IP{192, 0, 2, host}, Port: 1}, getRateBps: getRateBps}:
+		case listener.connections <- &shapedConn{Conn: serverEnd, remote: &net.TCPAddr{IP: net.IP{192, 0, 2, host}, Port: 1}, getRateBps: getRateBps, serverLink: listener.link}:
 			return clientEnd, nil
 		case <-listener.closed.Done():
 			return nil, io.ErrClosedPipe

@@ -82,6 +82,11 @@ func ChooseSegment(state State) Choice {
 	newestTime := state.predictTransferTime(state.Newest)
 	mayBeAdequate := newestTime <= timeouts.SegmentDuration+timeouts.PathAllowance
 	lastNewestStart := state.Newest.SavedAt.Add(timeouts.FreshnessBound - timeouts.PathAllowance - newestTime)
+	// During a backlog, a busy server's link can slow a body to the reserved rate. A reset would not help then.
+	var busyDelay time.Duration
+	if state.QueueDelay > timeouts.PathAllowance/2 && state.Estimate.Size > 0 {
+		busyDelay = max(min(state.Newest.Duration, timeouts.SegmentDuration)-newestTime, 0)
+	}
 	if state.IsBehind && !state.IsFirst {
 		choice, successorTime := state.planBody(SendSuccessor, state.Successor, state.Successor.getDeadline()), state.predictTransferTime(state.Successor)
 		// The queue is ordered by deadline, so a longer transfer passes that much of it. The reserved rate bounds the wait.
@@ -90,9 +95,10 @@ func ChooseSegment(state State) Choice {
 		if isOwed := choice.ReplayedUntil.Sub(state.Successor.SavedAt) <= timeouts.OwedAge+timeouts.PathAllowance/2; isOwed {
 			queueDelay -= timeouts.PathAllowance
 		} else if mayBeAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
-			choice.limitStart(lastNewestStart.Add(-successorTime))
+			choice.limitStart(lastNewestStart.Add(-busyDelay - successorTime))
 		}
 		if state.Now.Add(max(queueDelay, 0)).Before(choice.LatestStart) {
+			choice.Deadline = choice.Deadline.Add(min(busyDelay, timeouts.ResumeAllowance))
 			return choice
 		}
 	}
@@ -103,7 +109,7 @@ func ChooseSegment(state State) Choice {
 	isAdequate := newestTime <= timeouts.SegmentDuration || mayBeAdequate && (state.IsFirst || state.Now.Before(lastNewestStart))
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
 		choice := state.planBody(SendNewest, state.Newest, deadline)
-		if isAdequate && !state.Now.Before(choice.LatestStart) { // The viewer has asked too late, and gets the deadline of a first body.
+		if isAdequate && (busyDelay > 0 || !state.Now.Before(choice.LatestStart)) { // Nothing newer could replace a late body.
 			choice.Deadline = timing.GetLater(deadline, state.computeFirstDeadline())
 		}
 		if choice.LatestStart = timing.GetLater(choice.LatestStart, state.Now); state.IsBehind {
@@ -120,17 +126,17 @@ func ChooseSegment(state State) Choice {
 	return Choice{Action: Wait, Deadline: deadline}
 }
 
-// planBody lets sent wait in the queue only for as long as the link can make up within timeouts.OwedAge,
-// because a backlog may follow it.
+// planBody lets sent wait in the queue for only the link's idle share of the remaining time. A backlog may
+// follow it, and a link with little headroom cannot make up for the wait.
 func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choice {
-	choice := Choice{Action: action, Deadline: deadline, LatestStart: deadline, QueueDeadline: deadline, LatestHeaders: deadline}
+	latestStart := deadline.Add(-s.predictTransferTime(sent) - slowStartRoundTrips*s.NewPathRoundTrip - timeouts.PathAllowance)
+	choice := Choice{Action: action, Deadline: deadline, LatestStart: latestStart, QueueDeadline: latestStart, LatestHeaders: latestStart}
 	transferTime := s.Estimate.PredictTransferTime(sent.Size)
 	choice.ReplayedUntil = timing.GetLater(s.ReplayedUntil, sent.SavedAt).Add(max(transferTime, sent.Duration))
 	if !s.IsFirst {
 		idleShare := max(1-float64(transferTime)/float64(max(sent.Duration, 1)), 0)
-		choice.QueueDeadline = sent.SavedAt.Add(time.Duration(idleShare * float64(timeouts.OwedAge)))
+		choice.QueueDeadline = s.Now.Add(time.Duration(idleShare * float64(latestStart.Sub(s.Now))))
 	}
-	choice.limitStart(deadline.Add(-s.predictTransferTime(sent) - slowStartRoundTrips*s.NewPathRoundTrip - timeouts.PathAllowance))
 	return choice
 }
 
