@@ -6,7 +6,7 @@ After [CPU admission](cpu-admission.md) and the [retry policy](viewer-retry-poli
 had a join p99 of 1.3 to 2.4 s. The servers' metrics, read every 2 s during `raid-after-shortage`, showed why. Every hold timer made one more request runnable, until a
 timer ran over 2 s late. A save passes that queue at each of its steps, so saves and proofs stopped, and the CPU time went to `stale-replica` refusals.
 
-All figures are measured with the lab over TLS. Unless stated, each is one run, and the workload is cut to 32 s.
+[cpu-queue.md](cpu-queue.md) has the design that replaced the backlog. All figures are measured with the lab over TLS. Unless stated, each is one run, and the workload is cut to 32 s.
 
 ## Decisions
 

@@ -7,7 +7,7 @@ its client has left, and admitted viewers wait behind them all.
 
 `bitlark-lab bench handshake-burst` gives one core 1,000 viewers, and measures its capacity for joins in a closed loop. It then offers five times that for 5 s,
 and 40% for 10 s. A client gives up after 2 s. Recovery ends with the last join that fails or takes over 100 ms.
-The goals were 80% of the capacity completed, no viewer affected, and recovery within 2 s. **The first and the last are missed.**
+The goals were 80% of the capacity completed, no viewer affected, and recovery within 2 s. The first and the last were missed until [SYNs were dropped](#dropping-syns).
 
 ## Options
 
@@ -41,11 +41,30 @@ Two variants of 9542ada were not kept. Each ran alternately with it.
 The first seems to recover sooner and complete fewer, and needs one more timing constant. It deserves a quieter machine. The second tested my suspicion that the
 delay filled the kernel's accept queue, which is first in, first out. Removing it did not help.
 
-## What remains
+## Result of the order alone
 
-[Performance](../docs/performance.md#handshake-bursts) has the current figures.
+Medians and ranges of three runs.
+
+| Link | Server | Completed, % of capacity | Viewers' p99, ms | Recovery, s |
+|---|---|---|---|---|
+| veth | Bitlark | 37 (28-52) | 122 (42-549) | 3.7 (1.5-8.4) |
+| | nginx | 41 (41-43) | 10 (10-14) | 5.4 (5.3-5.8) |
+| loopback | Bitlark | 70 (47-85) | 84 (65-629) | 1.6 (1.1-8.9) |
+| | nginx, with a late load generator | 35 (30-56) | 2,086 (1,307-2,720) | 9.9 or none |
 
 - In the run with 393 joins/s, 65% of the core went to interrupts and packet processing for the offered connections. The kernel spends that before
   admission can act. On loopback the clients' cores pay much of it, and the completed share rises from 37% to 70%.
 - The machines' speed drifts between the measurement of the capacity and the burst, which is the likely reason for the wide ranges.
 - The core stays about 85% busy after the burst, and one slow join then extends the recovery.
+
+## Dropping SYNs
+
+A profile of the server's core on veth gave the roofline. A join takes 610 µs. A connection that is never served takes 100: 45 for its packets, 14 to accept it, 20 to
+close it, and 20 in page faults and garbage collection. Four of those come with each join, and 80% would leave them 29 µs each. No order in user space can reach that.
+
+So the kernel must refuse the excess before it is a connection (d2fa6c9). While 512 connections for each processor wait, which is about 0.3 s of handshakes, the node calls
+`listen` again with a small backlog. One run each: 21% and a recovery of 9.7 s before (41% and 0 s in another), 83% and 1.0 s after. That commit also starts the oldest
+connection while it has waited under 0.2 s, which was not measured by itself.
+
+Two alternatives were rejected by reasoning. A backlog that is always small would drop a short burst on an idle node, and its queue is first in, first out. A backlog of 0 would
+also drop the last packet of handshakes that are in flight. The price is that a client without another node repeats its SYN only after 1 s.
