@@ -49,7 +49,7 @@ func (s *Service) sendMessage(to cluster.NodeID, message *ingestpb.Message, payl
 			s.control.SendMessage(to, message, nil)
 		}
 	case *ingestpb.Message_Fetch, *ingestpb.Message_Fetched:
-		messenger = s.repairs
+		messenger = s.repairs[message.GetFetched().GetConnectionIndex()]
 	default:
 		messenger = s.control
 	}

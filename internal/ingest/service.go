@@ -96,9 +96,10 @@ type Service struct {
 	suspensions *suspension.Detector
 
 	// Heartbeats, saves and repair use separate connections, so that none waits for another.
-	control, saves, repairs *peer.Messenger
-	rpcServer               *grpc.Server
-	rpcListener             net.Listener
+	control, saves *peer.Messenger
+	repairs        []*peer.Messenger
+	rpcServer      *grpc.Server
+	rpcListener    net.Listener
 
 	storedSends   *semaphore.Weighted
 	windowFetches *sharedSegments
@@ -138,7 +139,10 @@ func New(options Options) (*Service, error) {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
 	s.saves = peer.NewMessenger(options.Network, "ingest-save", receiver{s, false})
-	s.repairs = peer.NewMessenger(options.Network, "ingest-repair", receiver{s, false})
+	s.repairs = []*peer.Messenger{peer.NewMessenger(options.Network, "ingest-repair", receiver{s, false})}
+	for index := 1; index < ownership.RepairConnectionCount; index++ {
+		s.repairs = append(s.repairs, peer.NewMessenger(options.Network, fmt.Sprint("ingest-repair-", index), receiver{s, false}))
+	}
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
 	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
 	ingestpb.RegisterHolderServer(s.rpcServer, holderServer{service: s})
@@ -157,7 +161,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.publishHints(ctx, retainedStreams)
 		return nil
 	})
-	for _, messenger := range []*peer.Messenger{s.control, s.saves, s.repairs} {
+	for _, messenger := range append([]*peer.Messenger{s.control, s.saves}, s.repairs...) {
 		group.Go(func() error { return messenger.Run(ctx) })
 	}
 	group.Go(func() error {

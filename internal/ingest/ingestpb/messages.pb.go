@@ -1473,9 +1473,11 @@ type Fetch struct {
 	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The rate at which the sender needs all of its repairs from the receiver.
-	NeededBps     int64 `protobuf:"varint,10,opt,name=needed_bps,json=neededBps,proto3" json:"needed_bps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeededBps int64 `protobuf:"varint,10,opt,name=needed_bps,json=neededBps,proto3" json:"needed_bps,omitempty"`
+	// The repair connection for the answer. A sender that has only one leaves it 0.
+	ConnectionIndex uint32 `protobuf:"varint,11,opt,name=connection_index,json=connectionIndex,proto3" json:"connection_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
@@ -1529,6 +1531,13 @@ func (x *Fetch) GetNeededBps() int64 {
 	return 0
 }
 
+func (x *Fetch) GetConnectionIndex() uint32 {
+	if x != nil {
+		return x.ConnectionIndex
+	}
+	return 0
+}
+
 type Fetched struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1537,9 +1546,11 @@ type Fetched struct {
 	AgeNanos       int64    `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	RemainingNanos int64    `protobuf:"varint,4,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
 	// True if the sender has the entry, but its link had no time for it. Segment is then unset.
-	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	// That of the Fetch.
+	ConnectionIndex uint32 `protobuf:"varint,6,opt,name=connection_index,json=connectionIndex,proto3" json:"connection_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Fetched) Reset() {
@@ -1605,6 +1616,13 @@ func (x *Fetched) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *Fetched) GetConnectionIndex() uint32 {
+	if x != nil {
+		return x.ConnectionIndex
+	}
+	return 0
 }
 
 var File_internal_ingest_ingestpb_messages_proto protoreflect.FileDescriptor
@@ -1723,19 +1741,21 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"Assignment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"'\n" +
 	"\x0fAssignmentQuery\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"T\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x7f\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"needed_bps\x18\n" +
-	" \x01(\x03R\tneededBps\"\xae\x01\n" +
+	" \x01(\x03R\tneededBps\x12)\n" +
+	"\x10connection_index\x18\v \x01(\rR\x0fconnectionIndex\"\xd9\x01\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12'\n" +
 	"\x0fremaining_nanos\x18\x04 \x01(\x03R\x0eremainingNanos\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy*o\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\x12)\n" +
+	"\x10connection_index\x18\x06 \x01(\rR\x0fconnectionIndex*o\n" +
 	"\n" +
 	"EpochState\x12\x17\n" +
 	"\x13EPOCH_STATE_UNKNOWN\x10\x00\x12\x14\n" +

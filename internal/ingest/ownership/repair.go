@@ -12,6 +12,9 @@ import (
 const (
 	maxFetchesPerStream = 16
 	maxFetchesPerNode   = 64
+	// RepairConnectionCount is the number of connections on which a source answers. One carries a TCP
+	// window in each round trip, which is under 1 Gbit/s between continents.
+	RepairConnectionCount = 4
 )
 
 // repair makes a holder fetch the segments of the window that it lacks, newest first.
@@ -81,7 +84,10 @@ func (s *stream) advanceRepair() {
 		source := s.getRepairSource()
 		r.fetches = append(r.fetches, fetch{key, source, n.now})
 		n.fetchCount++
-		request := &ingestpb.Fetch{Epoch: key.epoch, Number: key.number, NeededBps: n.openPeer(source).repairRates.neededBps}
+		request := &ingestpb.Fetch{
+			Epoch: key.epoch, Number: key.number, NeededBps: n.openPeer(source).repairRates.neededBps,
+			ConnectionIndex: uint32(key.number % RepairConnectionCount),
+		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
 }
@@ -147,7 +153,7 @@ func (s *stream) failFetch(index int) {
 // knows, and the key determines the content.
 func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 	now, key := s.node.now, entryKey{request.Epoch, request.Number}
-	answer := &ingestpb.Fetched{Number: request.Number}
+	answer := &ingestpb.Fetched{Number: request.Number, ConnectionIndex: request.ConnectionIndex % RepairConnectionCount}
 	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_Fetched{Fetched: answer}}
 	if !s.window.isDurable(key) {
 		s.sendMessage(from, message, nil)
