@@ -215,3 +215,18 @@ func TestCompletionCancelsAnAttemptThatStartedAfterTheLastByte(t *testing.T) {
 		expectDelivery(t, viewer, "a", 11)
 	})
 }
+
+func TestViewerReturnsToItsServerWhenAnotherRefusesTheRaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, _ := startViewer(t, map[string]fakeNode{
+			"d": newSequenceNode(newRedirectingNode("a"), hangRequest),
+			"a": newSequenceNode(addHeaders(serveNextSegment, api.HeaderRaid, "go", api.HeaderRaidDelay, "0"), newRedirectingNode("b"), serveNextSegment),
+			"b": newDelayedNode(0, newRejectingNode(http.StatusServiceUnavailable, api.ProblemNoCapacity, 0)),
+		}, "d")
+		viewer.options.FollowRaids = true
+		expectDelivery(t, viewer, "a", 10)
+		if delivery, elapsed := expectDelivery(t, viewer, "a", 11); delivery.Stream != "chess" || elapsed != 0 {
+			t.Errorf("delivery of stream %q after %v, expected chess at once", delivery.Stream, elapsed)
+		}
+	})
+}

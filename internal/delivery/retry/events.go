@@ -89,7 +89,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 // RecordProgress notes that bytes of a body have arrived, and cancels the other attempts.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
-		winner.answeredAt, winner.overdueAt = now, now+p.silenceTimeout
+		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silenceTimeout
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
 		p.attempts = append(p.attempts[:0], *winner)
 	}
@@ -101,7 +101,7 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 	if !isFound {
 		return
 	}
-	p.attempts = p.attempts[:0]
+	p.server, p.attempts = completed.node, p.attempts[:0]
 	if p.notBefore = now; isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
 		p.notBefore = completed.startedAt + timeouts.ProofInterval // Limits the rate of polls that are not held.
 	}

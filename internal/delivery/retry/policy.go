@@ -75,8 +75,8 @@ type Policy[Node comparable] struct {
 	budget         budget
 
 	state state
-	// node is the last node that answered, or zero if it has failed since.
-	node Node
+	// node is the last node that answered, or zero if it has failed since. server is the last that sent a 200 or 204.
+	node, server Node
 	// attempts are in flight, the oldest first.
 	attempts  []attempt[Node]
 	lastID    AttemptID
@@ -127,7 +127,9 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
 			return Step[Node]{}
 		}
-		p.repeatIfAnswering()
+		if none := *new(Node); p.node != none {
+			p.state = stateRepeating
+		}
 	}
 	p.beginRequest(now, &started)
 	if started.state == stateServed {
@@ -156,9 +158,9 @@ func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = st
 // CancelAttempts cancels the attempts in flight at the application's request, as for a channel
 // switch. A served viewer continues at its server at once.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
-	if p.state == stateServed || (len(p.attempts) > 0 && p.attempts[0].node == p.node) {
-		p.notBefore = now
-		p.repeatIfAnswering()
+	isAtServer := len(p.attempts) > 0 && (p.attempts[0].isReceiving || p.attempts[0].state != stateSearching)
+	if none := *new(Node); p.server != none && (p.state == stateServed || isAtServer) {
+		p.state, p.node, p.notBefore = stateRepeating, p.server, now
 	}
 	p.attempts, p.minOverdueAt = p.attempts[:0], -Never
 }
@@ -212,12 +214,6 @@ func (p *Policy[Node]) avoidNode(failed *attempt[Node]) {
 		p.state, p.node = stateSearching, none
 	}
 	p.forbidsRedirect = p.forbidsRedirect || (failed.redirectCount > 0 && !failed.isMoved && !failed.isConfirmed)
-}
-
-func (p *Policy[Node]) repeatIfAnswering() {
-	if none := *new(Node); p.node != none {
-		p.state = stateRepeating
-	}
 }
 
 func (p *Policy[Node]) findAttempt(id AttemptID) *attempt[Node] {
