@@ -120,6 +120,9 @@ together at their deadlines slowed each other, and adequate viewers were reset. 
 With the race detector's random scheduling, two more cases are sometimes late. All four have segments of 2 s, and need about 96% of the link. They are a known violation,
 and the test shares the link only for segments of 1 s.
 
+`f801208` applied the extension only to a viewer that lacked several segments. One run of `faults/dense.yaml` then reset 43 that lacked only the newest.
+The independent check also found two owed segments skipped behind other streams' backlogs. With the extension, an owed segment can ignore the queue.
+
 ### A resume that waits for a replica
 
 In one of four runs of `faults/dense.yaml`, a resume waited 1.5 s for a replica, and so had its headers after 4.5 s instead of 4. That was first left alone, because a refusal

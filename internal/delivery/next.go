@@ -118,9 +118,9 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 		if successor = p.findSuccessor(ctx, proven.Snapshot, after); successor != nil {
 			state.Successor = describeSegment(successor)
 		}
-		if p.grantedBytes == 0 {
-			state.QueueDelay = p.service.options.Scheduler.GetBacklog()
-		}
+	}
+	if !p.isFirst && p.grantedBytes == 0 {
+		state.QueueDelay = p.service.options.Scheduler.GetBacklog()
 	}
 	if state.Now = time.Now(); cmp.Or(successor, newest).SavedAt.Before(p.receivedAt) {
 		state.ReplayedUntil = p.replayedUntil

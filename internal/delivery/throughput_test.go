@@ -154,6 +154,21 @@ func TestFastPartOfALostBodyDoesNotHideASlowLink(t *testing.T) {
 	})
 }
 
+func TestBusyServerExtendsTheDeadlineOfAnOldNewestSegment(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.reportTransferTime(segmentDuration / 16)
+		f.saveSegment(testStream, testBitrateBps)
+		savedAt := time.Now()
+		time.Sleep(time.Second)
+		f.servers["a"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
+		timeout, _ := time.ParseDuration(f.expectSegment(link, 2, "").Header().Get(api.HeaderBodyTimeout) + "ms")
+		if age := time.Since(savedAt) + timeout; age < 5900*time.Millisecond {
+			t.Errorf("deadline at age %v, expected 5s after the request", age)
+		}
+	})
+}
+
 func TestRefusalAfterALostBodyPrecedesAnyRedirect(t *testing.T) {
 	for transferTime, expected := range map[time.Duration]int{time.Second: http.StatusTemporaryRedirect, 3 * time.Second: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {

@@ -35,7 +35,7 @@ type State struct {
 	IsBehind          bool
 	Successor, Newest Candidate
 	Estimate          Estimate
-	// QueueDelay is how long Successor would wait for the server's link.
+	// QueueDelay is how long a body would wait for the server's link.
 	QueueDelay time.Duration
 	// ReplayedUntil is that of the viewer's previous Choice, or zero if it has waited for a save since.
 	ReplayedUntil time.Time
@@ -93,7 +93,7 @@ func ChooseSegment(state State) Choice {
 		queueDelay := min(state.QueueDelay, state.Successor.Duration) - successorTime
 		// A measurement includes protocol overhead that the promise's replay lacks.
 		if isOwed := choice.ReplayedUntil.Sub(state.Successor.SavedAt) <= timeouts.OwedAge+timeouts.PathAllowance/2; isOwed {
-			queueDelay -= timeouts.PathAllowance
+			queueDelay -= timeouts.PathAllowance + busyDelay
 		} else if mayBeAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
 			choice.limitStart(lastNewestStart.Add(-busyDelay - successorTime))
 		}

@@ -24,6 +24,7 @@ func TestChooseSegment(t *testing.T) {
 		"successor in time":                       {transferTime: 1, successorAge: 3.5, newestAge: 1, expected: SendSuccessor, expectedTimeout: 1.5},
 		"successor too old":                       {transferTime: 1, successorAge: 3.7, newestAge: 1, expected: SendNewest, expectedTimeout: 4},
 		"owed successor behind a queue":           {isOwed: true, transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendSuccessor, expectedTimeout: 3.3},
+		"owed successor after a long wait":        {isOwed: true, transferTime: 0.1, successorAge: 3.9, newestAge: 1, queueDelay: 3, expected: SendSuccessor, expectedTimeout: 2.1},
 		"successor behind a queue":                {transferTime: 1, successorAge: 2.7, newestAge: 1, queueDelay: 3, expected: SendNewest, expectedTimeout: 5},
 		"slow successor passes a queue":           {transferTime: 1.8, successorAge: 2, newestAge: 1, queueDelay: 1.5, expected: SendSuccessor, expectedTimeout: 3.2},
 		"successor on a new path":                 {transferTime: 0.1, successorAge: 3, newestAge: 1, isNewPath: true, expected: SendSuccessor, expectedTimeout: 2},
