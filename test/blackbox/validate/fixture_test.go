@@ -56,6 +56,12 @@ func (f *fixture) addUpload(client string, status int, number uint64, finishedAt
 	return e
 }
 
+// addQueuedUploads starts a broadcast at 50 s, and adds its second upload.
+func (f *fixture) addQueuedUploads(startedAt, finishedAt float64) {
+	first, second := f.addUpload("publish-21", 201, 21, 50), f.addUpload("publish-22", 201, 22, finishedAt)
+	first.Broadcast, second.Broadcast, second.StartedAt = "next", "next", convertSeconds(startedAt)
+}
+
 // addResponse adds a live response without a segment for a second viewer, which joined with segment 1.
 func (f *fixture) addResponse(status int, problem string, finishedAt float64) *history.Exchange {
 	if f.Exchanges[len(f.Exchanges)-1].Client != "second" {

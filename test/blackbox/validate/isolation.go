@@ -66,6 +66,18 @@ func (v *validator) validateSaveTime(e *history.Exchange) {
 	saveTime := e.FinishedAt - first.StartedAt
 	isForwarderFailing := v.isNodeFailing(first.Node, first.StartedAt, e.FinishedAt) || v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) ||
 		(!first.AtServer || !e.AtServer) && v.hasFault(first.StartedAt, e.FinishedAt)
-	v.checkExcusable(saveTime <= maxSaveTime, isForwarderFailing || v.hasUpstreamFault(e.Stream, "", first.StartedAt, e.FinishedAt),
+	waitedForStart := saveTime > maxSaveTime && v.hasWaitedForBroadcastStart(first, e)
+	v.checkExcusable(saveTime <= maxSaveTime, isForwarderFailing || waitedForStart || v.hasUpstreamFault(e.Stream, "", first.StartedAt, e.FinishedAt),
 		"isolation/save-delayed", e, "acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
+}
+
+// hasWaitedForBroadcastStart reports whether the first attempt began during a fault, before its broadcast had
+// an acknowledgement, and e followed that within maxSaveTime. Without etcd, a new broadcast waits.
+func (v *validator) hasWaitedForBroadcastStart(first, e *history.Exchange) bool {
+	for _, saved := range v.segments[e.Stream] {
+		if saved.upload != nil && saved.upload.Broadcast == e.Broadcast {
+			return first.StartedAt < saved.availableAt && v.hasFault(first.StartedAt, first.StartedAt) && e.FinishedAt-saved.availableAt <= maxSaveTime
+		}
+	}
+	return false
 }

@@ -129,6 +129,12 @@ func listPlantedViolations() []plantedViolation {
 		}},
 		{"isolation/save-delayed", func(f *fixture) { f.addUpload("publish-3", 503, 3, 4.5) }},
 		{"isolation/save-delayed", func(f *fixture) { f.addUpload("publish-3", 0, 3, 4.5).Error, f.uploads[3].Status = "timeout", 200 }},
+		{"isolation/save-delayed", func(f *fixture) { f.addQueuedUploads(48, 50.1) }},
+		{"isolation/save-delayed", func(f *fixture) { f.addQueuedUploads(48, 51.1); f.addFault(history.ScopeTransparent, "etcd", 41, 49) }},
+		{"isolation/save-delayed", func(f *fixture) {
+			f.addUpload("publish-3", 503, 3, 4.5)
+			f.addFault(history.ScopeTransparent, "etcd", 0, 40)
+		}},
 		{"takedown/served", func(f *fixture) { f.addTakedown(34) }},
 		{"one-content/conflict", func(f *fixture) { f.addTakedown(39); f.fetches[20].Digest = "digest-4" }},
 		{"freshness/late", func(f *fixture) {
@@ -278,6 +284,7 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		"stopped encoder":                      func(f *fixture) { f.addIdleEncoder(169.9) },
 		"resume in time after a refusal":       func(f *fixture) { f.addRefusedResume(9.9) },
 		"refused resume without capacity":      func(f *fixture) { f.addRefusedResume(10.1); f.addAudience(2) },
+		"upload behind a new broadcast":        func(f *fixture) { f.addQueuedUploads(48, 50.1); f.addFault(history.ScopeTransparent, "etcd", 41, 49) },
 		"new broadcast without etcd": func(f *fixture) {
 			f.addCall(0, 0, 42, 57)
 			f.addUpload("publish-21", 201, 21, 80)
