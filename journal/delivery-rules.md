@@ -126,8 +126,11 @@ The independent check also found two owed segments skipped behind other streams'
 ### A resume that waits for a replica
 
 In one of four runs of `faults/dense.yaml`, a resume waited 1.5 s for a replica, and so had its headers after 4.5 s instead of 4. That was first left alone, because a refusal
-brings the segment no sooner. Then the independent check found it after a single pause of an owner, so the wait now ends after 0.8 s. The cost is a retry for a viewer whose
+brings the segment no sooner. Then the independent check found it after a single pause of an owner, so the wait now ends after 0.6 s. With 0.8 s, a resume with one redirect still took 4.04 s. The cost is a retry for a viewer whose
 first copy takes longer. It was not measured.
+
+Two runs of `faults/dense.yaml --scale 0.01` with 0.8 s had no drop. One had no violation. The other had three late resumes, and one slow viewer that got a segment
+of age 2.3 s and completed it at 6.3 s. That was not traced.
 
 ## Clauses that cannot both hold
 

@@ -60,7 +60,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 // have spent all but timeouts.ResumeAllowance on its timeout. The replica outlasts its refusal.
 func (s *Session) getReplicaDeadline() time.Time {
 	if s.isResume() && s.after > 0 && !s.FollowsStale && !s.service.options.IsSaturated() {
-		return s.receivedAt.Add(timeouts.ResumeAllowance - timeouts.PathAllowance/2)
+		return s.receivedAt.Add(timeouts.ResumeAllowance - timeouts.PathAllowance)
 	}
 	return s.getHoldDeadline()
 }
