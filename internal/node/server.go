@@ -142,9 +142,11 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
-	if listen, _ := netip.ParseAddrPort(settings.Listen); !listen.Addr().IsLoopback() { // Loopback uses no default route.
-		s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, initialwindow.NewCachedReader())
+	readInitialWindow := initialwindow.NewCachedReader()
+	if listen, _ := netip.ParseAddrPort(settings.Listen); listen.Addr().IsLoopback() { // Loopback uses no default route.
+		readInitialWindow = func() float64 { return 0 }
 	}
+	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, readInitialWindow)
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
 	return handler, nil
 }
