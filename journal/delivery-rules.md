@@ -59,7 +59,7 @@ All measured, one run each unless stated.
 
 ## The second pass
 
-`d88aed5` still failed the [independent check](independent-check-over-https.md), and had grown special cases. `315e5f9` to `1ec7c28` changed these.
+`d88aed5` still failed the [independent check](independent-check-over-https.md), and had grown special cases. `315e5f9` to `02c78c5` changed these.
 
 | Before | Now |
 |---|---|
@@ -100,7 +100,7 @@ a slow viewer's first report, and so sent a body that took until 7.4 s. A body o
 The repeated last segment on a link just below the bitrate was not reproduced in a run. By the code, such a link counted as adequate up to 2.4 s a segment, so it was
 never refused. A unit test has that case.
 
-| Schedules that fail, in virtual time | `d88aed5`, of 30 | Now, of 200 |
+| Schedules that fail, in virtual time | `d88aed5`, of 30 | `dcd598f`, of 200 |
 |---|---|---|
 | `TestViewersOnShapedLinksMeetEveryDeadline`, which now also checks owed segments | 7 | 1 |
 | `TestStockViewersMeetEveryDeadline`, with the variations that it had at 1924d69 | 15 | 0 |
@@ -132,6 +132,17 @@ first copy takes longer. It was not measured.
 Two runs of `faults/dense.yaml --scale 0.01` with 0.8 s had no drop. One had no violation. The other had three late resumes, and one slow viewer that got a segment
 of age 2.3 s and completed it at 6.3 s. That was not traced.
 
+### Runs on the way
+
+`blackbox local` with the plan's seeds and options, on 2 cores each. Runs on fewer or shared cores had timers up to 1 s late, and are left out.
+
+| Commit | Minutes | Violations, by seed | Kind |
+|---|---|---|---|
+| `5cd531c` | 5 | 2001: 1; 2003: 5; 2004: 1; 2007: 0 | The server that had just started. The other traced ones asked a paused node after a reset |
+| Just after `6a760b0` | 8 | 2002: 0; 2006: 1 | A paused node after a reset |
+| Just before `0844d1a` | 8 | 2004: 0; 2005: 0 | |
+| `02c78c5` | 5 | 2001: 0; 2007: 0 | |
+
 ## Clauses that cannot both hold
 
 - **A reset counts only if the next request gets 503, and a stopped node excuses no lateness.** A stock viewer at 40 kbit/s was reset in time at 16.65 s. It asked a paused
@@ -161,11 +172,11 @@ limits for new ones. The audience fell only from 506 to 500 in that time.
 
 ## Size
 
-| Lines; named constants | 1924d69 | `d88aed5` | Now | Target |
+| Lines; named constants | 1924d69 | `d88aed5` | `dcd598f` | Target |
 |---|---|---|---|---|
-| `delivery`, `selection`, `timeouts` | 2,847; 60 | 2,482; 32 | 2,409; 32 | |
-| The Go viewer and `retry` | 1,392; 38 | 1,521; 9 | 1,518; 10 | |
-| Together | 4,239; 98 | 4,003; 41 | 3,927; 42 | 2,800; 40 |
+| `delivery`, `selection`, `timeouts` | 2,847; 60 | 2,482; 32 | 2,439; 32 | |
+| The Go viewer and `retry` | 1,392; 38 | 1,521; 9 | 1,532; 11 | |
+| Together | 4,239; 98 | 4,003; 41 | 3,971; 43 | 2,800; 40 |
 
 ```sh
 ls internal/{delivery,delivery/selection,timeouts,delivery/retry}/*.go client/*.go |
@@ -174,7 +185,7 @@ ls internal/{delivery,delivery/selection,timeouts,delivery/retry}/*.go client/*.
     (block || /^\t*const /) && / = / && !/"|iota|Reason|^\t*\/\// { count++ } END { print NR, count }'
 ```
 
-**The target for lines is missed.** The merges above and the move of wake-ups to the egress scheduler left the server 2,228 lines. The fixes, polls without goroutines,
+**The target for lines is missed by far.** The merges above and the move of wake-ups to the egress scheduler left the server 2,228 lines. The fixes, polls without goroutines,
 the 102 response and blocking HLS reloads then added the rest. These are the large mechanisms that could still go, with estimated sizes:
 
 | Mechanism | Lines | What needs it |
