@@ -110,7 +110,8 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 
 // RecordRefusal notes a 503 with the hint retryAfter. isGeneral is true if every node would give
 // the same refusal, as for lack of capacity. The viewer then keeps its connection and asks again,
-// as it does after the first refusal by its own server. It checks other nodes only within its budget.
+// as it does after the first refusal by its own server. Without budget, it leaves only after
+// maxRefusalCount refusals that are not general.
 func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter time.Duration, isGeneral bool) {
 	refused, isFound := p.removeAttempt(id)
 	if !isFound {
@@ -124,8 +125,11 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if refused.state == stateSearching || refused.isConfirmed {
 		p.budget.spendTime(now, handshakeCost)
 	}
-	if !isGeneral || (p.refusalCount >= maxRefusalCount && !p.budget.hasBackedOff()) {
+	hasBudget, isPersistent := !p.budget.hasBackedOff(), p.refusalCount >= maxRefusalCount
+	if (isPersistent && hasBudget) || (!isGeneral && (isPersistent || hasBudget)) {
 		p.state, p.refusalCount = stateSearching, 0
+	} else {
+		p.budget.backoffEndsAt = min(p.budget.backoffEndsAt, now) // The hint paces an open connection.
 	}
 }
 

@@ -109,7 +109,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 		if now >= current.overdueAt {
 			switch p.avoidNode(&current); {
 			case current.state == stateServed || current.overdueAt <= p.minOverdueAt: // The server's silence leaves the budget for the resume.
-			case current.isConnected && p.budget.balance < handshakeCost:
+			case current.isConnected && p.budget.balance < handshakeCost && p.state == stateSearching: // No other node answers.
 				p.budget.spendTime(now, queueCost)
 			default:
 				p.budget.spendTime(now, handshakeCost)

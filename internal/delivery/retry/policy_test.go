@@ -196,6 +196,25 @@ func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
 	}
 }
 
+func TestViewerWithoutBudgetStaysWithTheStandbyThatRefusesIt(t *testing.T) {
+	p, _ := newServedPolicy(t)
+	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
+	id := p.expectAttempt("far", p.now+200*millisecond)
+	p.connectSilently(id)
+	p.connectSilently(p.expectAttempt("entry", p.now+200*millisecond))
+	p.RecordHandshake(p.now, id, true)
+	for range maxRefusalCount - 1 {
+		p.RecordRefusal(p.now, id, time.Second, false)
+		id = p.expectAttempt("far", p.now+time.Second)
+	}
+	p.RecordRefusal(p.now, id, time.Second, false)
+	p.connectSilently(p.expectAttempt("near", p.now+time.Second))
+	overdueAt := p.now + 200*millisecond
+	if step := p.waitForAttempt(); step.Node != "far" || p.now-overdueAt > 4*time.Second {
+		t.Errorf("attempt at node %q %v after the timeout, expected far within 4s", step.Node, p.now-overdueAt)
+	}
+}
+
 func TestMovedViewerWaitsForItsHandshake(t *testing.T) {
 	for _, isMove := range []bool{true, false} {
 		p, poll := newServedPolicy(t)
