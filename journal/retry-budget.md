@@ -43,6 +43,8 @@ Measured with the lab, one run each unless stated. Every run on 4 cores was satu
 | The timeouts of a lost body's retry and of a moved poll spent the budget | The restored random test found 7.2 s without an outcome. On 12 hosts, 8 viewers that had just moved were late after their region's pause | The silence of the viewer's own server is free (bc123f8, 01a10b9) |
 | After a failed planned move, a standby got `hops=3` | It was full and had to refuse: 9 drops in 8 random schedules | The viewer returned to its server (f1eb357) |
 | That return | 12 and 2 violations in `dense`. The server was full too, and a canceled attempt at the viewer's own server is a drop | A planned move forbids no redirect |
+| Canceled attempts continued at the last node that answered | Found by reading: a viewer whose redirected raid switch was refused did not return to its server | 8ed5a70 |
+| Without budget, a `stale-replica` refusal led to a backoff and the next candidate (dcd598f) | On 14 hosts, one viewer of a paused region had no further response for 11.5 s. Its next candidate was probably paused too | It asks the refusing node three more times, and returns to it within 4 s. Checked by a unit test and at scale 0.002 |
 | A completed response did not cancel an attempt that had started after its last byte | A panic on saturated load hosts | f06bd19 |
 
 ## Results
@@ -76,7 +78,7 @@ gained nothing here, and stays because it bounds the connections of a shortage w
 Simulated `raid-region-paused`, p99 above the floor in ms. A join takes two timeouts of 200 ms, a redirect by a full neighbor, and then the floor. The tail had a second redirect, because the
 displaced viewers filled the chosen server during the first.
 
-**The earlier figures were mostly an error of the simulator.** It took the floor at the end of a join. A join that began in the pause and ended after it was compared with a local one.
+**The earlier simulated figures were partly an error of the simulator.** It took the floor at the end of a join. A join that began in the pause and ended after it was compared with a local one.
 
 | Version | Scale 0.02, seeds 1 to 3 | Full scale |
 |---|---|---|
@@ -90,6 +92,9 @@ displaced viewers filled the chosen server during the first.
 | The same, with the emptiest of nine draws | 1,098; 1,003; 1,029 | 934; 918 |
 
 Placement is unchanged, because the best variant loses 120 ms at full scale. It added one condition each to `chooseOfferedServer` and `countSkippedRegions`, for new viewers of a region without summaries.
+
+Measured at scale 0.02, the first policy gave 1,896 and 1,794 on 16 hosts (c77a9a1), with 1 and 7 violations, and 4,442 to 10,502 on 8 saturated hosts. dcd598f gives 1,588 to 1,631 on 14 hosts.
+Those runs did not alternate, and the nodes and the lab changed too.
 
 Not built: starting the distant attempt together with the second local one. It would save 200 ms, and add a connection to every join whose handshake is slow.
 
