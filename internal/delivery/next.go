@@ -27,12 +27,16 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		}
 		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHoldDeadline(), p.deferredUntil), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
+		var latestStart time.Time
 		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid {
 			// The viewer switches on this connection, so no body may occupy it then. A viewer that stays
 			// gets that body after the 204 that ends the countdown.
 			holdDeadline = timing.GetEarlier(holdDeadline, notice.SwitchAt)
 			hasTime := time.Until(notice.SwitchAt) >= scheduler.GetBacklog()+timeouts.PathAllowance
 			hasNext = hasNext && (hasTime || p.isFirst || proven.Ended || newest.Number > after+1)
+			if hasTime {
+				latestStart = notice.SwitchAt.Add(-timeouts.PathAllowance)
+			}
 		}
 		wait = egress.Wait{NeedsGrant: p.canWaitForGrant(), GrantFrom: p.allowance.GetReadyTime()}
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
@@ -48,6 +52,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			p.chooseBody(ctx, proven, after)
 			if p.choice.Action == selection.Refuse {
 				return wait, p.refuseSlowLink(newest)
+			}
+			if !latestStart.IsZero() {
+				p.choice.QueueDeadline = timing.GetEarlier(p.choice.QueueDeadline, latestStart)
 			}
 			wakeAt = timing.GetEarlier(wakeAt, p.choice.Deadline)
 		case proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt):

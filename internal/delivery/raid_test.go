@@ -2,10 +2,12 @@ package delivery
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -41,6 +43,28 @@ func TestSegmentJustBeforeRaidWaitsForTheSwitch(t *testing.T) {
 		}
 		if elapsed := f.expectSegment(due.next, 3, "").elapsed; elapsed != 0 {
 			t.Errorf("a viewer that stays got segment 3 after %v, expected no wait", elapsed)
+		}
+	})
+}
+
+func TestQueuedSegmentLeavesBeforeTheSwitch(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link, options := f.joinViewers("a", 1)[0], f.servers["a"].options
+		const switchDelay = 2 * time.Second
+		switchAt := time.Now().Add(switchDelay)
+		options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: switchAt}})
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		for range 2 { // They keep a short backlog whose deadlines precede that of the segment.
+			transfers.Go(func() {
+				for time.Now().Before(switchAt) {
+					_ = options.Scheduler.AcquireGrant(t.Context(), egress.ClassLive, testCapacityBps/8/20, switchAt)
+				}
+			})
+		}
+		time.AfterFunc(time.Second, func() { f.saveSegment(testStream, testBitrateBps) })
+		if elapsed := f.expectSegment(link, 2, "").elapsed; elapsed >= switchDelay {
+			t.Errorf("segment 2 arrived after %v, expected it before the switch at %v", elapsed, switchDelay)
 		}
 	})
 }
