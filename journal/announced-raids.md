@@ -39,3 +39,21 @@ No run after the change violated a promise. About 100 of the remaining HLS slots
 At `--scale 0.005` that machine collapsed in an 18 s warm-up, before the raid. On 8 cores of a busy host that scale gave a p99 of 299, 384, 401 and 503 ms
 for native viewers (293 before), and 279, 341 and 441 ms for HLS, at commits from 9f5733a to fb57063. Native background joins had a p99 above 300 ms there too,
 so these runs show no gain in time. With 1,990 HLS switches, the slots rose by about 320, most of it before the raid.
+
+## Spreading the switch
+
+An audience that switches at one instant [queues for its servers' links](raid-tails.md). Three changes followed. All figures are measured over TLS at `--scale 0.002`
+on 4 cores, with the workload cut to 17 s.
+
+| Change | p99 before, ms | After | Runs |
+|---|---|---|---|
+| `spread_seconds` of 1.23 s, which has the workload's peak rate | 317, 337, 354 | 442, 172, 224 | Seeds 1 to 3, alternating, at dcd598f |
+| A queued segment of the source leaves 0.4 s before the viewer's switch | 434, 421, 418 | 179, 179, 176 | Seed 1, alternating |
+| HLS: stop loading 300 ms early, and read the playlist once more | Not measured at this scale | 229, 224 | Seed 1 |
+
+- **The first row is not like for like.** A join counts from the end of the viewer's own countdown, so it shows the interruption. The last viewer arrives about 1 s later than without a spread.
+- **The spread is 0 by default,** because the API says that viewers switch after the delay. A spread that each server derives from its audience would change during the countdown; it was not built.
+- **Seed 1** has a source segment inside the spread. The server held a segment only if the backlog at that instant would delay the switch. Other transfers probably overtook it afterwards, as they do in the unit test.
+- **The HLS gain is the watch page's.** Its reconnection moves into the 300 ms in which the source still plays from its buffer. The lab's history took the canceled request for a drop (79 in the
+  first run), so it does not record that one playlist read.
+- **Slots.** With HLS they rose from 6,015 to 6,105, but had reached 6,099 when the switches began. That is the lease of background viewers who leave silently.

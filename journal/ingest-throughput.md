@@ -44,3 +44,15 @@ The guess was that recycled pages would remove the clearing cost. Alternating ru
 
 Only the first run on a fresh machine differs, so no gain is claimed. The eviction stays because it keeps 22 GB of rarely read
 segments out of the cache. Window fetches and repair read from the disk instead.
+
+## Five and ten times the load
+
+Measured three times at `008ef08`, on a busy 32-core machine. Every upload was acknowledged in the end, with the right number.
+
+| Streams on each server | Storage, cores | p50, ms | p99, ms | Cores for each server | GB |
+|---|---|---|---|---|---|
+| 100, the full-scale load | Disk, 4 | 10, 13, 12 | 33, 45, 39 | 0.29-0.34 | 1.1 |
+| 500 | tmpfs, 8 | **6,454**, 11, 8 | **11,634**, 43, 38 | 1.2-1.6 | 4.8-5.4 |
+| 1,000, the target for 30 s | tmpfs, 8 | **13,683, 10,695, 5,091** | **33,897, 31,034, 31,703** | 2.0-2.2 | 5.7-6.7 |
+
+The limit is probably the segment log's single writer. The runs with 1,000 streams also had 1, 169 and 89 takeovers without a fault.
