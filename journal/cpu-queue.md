@@ -38,7 +38,7 @@ against 610. Its real gain is that a wait no longer needs a goroutine.
 An earlier attempt to delay accepts had gained nothing, because the emulated listener accepted every socket by itself.
 
 Prompt 102s are a trade-off. On 32 cores they still come too late, and they take time from saves. They stay for milder shortages: with half of the CPU on 8 cores, the
-fleet delivered 71%, skipped no segment and had 0.16 new connections a viewer. nginx 1.31 as a proxy took a 102 for the final response, so only direct HTTPS gets one.
+fleet delivered 58 to 74% with 0.1 to 0.6 new connections a viewer in four runs. That was not run without them. nginx 1.31 as a proxy took a 102 for the final response, so only direct HTTPS gets one.
 
 ## Why a third of the CPU does not give a quarter of the deliveries
 
@@ -52,7 +52,8 @@ The lab's segments have 1,500 bytes. With full-size ones, deliveries would be a 
 It grants the stated share: 32 to 36% in every run. Two properties make it harsher than its description suggests, and both were left as they are.
 
 - The quota is common. Directory nodes and etcd normally have a sixth of it, and took up to 44% once viewers dialed them. With one quota for each node (not committed:
-  call `limitCPU` once for each), 8 cores gave 35% of the deliveries and 1.3 connections.
+  call `limitCPU` once for each), 8 cores gave 41, 40 and 37% of the deliveries and 1.1, 1.0 and 1.1 connections at dcd598f. Alternating runs with
+  the common quota gave 16, 32 and 21%, and 2.1, 1.4 and 1.6.
 - The nodes run together and are then stopped: for about 20 ms in 130 on 8 cores, and for less on 32. Each hop of a save waits for at least one such period. Traced hops took 0.1 to 2.5 s.
 
 ## After a shortage or a restart
@@ -77,3 +78,8 @@ Broadcasters then save their backlogs at once, and the links are full for about 
 
 - A shortage still causes a few takeovers: 0 in nine runs, and 6 and 18 in two. Ingest suspends them only at a queue delay of 100 ms.
 - After a restart on saturated cores, broadcasters compete with all viewers for handshakes, and some lose segments. They would need a listener of their own.
+- With all nodes on two cores, `restart-all` recovered in 32 s at 60 to 70% CPU (one run, scale 0.004), and not at all at 80 to 90%. There, the refusals of displaced viewers
+  began about 30 s after the servers had started, which is a token's lifetime. One run had 93,000 refusals for capacity while no link was over a third reserved. A longer
+  acceptance of old tokens after a start is the first thing to try. A repair reservation at its limit of 70% would look similar, and was not ruled out.
+- One run with HLS viewers (scale 0.003, a late load generator) gave 15% of the deliveries and a raid join p99 of 462 ms. One viewer got a 404, which was not traced.
+- Several runs on 8 cores with a late load generator had violations, 326 in the last one (bc416a2), after the shortage's excuse had ended.
