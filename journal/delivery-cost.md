@@ -94,6 +94,11 @@ Only the poll's one long wait is a suspension. `crypto/tls` does continue after 
 | Leader/followers (a5fa544). An empty handler, single requests 1 ms apart, 4 cores, five alternating runs; d88aed5 has 190 (174-199) and 1.03 | µs a request; context switches | 253 (246-267); 2.19 | 161 (131-167); 1.02 |
 | `MSG_MORE` for the headers instead of a cork (ee3c20c) | Share of one `plain-cadence` profile | 2.5% in the cork | Within the noise end to end |
 | An entry lookup parks once instead of twice (563abfd) | Thousands a second, 512 waiting | 196, 229, 161 | 247, 212, 294 |
+| The same on another machine, with every change up to dcd598f. The gain is thus not established, and the target is met because the machines are faster | | 213, 278, 418 | 256, 234, 326 |
+| Every change from d88aed5 to dcd598f, three alternating lab runs | Plain: µs a delivery | 259, 291, 297 | 220, 248, 254 |
+| | Its raid join p99, ms | 209, 206, 211 | 203, 207, 207 |
+| | TLS: µs a delivery | 366, 366, 339 | 314, 306, 276 |
+| | Its raid join p99, ms | 256, 281, 236 | 237, 238, 231 |
 
 Wrong guesses:
 
@@ -137,6 +142,8 @@ It keeps only 5%, probably because the peaks of 50 ms need a second processor. I
 | Garbage collection | 5 | 3 |
 
 Half of 1924d69 would need the whole first row to vanish.
+
+In `small-2500-200` the p99 from upload to last byte is 1,216 ms, against 794 at 1924d69. I have not traced that.
 
 ## Earlier figures
 
