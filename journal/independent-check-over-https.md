@@ -18,13 +18,13 @@ of the checkers repeated the check.
 | 5. A retry hint; no admitted viewer dropped; displaced viewers first | `api/headers`, `overload/*`, in raids that exceed the cluster's capacity | All but 8 |
 | 6. No save waits for a viewer; no viewer harms another | `isolation/*`, and all of the above beside adversaries | All; adversaries in 7, 8 |
 | A fault excuses only what it touched, for 10 s more | An admin snapshot before each fault | Hosts, 1 to 6 |
-| A node with an old or empty disk gives no wrong answer | `saved/*`, `one-content/*` | Hosts, 6 |
+| A node with an old or empty disk gives no wrong answer | `saved/*`, `one-content/*` | Hosts, 6; an etcd member in 9 |
 | Tokens survive a clock step of up to 15 minutes | `api/token-not-renewed`, `overload/*` | Hosts |
 | A drain or an outage of etcd or directory nodes goes unnoticed; a takedown takes 6 s | The scope `transparent`; `takedown/served` | 1 to 5 |
 | Bad requests are refused and change nothing | `blackbox contract` | Contract |
 
-This plan does not cover CPU shortages, redirect storms, 20,000 lookups a second, private streams, real players or a rolling upgrade.
-The lab and `test/e2e` do.
+This plan does not cover CPU shortages, redirect storms, 20,000 lookups a second, private streams, real players, blocking HLS reloads, announced raids,
+the membership relay of 100 nodes or more, or a rolling upgrade. The lab and `test/e2e` do.
 
 ## The plan
 
@@ -78,7 +78,7 @@ The faults of etcd members have the scope `transparent`, so they excuse nothing.
 
 Outside the plan, runs 1 to 6 are repeated once with the seeds 2011 to 2016, to look for further bugs.
 
-## Results
+## Results up to `ffccd35`
 
 Measured. **Neither round is clean.** No run lost a saved segment, gave a number two contents, or had disorder or a wrong marker. No check changed.
 The cells are violations, with the excused ones in parentheses.
@@ -112,7 +112,6 @@ The cells are violations, with the excused ones in parentheses.
 
 A seed fixes the faults and the load, but not placement or timing, so a count of 0 to 3 says little. Each fix has a unit test that fails without it.
 The faults on hosts began up to 3 s from their planned times. A stopped host counts as failing until it is healthy, so the power loss of two regions lasted 20 and 17 s.
-A single etcd member with an old or empty disk, beside two intact ones, was not tested.
 
 ### Rehearsals
 
@@ -146,3 +145,72 @@ instrumented runs, a very slow stock viewer got a second body instead of its ref
 server of the region within 20 ms of the reset, 6 s after the load had started. The notice is asynchronous, and probably still waited for the
 first connection between the two servers. Sending it before the deadline would close the race, but would refuse viewers whose body then
 completes. That was not tried.
+
+## Results after the rewrites
+
+After `d88aed5`, delivery, the viewer's retry policy, the HTTP server and the CPU queue were rewritten. Another model that wrote none of that repeated the plan, with new scripts for the hosts.
+The one-machine runs had 3-core virtual machines, and at `dc885c4` two cores each of a faster, shared machine. The faults on hosts began up to 4 s early, and the power loss of two regions lasted 20 s.
+
+Measured. **No round is clean.** No run lost a saved segment, gave a number two contents, or had disorder or a wrong marker. The cells are violations, with the excused ones in parentheses.
+
+| Run | `0844d1a` | `ec15a05`, seeds from 2011 | `dcd598f` | `dc885c4` |
+|---|---|---|---|---|
+| Hosts | 0 (2,062) | | 2 (1,789) | Not run |
+| 1 | 2 (214) | 6 (1,431) | 0 (213) | 0 (164) |
+| 2 | 0 (1,038) | 2 (862) | 0 (957) | 1 (937) |
+| 3 | 2 (1,016) | 0 (982) | 6 (1,027) | 6 (931) |
+| 4 | 0 (1,315) | 0 (1,435) | 0 (1,353) | 0 (1,227) |
+| 5 | 0 (1,737) | 0 (1,941) | 0 (1,701) | 0 (1,509) |
+| 6 | 1 (455) | 1 (230) | 0 (406) | 0 (425) |
+| 7 | 0 (0) | | 0 (0) | 1 (0) |
+| 8 | 0 (0) | | 0 (0) | 0 (0) |
+| 9 | 0 (103) | | 0 (86) | 0 (81) |
+| Contract, of 1,741 comparisons | 0 | | 0 | 0 |
+| Exchanges | 999,932 | 747,868 | 1,010,895 | 855,841 |
+| Latest timer of a recorder | 214 ms | 123 ms | 120 ms | 334 ms |
+| `target/stock-resume-late`, `fetch-refused`, `upload-latency`, `switch-refused` | 40, 0, 1, 3 | 33, 7, 0, 54 | 48, 3, 1, 0 | 44, 1, 1, 1 |
+
+| # | Finding | Count in each column | Cause and outcome |
+|---|---|---|---|
+| 3 | After a reset, a stock viewer asked a stopped node, or was redirected to one | 2, 6, 6, 6 | Open: known violation 5. The worst was 18 s behind. A notice that lasts 30 s was proposed and declined: the viewer is late either way, and each server would refuse it once |
+| 6 | A marked skip of the second segment of a backlog, at 1.2 times the bitrate and without a fault | 0, 0, 0, 1 | Open: known violation 22. The first body took 2.5 s from its headers instead of 1.5 s, probably in the server's queue |
+| 8 | `isolation/save-delayed` for a broadcast that began while etcd was down | 2, 0, 0, 0 | The check was wrong, and `70eb4b9` corrects it. In the 14 histories of runs 1 to 8 from before it, that changes only these two verdicts |
+| 9 | A Go viewer resumed after 4.1 s when its server, which was also the owner, paused | 1, 0, 0, 0 | The standby held the headers for 1.2 s, until the failover's first save. `f41fb02` and `02c78c5` limit that wait to 0.6 s |
+| 10 | Two viewers on fast links skipped an owed segment of a stream that no fault had touched | 0, 2, 0, 0 | After 20 s without etcd and their owner, other streams filled the server's queue. A body waited until the age of 3.8 s, and the queue's delay then probably ruled out its successor. Since `e15b3f2` an owed successor ignores that delay. Only a unit test checks the fix; this seed was not run again |
+| 11 | At 40 kbit/s and without a fault, a Go viewer had no refusal 6.1 to 6.2 s after a save, when it left | 0, 1, 0, 1 | Open: known violation 21. From a lost body to its refusal, that link needs 1.0 s at the median and 1.5 s at p99, in about 700 cases of each round. The body's deadline leaves 1 s |
+| 12 | A server refused two admitted viewers as `stale-replica` 0.15 s after its clock stepped forward, and served them again 1 s later without a gap | 0, 0, 2, 0 | Open: known violation 20. The fix of finding 1 waits for a proof only within the request's hold, and theirs ended just then. A wait until 2.5 s would only narrow that interval, and use up the time for the lookup. A proof on demand after a step would close it, but changes the protocol and is not built |
+
+Findings 2, 4, 5 and 7 did not recur, except for the remainder of 2 in finding 11. When two regions lost power at `0844d1a`, each served Go viewer had its next segment, 204 or refusal within 4.4 s.
+All refused switches were in run 4, whose raided stream exceeds its declared bitrate. Finding 10 needed a new seed, so the plan's seeds alone understate what remains.
+
+In a rehearsal of run 9 (seed 1920, no violation), the member with an old disk exited with etcd's `tocommit is out of range`, and the empty one with `already been bootstrapped`.
+The documented replacement restored both. That relies on a running leader. An old member that votes with a lagging one while the leader is down was not tested.
+
+### Review of the changes since `d88aed5`
+
+| Change | Verdict |
+|---|---|
+| `61ad14c` left draining replicas out of the raid's replica count | **Rejected**, and reverted in `ec6ddd5`. They hold viewers and pull copies, and the change hid 22 reversals that the same commit caused |
+| `873ff69` counts an announced switch from each viewer's own instant in a spread | Accepted as a change of the workload, and not as a gain. Its 1.2 s have the peak rate of the workload's 5 s. The HLS figure is that of the watch page, which reconnects in the uncharged 300 ms before the switch. The history omits that one request |
+| `70eb4b9` excuses an upload that waited for its broadcast's start during a fault | Accepted. The promise covers only running broadcasts, and each of the three conditions has a planted violation |
+| `fa093b7` ends a resume at another server's refusal. `fba7f6a` excuses the drop of a viewer that was sent to a paused server | Accepted. Both follow the text of the promises. The 13 drops that led to the second are excused, not fixed |
+| `6d5f75a` leaves later faults out of a repair time | Accepted, beside the longest repair of `91b0a74`. A second takeover of one stream can still restart the time |
+| `efaf084` takes a failed region's floor from another region, even if it has recovered | Accepted as a correction of the metric, and not as a gain |
+| `008ef08`, `606602c`, `35ddedc`, `4586a9c`: batches, shared connections in the ramp, and no garbage collection in a raid | Accepted. They shorten no emulated path, and measured joins keep their handshakes. They are gains of the lab, so a comparison with an older lab overstates the product's |
+| `b19ba84` runs seven raids in each comparison on real TCP | Accepted. Both stacks get the same raids |
+| `TestStockViewersMeetEveryDeadline` is back, with 6 schedules instead of the 30 of `1924d69`, and without charging an unmeasured viewer whose server restarts | Accepted. `d88aed5` lacked the test. It passed once with `-schedules 30` at `bc416a2` |
+| Shaped connections share their server's link, except in the eight backlog cases with 2 s segments | Accepted only as known violation 12. Some of those fail on the shared link, so they keep the model with which they were written |
+| Twelve deleted tests: of the reset notice, the suspicion of overload, the third attempt, two failed regions, and the former wake-up queues | Accepted. Each went with its mechanism, or has a replacement. No test has 30 simultaneous resets any more, or the order of timely and overdue requests |
+| The fourth attempt at connected but silent nodes waits 5 to 10 s instead of 0.5 to 1 s. A busy server extends a body's deadline | Changes of the rules, with exact expectations. The first is part of known violation 9 |
+| The entry test expects packing after a move; the end-to-end backlog owes four segments; the client's tests have the bounds of `1924d69` again | Accepted. The first follows the new design, and the others are stricter |
+
+### The HTTP server
+
+32 probes ran against `bitlark dev`, plain and with TLS: curl; pipelined, split, malformed and oversized requests; half-closes; stalled readers; resets during a hold; and each timeout.
+At `0844d1a` the statuses and timeouts equaled those of `d88aed5` with TLS, and no descriptor leaked. Blocking reloads with malformed or distant numbers got their playlist within 2.1 s.
+
+| Finding | Outcome |
+|---|---|
+| Behind nginx 1.31 with HTTP/1.1 to the server, a viewer got no byte for 12 s after a 102. nginx 1.22 and HAProxy passed it on. HTTP/1.0 clients got a 102 too | Since `27de05b` it needs HTTPS, HTTP/1.1 and no `X-Forwarded-For`. That nginx still hangs over HTTPS without the header, which [the manual](../docs/proxies.md) now requires |
+| After a pause of 1.1 s and a 102, an idle server held the poll until 7.0 s | The API now documents the longer hold |
+| A client that half-closes after its request gets a truncated window fetch, or a 503 for a poll | Open, and as at `d88aed5`. The server takes it for a disconnect. `1924d69` answered that fetch with 200 or 503 |
