@@ -3,7 +3,7 @@
 ## Problem
 
 Every fault workload and the black-box check should end without a violation. At `63a5144`, `blackbox local --seed 1 --duration 4m` had 43, all of
-freshness, and the lab had several kinds. **The goal is not met.** No valid run violated a clause of promise 1 or 2, but repair took over 60 s in three.
+freshness, and the lab had several kinds. At `dcd598f` two of the lab's 20 [runs](#runs) have violations, 12 in all, so **the goal is not met**.
 
 ## What was fixed
 
@@ -30,24 +30,68 @@ its next request goes. One was reset in time at 17.10 s, was sent to a paused di
 could have answered sooner. Most of the remaining black-box findings are of this kind. Counting them as the stock client's own resume left 0, 1 and 2 of 5, 15 and 7, but also hid
 one real missed refusal, so the checker is unchanged.
 
-## Open: saves wait on a full link
+## Saves
 
-`isolation/save-delayed` is the main remaining kind. Uploads of untouched streams take 2 to 4 s when a server is about 90% full.
+[Slow uploads on full servers](late-saves.md) were most of the lab's violations, and have their own entry.
 
-- Wrong guess: the CPU. `kill`, cut to 32 s, has the same violations at the same instant on 16 cores of which it used 5 on average.
-- Unsupported guess: the scheduler's credit of 100 ms for late timers. With 20 ms, a shortened overload had an upload p99 of 300 ms instead of 306. Neither run had a violation, and the second was invalid.
-- Likely: all saves to one partner share one connection. It needs about three times one viewer's rate, and gets one viewer's share while the link is
-  oversubscribed. Pacing at 98% drains such an excess at 2%.
+## Repair over 60 s
 
-| `kill` cut to 32 s, at `c62f2b9` | Violations | Upload p99, max (s) | Why it is not in the product |
-|---|---|---|---|
-| Unchanged, one run | 5 | 0.56, 2.1 | |
-| 16 save connections, by a hash of the stream, one run | 0 | 0.59, 1.3 | It changes the protocol between releases |
-| Sustained pacing halfway between the reserved share and 98%, two runs | 0, 0 | 0.39, 1.3; 0.33, 1.4 | It fails two tests of the share of repair and window fetches |
+The lab reported 64 to 108 s, or no end. There were two causes.
 
-That is too few runs to choose: the count varies between 0 and 39 for one workload.
+**The figure added up successive faults.** It waited for a second in which no server lacked a segment, so `dense` attributed 108 s to a pause of a directory node.
+Servers now export the age of their oldest repair. A fault's figure omits repairs that began after the next fault and over 15 s after itself, and the report has the longest single repair.
+Wrong first attempt: counting the age from the partner's last answer, which precedes the fault, gave each repair to the fault before. A new backup that fails during its repair
+starts the age again, so the longest repair is no bound on a stream's time with one copy.
+
+**One connection carries 16 MiB in a round trip.** A repair of 72 s in `partition-server` was real. One server sent the windows of 83 streams, 60 Gbit, to one backup
+145 ms away, at 936 Mbit/s. A source now answers on four connections (`ea3aadc`). The requester names the connection, so a
+requester of `1924d69` gets all answers on the only one that it accepts. Spreading the backups further would not help a region with one server, and larger socket buffers are the operator's.
+
+Measured with the streams of `kill.yaml` at scale 0.005, 300 viewers, and both servers of one region killed at 70 s. The two builds ran at once on 4 cores, with seeds 1 to 3.
+The longest repair took 30, 36 and 31 s on one connection, and 11, 12 and 12 s on four. The slowest failover acknowledgement took 1.7 s each time, and then 2.2, 2.4 and 1.7 s.
+Three of the six runs had slow second uploads in their warm-up of 10 s, before any repair.
+
+## Failover acknowledgements over 3 s
+
+Nearly all followed another failover by less than 20 s, and so waited for the 2 s that were [added against takeover storms](ownership-protocol.md#takeover-storms). That
+extension had not prevented [the storms of a CPU shortage](slow-partners.md), and servers have since measured their queue delay. So it was removed (`6317248`).
+
+To look for storms, the largest region of 18 servers was cut off, with the load of `random.yaml` at scale 0.015 on 4 saturated cores. Alternating, seeds 1 to 3 had 138, 137 and 137 failovers with the
+extension, and the same without. The original storm, on 24 servers, was not repeated. The slowest failover acknowledgement of `random` seed 27 fell from 5.8 to 2.6 s (one run each, with other changes).
+
+Two kinds remain. A server that has itself just been paused adds up to 2 s to its timeout, which probably explains `dense`. And in 3 of 12 runs of `pause-10s` the slowest took 4.8 to 4.9 s. In the one whose log was read,
+two hedges made no progress for 2.5 s while 3,200 viewers resumed at the same servers. Whether they waited for their handshakes was not traced. The 7.3 s of `random` seed 23 is untraced
+too: its takeovers ended within 2 s, and one hedge timed out.
+
+After a failover, some replicas got their next segment 1.7 s after its save, and about 1 s after they had subscribed to a new source. That matches slow start on a new connection. It is unchanged.
+
+## Found while delivery and the viewer were rewritten
+
+| Workload | Finding | Outcome |
+|---|---|---|
+| A cut region | The new Go viewer dereferenced nil | Fixed |
+| `overload-slow-viewers` on saturated cores | 15,000 refused joiners dialed again after short timeouts: 331,614 timeouts instead of 2,886, and 4,056 drops | The retry budget refills only for a served viewer |
+| `dense` | A saturated server ignored a slow link's first measurement, and sent a body that ended at 7.2 s | Fixed |
+| `random`, seeds 24 and 27 | The target of a planned move paused, and the viewer was then refused elsewhere: 2 to 13 drops in a run | **Excused, not fixed.** The promises excuse viewers that were sent to a failed server, and the checker saw that only after a kill (`fba7f6a`) |
+| `dense` | The checker forgot a standby's refusal if the paused server answered later | Fixed (`fa093b7`) |
+| `dense` | The checker records an exchange when it ends, so it misses the bytes of a body that is still open when a second attempt ends | Open. It can report a false `resume-late` |
 
 ## Runs
+
+[Performance](../docs/performance.md#faults) has the runs of `dcd598f`. Its random schedules had no violation. Times are in seconds:
+
+| Seed | 21 | 22 | 23 | 24 | 25 | 26 | 27 | 28 | 29 |
+|---|---|---|---|---|---|---|---|---|---|
+| Excused | 3,406 | 4,563 | 4,374 | 5,523 | 2,705 | 5,008 | 5,692 | 4,209 | 4,652 |
+| Slowest failover acknowledgement | 2.7 | 2.6 | 7.3 | 2.5 | 2.7 | 2.6 | 2.5 | 2.7 | 3.0 |
+| Longest single repair | 41 | 37 | 38 | 47 | 40 | 45 | 52 | 49 | 29 |
+
+The violation of `dense` is a slow link whose server paused during a body. Its standby, on another continent, redirected it, and the next server refused it too late.
+The first `kill`, on 8 cores, was invalid: the load generator was 59 ms late at p99. It had no violation, a resume of 6.1 s and a failover acknowledgement of 4.5 s.
+Its repetition on 12 cores was valid and had 11 violations. Earlier builds had none in `kill`: `50ae917` on 8 cores, and `439f812` on two hosts.
+`overload-slow-viewers` saturates 8 cores. At `fa093b7` such a run stalled its load generator for 3.5 s, and had 2,275 violations.
+
+### Earlier runs
 
 Measured once each on 8-core virtual machines, over HTTPS, with the files' loads and seeds. `random-N` is `--random-faults 6s --warm-up 20s --seed N`.
 Times are in seconds. Resume, failover and repair are the maxima over a run's faults, and "unfinished" means that the lab saw no end for at least one.

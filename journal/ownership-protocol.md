@@ -87,7 +87,7 @@ there was least room for it:
 
 | Cause | Change |
 |---|---|
-| The timeout learned only from delays that had already happened | 2 s more for 20 s after any failover |
+| The timeout learned only from delays that had already happened | 2 s more for 20 s after any failover; [since removed](fault-runs.md#failover-acknowledgements-over-3-s) |
 | An unanswered append or tail was sent again after 1.5 or 2 s, although TCP had lost nothing | 4 and 5 s, or at once after a disconnect |
 | Servers that could send but not hear kept preparing every candidate, and each candidate polled etcd: about 450 reads for 300 streams in every few seconds | No more requests while etcd is silent, and none honored for a closed epoch |
 
