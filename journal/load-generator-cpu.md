@@ -73,7 +73,7 @@ The stolen time differed by a factor of two, so the tails are not established.
 | E: D with one thread, and `--read-interval 25ms` | 127 | 261 | 3.3; 0.5 | 338 |
 
 008ef08 batches the emulator's writes, reuses its buffers and the header maps, watches a viewer's context once, and selects Reno. These were not measured apart, and together
-they gained 6% where I had expected 20. Its shared connections for the ramp's lookups cut that run's client timeouts from 1,324 to 160.
+they gained 6% where I had expected 20. Client timeouts fell from 1,324 to 160, probably because the ramp's lookups now share connections.
 Run E sent 16% more packets through the tunnel, probably because a request then follows its response by more than the 40 ms of a delayed acknowledgement.
 
 ### On one host
