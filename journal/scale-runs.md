@@ -97,9 +97,59 @@ The five equal regions of the small workload hid the small neighbor, which only 
 viewers on a host than the earlier three of 2, 14 and 51 violations: 5,000 against 7,500. The pair on 10 hosts is the comparison on
 equal machines.
 
+## Over HTTPS
+
+Every attempt with `full-scale-host-lost.yaml`. [Performance](../docs/performance.md#the-scale-workload) has the figures of the runs on 40 hosts.
+
+| Commit | Scale | Hosts x cores | Peak viewers a host | Violations | Raid join p99 | Core-hours |
+|---|---|---|---|---|---|---|
+| 60bb981 | 0.1 | 48 x 8 | 6,250 | 22 slow uploads | 346 | |
+| 35ddedc's change, rehearsal | 0.04 | 14 x 8 | 8,600 | 723 | 252 | 9 |
+| dcd598f, seeds 1 to 3 | 0.1 | 40 x 6 | 7,500 | 0, 0, 0 | 289, 312, 319 | 62 |
+| f3c8bc6, alternating with those | 0.1 | 40 x 6 | 7,500 | 6, 0, 0 | 591, 538, 550 | 62 |
+| dcd598f | 0.5 | 216 x 6 | 6,900 | Collapsed in the warm-up | | 201 |
+
+Full scale needs over 300 core-hours, which did not fit beside the comparison. At 60bb981 a server took 0.52 cores, and a host had 3.0 busy cores, or 6.8 at the peak of the region's cut.
+
+### The layout
+
+That peak was on the hosts of the neighbor regions, because a host belonged to one region. `--interleave-regions` assigns the nodes round-robin. It was never run with and without on the same commit.
+It also changes the last fault: the lost host takes nodes of several regions, instead of a large part of one.
+
+The ramp's lookups now share connections, so a directory node no longer needs a host of its own for their handshakes. [load-generator-cpu.md](load-generator-cpu.md#second-round) has the other savings.
+
+In the rehearsal, the cut took a third of the servers, against 8% at scales 0.1 and 0.5. One host, with a directory node and four servers, dropped 11,709 packets at 6.8 busy cores and about
+110,000 counted packets a second. No other host dropped any. The tunnel's main thread already needs half a core in the steady state, so the later runs used more and smaller hosts.
+
+I expected a benchmark to find the slow hosts beforehand. It did not: the host with the worst tail was third fastest of 14 in `openssl speed`, and the slowest had one of the best tails.
+The worst host had the most stolen time. Sorting the hosts by speed was dropped.
+
+### Scale 0.5
+
+All 647 nodes were ready after 7 s. The table extrapolates from the progress lines of 71 hosts. Broadcasts start from -66 to -46 s, and viewers join from -43 to -3 s.
+
+| Time, s | Finished uploads a second, of 15,000, failed ones included | Viewers with a slot | Viewers without a first segment | Retries a second |
+|---|---|---|---|---|
+| -54 | 6,900 | 0 | 0 | 4 |
+| -44 | 7,400 | 0 | 0 | 1,400 |
+| -34 | 10,300 | 119,000 | 145,000 | 89,000 |
+| 0 | 16,600 | 602,000 | 636,000 | 266,000 |
+| 150 | 14,600 | 864,000 | 758,000 | 258,000 |
+
+- **The failure began before the first viewer.** Uploads timed out at directory nodes from -55 s on, and the starts stalled at about 15,000 broadcasts. The nodes on etcd's five hosts used 1.4 to 2.1 cores
+  from the first seconds on, against 0.3 on a sampled host without etcd or a directory node. Each member grew to 0.8 to 1.1 GB, and logged canceled reads. There was no election then.
+- I had set `GOMAXPROCS=2` for every process, and so for etcd and its emulated links too. The run without TLS had passed this ramp with four threads. That the limit was the trigger is **not established**,
+  and a higher cost of a start since then is not excluded.
+- **It did not recover.** The directory nodes' hosts stayed at 4.7 of 6 cores with 17,600 listen overflows a second, at the median; other hosts had 3.4 and none. At 80 s the admin API still
+  answered "wait for etcd: context deadline exceeded". A lookup of a stream that is not live waits for the same barrier, so I infer that such viewers kept both etcd and the directory nodes overloaded.
+- Those 71 hosts alone counted 624,000 violations, and left 31% of their raid joins unserved. A host's result had 2.3 MB instead of about 0.1, too much to copy from all hosts, so there is no merged report.
+
+The rehearsals covered the density of a host, and 647 nodes on 14 hosts with 1,000 streams and a region's cut, which had no violation. None covered the **number of streams**. At scale 0.1 the starts have the same rate, but end after
+3 s. A rehearsal with 30,000 broadcasts and no viewer would have cost about 10 core-hours. This repeats the error of the first full run: the average host was sized, and a role that does not grow with the fleet was the limit.
+I also did not read the progress during the run; stopping it after 30 s would have left enough for a second start.
+
 ## Open
 
-- Scales 0.5 and 1 were not repeated. One run at full scale costs about 350 core-hours.
-- The raid's p99 at scale 0.1 is 402 to 797 ms, against 370 to 691 before, while its median fell from about 288 to 281. Up to half of the worst
-  host's CPU time was stolen. Join times by host would show how much of the tail that explains.
-- The nodes take 0.62 cores for each server instead of 0.54. The two builds did not run on the same machines, and no profile was compared.
+- The rate of broadcast starts that etcd sustains across regions, with two and four threads; then scale 0.5 with a ramp below it.
+- Recovery from many viewers of streams that are not yet live while etcd is slow. A restart of a large fleet may reach the same state.
+- At scale 0.1, new joins in the region that is cut off get 503 `no-capacity` for 7 s, against 1 s at f3c8bc6 (seed 2). It was not traced.
