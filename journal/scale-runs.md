@@ -121,7 +121,7 @@ The ramp's lookups now share connections, so a directory node no longer needs a 
 In the rehearsal, the cut took a third of the servers, against 8% at scales 0.1 and 0.5. One host, with a directory node and four servers, dropped 11,709 packets at 6.8 busy cores and about
 110,000 counted packets a second. No other host dropped any. The tunnel's main thread already needs half a core in the steady state, so the later runs used more and smaller hosts.
 
-I expected a benchmark to find the slow hosts beforehand. It did not: the host with the worst tail was third fastest of 14 in `openssl speed`, and the slowest had one of the best tails.
+I expected a benchmark to find the slow hosts beforehand. It did not: the host with the worst tail was second fastest of 14 in `openssl speed`, and the slowest had one of the best tails.
 The worst host had the most stolen time. Sorting the hosts by speed was dropped.
 
 ### Scale 0.5
