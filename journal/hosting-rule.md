@@ -101,9 +101,11 @@ gains nothing, because its surfers spend the credits: its raid has about 1% of r
 
 Other prices:
 
-- A viewer is exposed to one more server in its first seconds. Fault runs found a drop when that server paused during the move, so the viewer now returns to the first.
-- Such a replica lives for about 3 s. Counted as a replica, it made 22 reversals in the raid of 5,000 in 60 s, and none in `raid-click`. Reports now count
-  a raid's replica until its drain begins.
+- A viewer is exposed to one more server in its first seconds. Fault runs found drops when that server paused during the move, which changed the viewer's retry rules.
+- Such a replica lives for about 3 s, which made 22 to 27 reversals of the replica count in the raid of 5,000 in 60 s. Leaving draining replicas out of the count
+  was rejected in review, because it redefined the guard. Since `98cffed` a growing audience keeps them, for 8 credits each: no reversal, but both raids of 5,000 are back
+  at a p99 of 279, those of 40,000 have 223, and `many-small-servers` copies 10% more. A region's first viewers still precede the evidence of growth, which shows at scales up to 0.01.
+- On real processes at scale 0.02, `raid-click` gains nothing and copies 3 to 4% more. After the warm-up's ramp every stream counts as growing, which probably spends the credits.
 - HLS players are still redirected, because ffmpeg and VLC would send every later request through their first server.
 - Its CPU cost in a shortage was not measured by itself. A saturated server admits no new viewer and starts no move.
 

@@ -3,8 +3,8 @@
 ## Problem
 
 The simulator gives a raid join p99 of 217 to 222 ms, and has no CPU time. One 8-core machine carries scale 0.005, where a region of one server
-spills. Neither shows whether real processes meet 250 ms. [Performance](../docs/performance.md#measured) has the runs on several hosts, and
-their method. They took about 190 core-hours, with the run at scale 0.1. The first runs have no result: their script ended them within the 15 s
+spills. Neither shows whether real processes meet 250 ms. At `33f5c75` and scale 0.02, 8 hosts gave 243 to 328 ms on the four raids,
+345 to 1,118 with HLS and 358 to 830 through directory nodes. The runs took about 190 core-hours, with the run at scale 0.1. The first runs have no result: their script ended them within the 15 s
 for which a host waits for other hosts' fetches.
 
 ## Two errors of the lab
@@ -57,8 +57,27 @@ What remains is the link. The fullest server has about 550 followers, whose firs
 to relay. The simulator reads chains of sources without delay, so the gateway saw a cycle instead of the paused server, and kept its source. In the product the subscription
 precedes the new route on one link, and a cycle ends a subscription; that was read from the code. With ef672df the p99 is 218 ms.
 
+## The tail after the CPU savings
+
+Mean ms at `dcd598f`, seed 1, in the runs of [Performance](../docs/performance.md#measured).
+
+| Run | Joins | Wait | Connect | Handshake | Redirect | Playlists | Headers | Body |
+|---|---|---|---|---|---|---|---|---|
+| `raid-click`, one host | All | 1 | 21 | 23 | 0 | | 21 | 155 |
+| | Slowest 1% | 11 | 30 | 30 | 5 | | 22 | 156 |
+| With HLS, nine hosts | All | 1 | 21 | 28 | 0 | 51 | 26 | 156 |
+| | Slowest 1% | 4 | 33 | 41 | 9 | 61 | 30 | 164 |
+
+A quarter of the slowest Go joins are the redirects before the surge. The others mostly start late, in the load generator. With HLS the one host gave 295 to 326 ms
+at `16b8233`, and the nine slower hosts 328 to 406.
+
+## Spills and refusals that seemed to have no cause
+
+- **At scale 0.005** the simulator spills too: 36 joins of `raid`. Their region has one server, and it had reached the admission limit of 88%.
+- **At scale 0.02**, up to 9 joins of a run had spilled on 8 hosts. None of 45 runs at `dcd598f` had a spill, so the cause remains unknown. A second attempt after a stall is the guess.
+- **A region's cut** refused no admitted viewer elsewhere in two traced runs with four cuts. One new viewer elsewhere was refused for capacity, while a third of the servers were cut off.
+
 ## Open
 
 - `raid-region-paused` misses its target in the simulator too. At scale 0.02 that gives 1,925 ms above the floor, as 16 hosts do, so the cause is the path:
   two timeouts, a full neighbor, and a second ocean. In the one trace read of its late viewers, a standby refused with `stale-replica`, and the next attempt came 5.8 s later.
-- Without a fault, up to 9 of a run's joins on 8 hosts went to another region although theirs had room, and none on 16 hosts. This was not traced.
