@@ -149,13 +149,13 @@ completes. That was not tried.
 ## Results after the rewrites
 
 After `d88aed5`, delivery, the viewer's retry policy, the HTTP server and the CPU queue were rewritten. Another model that wrote none of that repeated the plan, with new scripts for the hosts.
-The one-machine runs had 3-core virtual machines, and at `dc885c4` two cores each of a faster, shared machine. The faults on hosts began up to 4 s early, and the power loss of two regions lasted 20 s.
+The one-machine runs had 3-core virtual machines, and at `dc885c4` two cores each of a faster, shared machine. The faults on hosts began up to 4 s early, and the power loss of two regions lasted 19 to 20 s.
 
-Measured. **No round is clean.** No run lost a saved segment, gave a number two contents, or had disorder or a wrong marker. The cells are violations, with the excused ones in parentheses.
+Measured. **No round is clean.** No run denied a saved segment, gave a number two contents, or had disorder or a wrong marker. The cells are violations, with the excused ones in parentheses.
 
 | Run | `0844d1a` | `ec15a05`, seeds from 2011 | `dcd598f` | `dc885c4` |
 |---|---|---|---|---|
-| Hosts | 0 (2,062) | | 2 (1,789) | Not run |
+| Hosts | 0 (2,062) | | 2 (1,789) | 2 (1,690) |
 | 1 | 2 (214) | 6 (1,431) | 0 (213) | 0 (164) |
 | 2 | 0 (1,038) | 2 (862) | 0 (957) | 1 (937) |
 | 3 | 2 (1,016) | 0 (982) | 6 (1,027) | 6 (931) |
@@ -166,7 +166,7 @@ Measured. **No round is clean.** No run lost a saved segment, gave a number two 
 | 8 | 0 (0) | | 0 (0) | 0 (0) |
 | 9 | 0 (103) | | 0 (86) | 0 (81) |
 | Contract, of 1,741 comparisons | 0 | | 0 | 0 |
-| Exchanges | 999,932 | 747,868 | 1,010,895 | 855,841 |
+| Exchanges | 999,932 | 747,868 | 1,010,895 | 1,016,004 |
 | Latest timer of a recorder | 214 ms | 123 ms | 120 ms | 334 ms |
 | `target/stock-resume-late`, `fetch-refused`, `upload-latency`, `switch-refused` | 40, 0, 1, 3 | 33, 7, 0, 54 | 48, 3, 1, 0 | 44, 1, 1, 1 |
 
@@ -179,6 +179,8 @@ Measured. **No round is clean.** No run lost a saved segment, gave a number two 
 | 10 | Two viewers on fast links skipped an owed segment of a stream that no fault had touched | 0, 2, 0, 0 | After 20 s without etcd and their owner, other streams filled the server's queue. A body waited until the age of 3.8 s, and the queue's delay then probably ruled out its successor. Since `e15b3f2` an owed successor ignores that delay. Only a unit test checks the fix; this seed was not run again |
 | 11 | At 40 kbit/s and without a fault, a Go viewer had no refusal 6.1 to 6.2 s after a save, when it left | 0, 1, 0, 1 | Open: known violation 21. From a lost body to its refusal, that link needs 1.0 s at the median and 1.5 s at p99, in about 700 cases of each round. The body's deadline leaves 1 s |
 | 12 | A server refused two admitted viewers as `stale-replica` 0.15 s after its clock stepped forward, and served them again 1 s later without a gap | 0, 0, 2, 0 | Open: known violation 20. The fix of finding 1 waits for a proof only within the request's hold, and theirs ended just then. A wait until 2.5 s would only narrow that interval, and use up the time for the lookup. A proof on demand after a step would close it, but changes the protocol and is not built |
+| 13 | A stock viewer was moved within its region 0.5 s before that region paused, and had its next segment 8.4 s after the redirect | 0, 0, 0, 1 | Open: known violation 24. It asked five paused nodes in turn, and the first running one answered at once |
+| 14 | A fetch of a segment that was 296 s old had no definite answer in the check's 15 s, while a region was paused | 0, 0, 0, 1 | Open: known violation 25. Four of its five attempts went to paused nodes. The other got 503 after 2.5 s from a running directory node, which is not traced. The segments before and after it were fetched within 3 s of its start, so a loss is unlikely |
 
 Findings 2, 4, 5 and 7 did not recur, except for the remainder of 2 in finding 11. When two regions lost power at `0844d1a`, each served Go viewer had its next segment, 204 or refusal within 4.4 s.
 All refused switches were in run 4, whose raided stream exceeds its declared bitrate. Finding 10 needed a new seed, so the plan's seeds alone understate what remains.
@@ -203,6 +205,7 @@ The documented replacement restored both. That relies on a running leader. An ol
 | Twelve deleted tests: of the reset notice, the suspicion of overload, the third attempt, two failed regions, and the former wake-up queues | Accepted. Each went with its mechanism, or has a replacement. No test has 30 simultaneous resets any more, or the order of timely and overdue requests |
 | The fourth attempt at connected but silent nodes waits 5 to 10 s instead of 0.5 to 1 s. A busy server extends a body's deadline | Changes of the rules, with exact expectations. The first is part of known violation 9 |
 | The entry test expects packing after a move; the end-to-end backlog owes four segments; the client's tests have the bounds of `1924d69` again | Accepted. The first follows the new design, and the others are stricter |
+| `4433438` reads a stalled body only after the server has ended its connection | Accepted. The test could drain the body between the measurement and the reset. Its assertions are unchanged, and it still fails without the reset |
 
 ### The HTTP server
 
