@@ -57,3 +57,13 @@ on 4 cores, with the workload cut to 17 s.
 - **The HLS gain is the watch page's.** Its reconnection moves into the 300 ms in which the source still plays from its buffer. The lab's history took the canceled request for a drop (79 in the
   first run), so it does not record that one playlist read.
 - **Slots.** With HLS they rose from 6,015 to 6,105, but had reached 6,099 when the switches began. That is the lease of background viewers who leave silently.
+
+At `--scale 0.02`, seeds 1 to 3, p99 in ms. The last two rows alternated on one 32-core machine. Seed 1 of the second row lost 150 s of CPU time to other tenants.
+
+| Version | Go | HLS |
+|---|---|---|
+| dcd598f, on nine slower hosts | 762, 223, 224 | 471, 384, 459 |
+| dcd598f | 434, 171, 209 | 295, 245, 228 |
+| f057b67, with the queued segment's deadline | 175, 174, 176 | 238, 230, 233 |
+
+Over the whole 17 s of the last row, slots rose by 0.4%, or by 1.5 to 1.6% with HLS.
