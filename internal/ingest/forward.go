@@ -140,6 +140,10 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 	}
 	for delay := ownerCheckDelay; timing.SleepFor(ctx, delay); delay = ownerCheckInterval {
 		newest := s.getKnownRoute(stream)
+		// Without a known owner the request waits for the metadata store, so the interval doubles.
+		if !isNewOwner(newest) && newest.GetOwner() == "" && time.Since(askedAt) < askedAt.Sub(startedAt) {
+			continue
+		}
 		// In a shortage every owner is slow, and these calls would take the CPU time of the saves.
 		if !isNewOwner(newest) && s.options.IsSaturated() && time.Since(askedAt) < queueTimeout {
 			continue

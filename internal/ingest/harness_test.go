@@ -153,12 +153,11 @@ func (m *fakeMetadata) getRecord(stream string) metadata.StreamRecord {
 
 func (m *fakeMetadata) IsIsolated() bool { return m.isIsolated.Load() }
 
-func (m *fakeMetadata) LocateStream(_ context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
-	record := m.getRecord(stream)
-	if record.Revision == 0 || record.Retired {
-		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+func (m *fakeMetadata) GetLocationHint(_ context.Context, stream string) cluster.StreamLocation {
+	if record := m.getRecord(stream); record.Revision != 0 && !record.Retired {
+		return record.GetLocation()
 	}
-	return record.GetLocation(), nil, nil
+	return cluster.StreamLocation{}
 }
 
 // fakeOrigin keeps the newest segment and proof.

@@ -63,9 +63,8 @@ func (s *Service) getKnownRecord(stream string) (record metadata.StreamRecord) {
 func (s *Service) locateRoute(ctx context.Context, stream string) *ingestpb.Route {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	if location, _, err := s.options.Locator.LocateStream(ctx, stream); err == nil {
-		s.routes.mergeRoute(stream, &ingestpb.Route{Epoch: location.Epoch, Owner: string(location.Owner), Backup: string(location.Backup)})
-	}
+	location := s.options.Locator.GetLocationHint(ctx, stream)
+	s.routes.mergeRoute(stream, &ingestpb.Route{Epoch: location.Epoch, Owner: string(location.Owner), Backup: string(location.Backup)})
 	return s.getKnownRoute(stream)
 }
 

@@ -47,7 +47,8 @@ type Metadata interface {
 
 // Locator finds the holders of a stream without the metadata store.
 type Locator interface {
-	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
+	// GetLocationHint returns a location that may be outdated, or the zero value.
+	GetLocationHint(ctx context.Context, stream string) cluster.StreamLocation
 	// IsIsolated reports whether the server's region is cut off from all others.
 	IsIsolated() bool
 }

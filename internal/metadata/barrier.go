@@ -27,6 +27,7 @@ type watchBarrier struct {
 
 	mu             sync.Mutex // Guards the fields below.
 	nextBatch      *barrierBatch
+	runningSince   time.Time // The start of the batch in progress, or zero.
 	seenRevision   int64
 	targetRevision int64
 	targetReached  chan struct{} // Nil without a target.
@@ -43,7 +44,13 @@ func newWatchBarrier() *watchBarrier {
 
 // WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
 // before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost.
+// It fails at once if etcd has been silent for longer than ctx has left.
 func (c *Client) WaitForStreamWatch(ctx context.Context) error {
+	if deadline, found := ctx.Deadline(); found {
+		if delay := c.barrier.getDelay(); delay > time.Until(deadline) {
+			return fmt.Errorf("wait for etcd: no answer for %v", delay.Round(time.Millisecond))
+		}
+	}
 	batch := c.barrier.joinBatch()
 	select {
 	case <-batch.done:
@@ -51,6 +58,15 @@ func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	case <-ctx.Done():
 		return fmt.Errorf("wait for etcd: %w", ctx.Err())
 	}
+}
+
+func (b *watchBarrier) getDelay() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.runningSince.IsZero() {
+		return 0
+	}
+	return time.Since(b.runningSince)
 }
 
 func (b *watchBarrier) joinBatch() *barrierBatch {
@@ -72,9 +88,12 @@ func (c *Client) serveBarrier(ctx context.Context) {
 		}
 		c.barrier.mu.Lock()
 		batch := c.barrier.nextBatch
-		c.barrier.nextBatch = nil
+		c.barrier.nextBatch, c.barrier.runningSince = nil, time.Now()
 		c.barrier.mu.Unlock()
 		batch.err = c.waitForCurrentRevision(ctx)
+		c.barrier.mu.Lock()
+		c.barrier.runningSince = time.Time{}
+		c.barrier.mu.Unlock()
 		close(batch.done)
 		timing.SleepFor(ctx, barrierInterval)
 	}

@@ -11,8 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/suspension"
 )
@@ -26,7 +28,7 @@ const (
 	activePrefix      = keyRoot + "streams/"   // Live and in-window streams.
 	retiredPrefix     = keyRoot + "retired/"
 	digestPrefix      = keyRoot + "keys/"
-	revocationKey     = keyRoot + "revocation" // Names the stream whose key was last replaced.
+	revocationKey     = keyRoot + "revocation" // Names the streams whose keys were last replaced.
 	generationKey     = keyRoot + "generation"
 	writerPrefix      = keyRoot + "writers/" // Empty values; see Writer.
 	lastWriterKey     = keyRoot + "last-writer"
@@ -62,6 +64,7 @@ type Client struct {
 	endpoints *endpointSet
 	// A transaction of reads alone needs no write to etcd's log, so reads have their own batches.
 	reads, swaps *batcher
+	replacements *batching.Queue[keyReplacement, *etcdserverpb.ResponseOp]
 	isRunning    func(context.Context, cluster.Member) bool
 	dialMember   func(context.Context, cluster.Member, string) (net.Conn, error)
 
@@ -105,7 +108,8 @@ func NewClient(options Options) (*Client, error) {
 		keys:        newKeyCache(),
 		barrier:     newWatchBarrier(),
 	}
-	client.reads, client.swaps = &batcher{client: client, mode: readAccess}, &batcher{client: client, mode: writeAccess}
+	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
+	client.replacements = client.newReplacementQueue()
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
 	client.lateContactAt.Store(new(time.Time))

@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	// hedgeDelay is above most cross-region etcd writes, and far below etcd's own 7 s timeout.
-	hedgeDelay = 400 * time.Millisecond
+	// minHedgeDelay is above most cross-region etcd writes, and far below etcd's own 7 s timeout.
+	minHedgeDelay = 400 * time.Millisecond
 	// followInterval is how often a waiting request checks whether to try another member.
-	followInterval  = hedgeDelay / 4
-	hedgesPerSecond = 5
-	hedgeBurst      = 100
+	followInterval = minHedgeDelay / 4
+	// A hedge or two for each lease renewal, and a burst that takes all requests in flight to three more members.
+	hedgesPerSecond = 1
+	hedgeBurst      = 3 * (2*maxBatchesInFlight + 2)
 	requestTimeout  = 10 * time.Second
 )
 
@@ -32,6 +33,8 @@ type endpointSet struct {
 	connections map[*clientv3.Client]*connection
 	// preferred is the index of the member that last answered first.
 	preferred atomic.Int32
+	// latency is the moving average of the durations of successful attempts, in nanoseconds.
+	latency atomic.Int64
 	// hedgeLimiter keeps a slow etcd from receiving a multiple of its load.
 	hedgeLimiter *rate.Limiter
 }
@@ -71,6 +74,17 @@ func (s *endpointSet) closeClients() {
 	}
 }
 
+// getHedgeDelay grows with etcd's latency, because a request to a second member adds to an overload.
+func (s *endpointSet) getHedgeDelay() time.Duration {
+	return max(minHedgeDelay, 2*time.Duration(s.latency.Load()))
+}
+
+// recordSuccess may lose a concurrent sample.
+func (s *endpointSet) recordSuccess(index int, latency time.Duration) {
+	s.preferred.Store(int32(index))
+	s.latency.Store((3*s.latency.Load() + int64(latency)) / 4)
+}
+
 type etcdRequest[T any] func(ctx context.Context, client *clientv3.Client) (T, error)
 
 // callEtcd sends request to the preferred member first. See callEtcdFrom.
@@ -79,7 +93,7 @@ func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[
 }
 
 // callEtcdFrom sends request to member firstIndex, and to one more member after each error and
-// each hedgeDelay. A member without a leader holds the request until the election ends, so nothing
+// each hedge delay. A member without a leader holds the request until the election ends, so nothing
 // polls. It returns the first success, so request must be safe to repeat.
 func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -88,6 +102,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		index    int
 		response T
 		err      error
+		latency  time.Duration
 	}
 	outcomes := make(chan outcome, len(set.clients))
 	inFlight := make([]bool, len(set.clients))
@@ -95,11 +110,12 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 	startAttempt := func(index int) {
 		inFlight[index] = true
 		go func() {
+			startedAt := time.Now()
 			response, err := request(ctx, set.clients[index])
 			for errors.Is(err, rpctypes.ErrLeaderChanged) {
 				response, err = request(ctx, set.clients[index])
 			}
-			outcomes <- outcome{index, response, err}
+			outcomes <- outcome{index, response, err, time.Since(startedAt)}
 		}()
 	}
 	nextIndex, hedgedAt := firstIndex, time.Now()
@@ -121,7 +137,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		select {
 		case result := <-outcomes:
 			if result.err == nil {
-				set.preferred.Store(int32(result.index))
+				set.recordSuccess(result.index, result.latency)
 				return result.response, nil
 			}
 			inFlight[result.index] = false
@@ -135,7 +151,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 				startNextAttempt()
 			}
 		case <-ticker.C:
-			isOverdue, preferred := time.Since(hedgedAt) >= hedgeDelay, set.preferred.Load()
+			isOverdue, preferred := time.Since(hedgedAt) >= set.getHedgeDelay(), set.preferred.Load()
 			switch {
 			case preferred != knownPreferred && isOverdue && !inFlight[preferred]:
 				knownPreferred, hedgedAt = preferred, time.Now() // Another request has found a member that works.

@@ -32,3 +32,8 @@ func (c *Client) RegisterLargeFleet(ctx context.Context) error {
 	}
 	return c.endpoints.commitInBatches(ctx, writes)
 }
+
+// SkipUnchangedRaids calls skipUnchangedRevisions for the raids.
+func (c *Client) SkipUnchangedRaids(ctx context.Context, revision int64, raidCount int) int64 {
+	return c.skipUnchangedRevisions(ctx, raidPrefix, revision, raidCount)
+}

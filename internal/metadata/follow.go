@@ -21,6 +21,9 @@ type prefixObserver interface {
 	applyEvents(events []*clientv3.Event)
 }
 
+// smallObserver is a prefixObserver of few keys, which change rarely.
+type smallObserver interface{ countKeys() int }
+
 // fleetObserver is a prefixObserver of keys that every node both writes and follows.
 type fleetObserver interface {
 	// getWatchPause returns how long the watch stays closed after each message. etcd then sends the events
@@ -56,6 +59,8 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			if entries, revision, err = c.listPrefix(ctx, prefix); err == nil {
 				observer.resetKeys(entries, revision)
 			}
+		} else if small, isSmall := observer.(smallObserver); isSmall {
+			revision = c.skipUnchangedRevisions(ctx, prefix, revision, small.countKeys())
 		}
 		if err == nil {
 			revision, err = c.watchPrefix(ctx, prefix, fenceID, revision, observer, barrier)
@@ -68,6 +73,17 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			return
 		}
 	}
+}
+
+// skipUnchangedRevisions returns etcd's current revision if prefix still has exactly the keyCount keys that it
+// had at revision, and otherwise revision. etcd decodes every later write of any key for a watch that resumes,
+// and applies no write meanwhile.
+func (c *Client) skipUnchangedRevisions(ctx context.Context, prefix string, revision int64, keyCount int) int64 {
+	changed, err := c.endpoints.readKey(ctx, prefix, clientv3.WithPrefix(), clientv3.WithMinModRev(revision+1), clientv3.WithLimit(1))
+	if err != nil || len(changed.Kvs) > 0 || changed.Count != int64(keyCount) { // Count ignores the filter.
+		return revision
+	}
+	return max(revision, changed.Header.Revision)
 }
 
 // listPrefix reads all keys under prefix at one revision.

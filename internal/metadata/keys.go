@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -19,8 +18,6 @@ import (
 )
 
 const (
-	// revocationDelay lets the revocation reach every connected node before RotateKey returns.
-	revocationDelay   = 500 * time.Millisecond
 	keyIdleTimeout    = 3 * time.Minute
 	keyReadsPerSecond = 1000
 )
@@ -30,55 +27,24 @@ var ErrInvalidKey = errors.New("stream key is not valid")
 
 var errKeyReadLimit = fmt.Errorf("more than %d unverified keys per second", keyReadsPerSecond)
 
-// RotateKey returns a new key for stream and revokes the earlier one. etcd holds only its digest.
-func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
-	key := rand.Text()
-	digestKey := digestPrefix + stream
-	put := clientv3.OpPut(digestKey, encodeValue(computeKeyDigest(key)))
-	for {
-		// The comparison keeps a delayed duplicate of this request from undoing a later rotation.
-		current, err := c.endpoints.readKey(ctx, digestKey)
-		if err != nil {
-			return "", fmt.Errorf("rotate key of stream %q: %w", stream, err)
-		}
-		var revision int64
-		writes := []clientv3.Op{put}
-		if len(current.Kvs) > 0 {
-			revision = current.Kvs[0].ModRevision
-			writes = append(writes, clientv3.OpPut(revocationKey, encodeValue(stream)))
-		}
-		result, err := c.commitVerified(ctx, writeAccess, newConditionalWrite(digestKey, revision, writes...))
-		if err != nil {
-			return "", fmt.Errorf("rotate key of stream %q: %w", stream, err)
-		}
-		if result.responses[0].GetResponseTxn().Succeeded {
-			if revision != 0 {
-				timing.SleepFor(ctx, revocationDelay)
-			}
-			return key, nil
-		}
-	}
-}
-
 // VerifyKey returns nil if key is the key of stream, and ErrInvalidKey if it is not. Any other
 // error means that this node cannot tell. A key that was verified within keyIdleTimeout is
 // verified again without etcd.
 func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
 	digest := computeKeyDigest(key)
-	cached, generation := c.keys.getDigest(stream)
+	cached := c.keys.getDigest(stream)
 	if subtle.ConstantTimeCompare(cached, digest) == 1 {
 		return nil
 	}
 	if key == "" {
 		return ErrInvalidKey
 	}
+	readID := c.keys.beginRead(stream)
 	current, err := c.readKeyDigest(ctx, stream)
+	c.keys.finishRead(stream, readID, current)
 	// Without etcd, a key that differs from the cached one may be its replacement.
 	if err != nil && (cached == nil || !errors.Is(err, errKeyReadLimit)) {
 		return fmt.Errorf("verify key of stream %q: %w", stream, err)
-	}
-	if current != nil {
-		c.keys.storeDigest(stream, current, generation)
 	}
 	if subtle.ConstantTimeCompare(current, digest) != 1 {
 		return ErrInvalidKey
@@ -109,8 +75,10 @@ type keyCache struct {
 
 	mu      sync.Mutex // Guards the fields below.
 	entries map[string]keyEntry
-	// generation rises on each revocation, so a read that raced with one is not cached.
-	generation uint64
+	// readIDs has the streams with a read in flight. A revocation removes its streams, so that such a read is not cached.
+	readIDs            map[string]uint64
+	lastReadID         uint64
+	revocationKeyCount int
 }
 
 type keyEntry struct {
@@ -119,45 +87,76 @@ type keyEntry struct {
 }
 
 func newKeyCache() *keyCache {
-	return &keyCache{readLimiter: rate.NewLimiter(keyReadsPerSecond, keyReadsPerSecond), entries: make(map[string]keyEntry)}
+	return &keyCache{readLimiter: rate.NewLimiter(keyReadsPerSecond, keyReadsPerSecond), entries: make(map[string]keyEntry), readIDs: make(map[string]uint64)}
 }
 
-func (k *keyCache) getDigest(stream string) (digest []byte, generation uint64) {
+func (k *keyCache) getDigest(stream string) []byte {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	entry, found := k.entries[stream]
 	if found {
 		k.entries[stream] = keyEntry{digest: entry.digest, usedAt: time.Now()}
 	}
-	return entry.digest, k.generation
+	return entry.digest
 }
 
-func (k *keyCache) storeDigest(stream string, digest []byte, generation uint64) {
+// beginRead returns the readID for finishRead. Overlapping reads share one.
+func (k *keyCache) beginRead(stream string) uint64 {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if generation == k.generation {
+	if k.readIDs[stream] == 0 {
+		k.lastReadID++
+		k.readIDs[stream] = k.lastReadID
+	}
+	return k.readIDs[stream]
+}
+
+// finishRead caches digest, unless it is nil or was revoked since beginRead.
+func (k *keyCache) finishRead(stream string, readID uint64, digest []byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.readIDs[stream] != readID {
+		return
+	}
+	delete(k.readIDs, stream)
+	if digest != nil {
 		k.entries[stream] = keyEntry{digest: digest, usedAt: time.Now()}
 	}
 }
 
-func (k *keyCache) resetKeys([]*mvccpb.KeyValue, int64) {
+func (k *keyCache) resetKeys(entries []*mvccpb.KeyValue, _ int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.generation++
+	k.revocationKeyCount = len(entries)
+	k.revokeAll()
+}
+
+// revokeAll requires k.mu.
+func (k *keyCache) revokeAll() {
 	clear(k.entries)
+	clear(k.readIDs)
 }
 
 func (k *keyCache) applyEvents(events []*clientv3.Event) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.generation++
+	k.revocationKeyCount = 1
 	for _, event := range events {
-		if stream, err := decodeValue[string](event.Kv.Key, event.Kv.Value); err == nil {
+		streams, err := decodeRevocation(event.Kv.Key, event.Kv.Value)
+		if err != nil {
+			k.revokeAll()
+		}
+		for _, stream := range streams {
 			delete(k.entries, stream)
-		} else {
-			clear(k.entries)
+			delete(k.readIDs, stream)
 		}
 	}
+}
+
+func (k *keyCache) countKeys() int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.revocationKeyCount
 }
 
 func (k *keyCache) evictIdleEntries(ctx context.Context) {

@@ -102,3 +102,14 @@ func (t *memberTable) countMembers() int {
 	defer t.mu.Unlock()
 	return len(t.members)
 }
+
+func (t *memberTable) countKeys() (keyCount int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, event := range t.events {
+		if event.Type == clientv3.EventTypePut {
+			keyCount++
+		}
+	}
+	return keyCount
+}

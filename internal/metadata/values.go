@@ -59,6 +59,8 @@ func (f *valueFollower[Value]) applyEvents(events []*clientv3.Event) {
 	f.observe(f.values)
 }
 
+func (f *valueFollower[Value]) countKeys() int { return len(f.values) }
+
 func (f *valueFollower[Value]) applyEntry(entry *mvccpb.KeyValue) {
 	value, err := decodeValue[Value](entry.Key, entry.Value)
 	if err != nil {

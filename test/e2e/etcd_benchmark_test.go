@@ -148,8 +148,8 @@ func (emptyDelivery) PublishProof(cluster.StreamLocation, segment.Proof)      {}
 func (emptyDelivery) WithdrawOrigin(string)                                   {}
 func (emptyDelivery) IsIsolated() bool                                        { return false }
 
-func (emptyDelivery) LocateStream(context.Context, string) (cluster.StreamLocation, []cluster.NodeID, error) {
-	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
+func (emptyDelivery) GetLocationHint(context.Context, string) cluster.StreamLocation {
+	return cluster.StreamLocation{}
 }
 
 func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, client *metadata.Client, network *peer.Network) *ingest.Service {

@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
 
+	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
 )
@@ -32,6 +34,8 @@ const (
 type Member struct {
 	*embed.Etcd
 	clientServer atomic.Pointer[grpc.Server] // Nil until the member serves clients.
+	started      chan struct{}               // Closed once Etcd is set.
+	writes       *batching.Queue[*etcdserverpb.TxnRequest, *etcdserverpb.TxnResponse]
 }
 
 // Close stops the member. It closes the client connections first, because etcd would wait 6 s for
@@ -93,11 +97,13 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets) (*Member
 	options.WarningApplyDuration = 2 * time.Second
 	options.WarningUnaryRequestDuration = 5 * time.Second
 	options.LogLevel = "error"
-	options.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout)}
-	member := new(Member)
+	member := &Member{started: make(chan struct{})}
+	member.writes = batching.NewQueue(batching.Limits{Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight}, member.commitGroup)
+	options.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout), grpc.ChainUnaryInterceptor(member.interceptRequest)}
 	options.ServiceRegister = member.clientServer.Store
 	if member.Etcd, err = embed.StartEtcd(options); err != nil {
 		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
 	}
+	close(member.started)
 	return member, nil
 }

@@ -33,13 +33,14 @@ func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.Locat
 		return nil, err
 	}
 	location := r.findLocation(request.Stream)
-	if location == nil || !location.Live { // The watch may have missed a new broadcast.
+	var err error
+	if !request.SkipConfirmation && (location == nil || !location.Live) { // The watch may have missed a new broadcast.
 		ctx, cancel := context.WithTimeout(ctx, locateBarrierTimeout)
 		defer cancel()
-		var err error
-		if location, err = r.confirmLocation(ctx, request.Stream); location == nil {
-			return &directorypb.LocateResponse{}, err
-		}
+		location, err = r.confirmLocation(ctx, request.Stream)
+	}
+	if location == nil {
+		return &directorypb.LocateResponse{}, err
 	}
 	sources := r.options.Policy.ChooseSources(time.Now(), r.random, request.Stream, cluster.NodeID(request.Server))
 	return &directorypb.LocateResponse{Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources)}, nil

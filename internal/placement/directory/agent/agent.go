@@ -89,11 +89,14 @@ func New(options Options) *Agent {
 // LocateStream returns the location of stream and the servers to pull it from, best first. Its
 // error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
 func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
-	request := &directorypb.LocateRequest{Stream: stream, Server: string(a.options.Self.ID)}
-	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.LocateResponse, error) {
-		return client.LocateStream(ctx, request)
-	})
+	response, err := a.askForLocation(ctx, stream, true)
 	if err == nil {
+		// Only this question waits for etcd. If it fails, a read by this server would add to etcd's load.
+		if !response.Location.GetLive() {
+			if response, err = a.askForLocation(ctx, stream, false); err != nil {
+				return cluster.StreamLocation{}, nil, fmt.Errorf("confirm that stream %q is not live: %w", stream, err)
+			}
+		}
 		if response.Location == nil {
 			return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 		}
@@ -108,6 +111,19 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 	}
 	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
+}
+
+// GetLocationHint returns the location that a directory node has in memory, or the zero value. It causes no etcd request.
+func (a *Agent) GetLocationHint(ctx context.Context, stream string) cluster.StreamLocation {
+	response, _ := a.askForLocation(ctx, stream, true) // An error gives no hint.
+	return wire.DecodeLocation(response.GetLocation())
+}
+
+func (a *Agent) askForLocation(ctx context.Context, stream string, skipsConfirmation bool) (*directorypb.LocateResponse, error) {
+	request := &directorypb.LocateRequest{Stream: stream, Server: string(a.options.Self.ID), SkipConfirmation: skipsConfirmation}
+	return callDirectory(ctx, a, !skipsConfirmation, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.LocateResponse, error) {
+		return client.LocateStream(ctx, request)
+	})
 }
 
 // WaitUntilReady returns once a directory node answers lookups, all of them have failed, or
@@ -133,12 +149,12 @@ func (a *Agent) HasWaitingViewers(region string) bool { return a.holds.IsHeld(ti
 
 // callDirectory asks the directory nodes in order. A node of the server's region that answers
 // moves to the front, so a paused node delays only one call.
-func callDirectory[Response any](ctx context.Context, a *Agent, call func(context.Context, directorypb.DirectoryClient) (*Response, error)) (*Response, error) {
+func callDirectory[Response any](ctx context.Context, a *Agent, waitsForEtcd bool, call func(context.Context, directorypb.DirectoryClient) (*Response, error)) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	order := a.getCallOrder()
 	delay := hedgeDelay
-	if a.options.IsSaturated != nil && a.options.IsSaturated() { // The answer probably waits in this server.
+	if waitsForEtcd || (a.options.IsSaturated != nil && a.options.IsSaturated()) { // Another directory node would be no faster.
 		delay = callTimeout / 2
 	}
 	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, delay, call)

@@ -17,7 +17,7 @@ func (a *Agent) RegisterRoutes(mux *http.ServeMux) {
 }
 
 func (a *Agent) fetchEntryList(ctx context.Context, region string) []placement.EntryServer {
-	response, err := callDirectory(ctx, a, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.EntryResponse, error) {
+	response, err := callDirectory(ctx, a, false, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.EntryResponse, error) {
 		return client.ListEntryServers(ctx, &directorypb.EntryRequest{Region: region})
 	})
 	if err != nil {

@@ -108,7 +108,7 @@ func (r *reporter) sendRouteBatch(ctx context.Context, calls []*routeCall) []*ro
 	for _, call := range calls[1:] {
 		request.Batch = append(request.Batch, call.request)
 	}
-	response, err := callDirectory(ctx, r.Agent, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
+	response, err := callDirectory(ctx, r.Agent, false, func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.RouteResponse, error) {
 		return client.RouteViewer(ctx, request)
 	})
 	responses := append([]*directorypb.RouteResponse{response}, response.GetBatch()...)

@@ -468,11 +468,13 @@ func (x *Command) GetAdmissionHolds() *AdmissionHolds {
 }
 
 type LocateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Server        string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Server string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	// The node answers from memory, without confirming in etcd that the stream is not live.
+	SkipConfirmation bool `protobuf:"varint,3,opt,name=skip_confirmation,json=skipConfirmation,proto3" json:"skip_confirmation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -517,6 +519,13 @@ func (x *LocateRequest) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *LocateRequest) GetSkipConfirmation() bool {
+	if x != nil {
+		return x.SkipConfirmation
+	}
+	return false
 }
 
 type LocateResponse struct {
@@ -1261,10 +1270,11 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
 	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x1a\n" +
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
-	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\"?\n" +
+	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\"l\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\"i\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12+\n" +
+	"\x11skip_confirmation\x18\x03 \x01(\bR\x10skipConfirmation\"i\n" +
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\"\xc5\x02\n" +
