@@ -57,11 +57,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	merger, err := runner.Run(ctx, p, options)
-	if err != nil {
+	if err != nil || c.Result != "" {
 		return err
-	}
-	if c.Result != "" {
-		return merger.WriteFile(c.Result)
 	}
 	return writeReport(merger, result.Conditions{}, c.Report)
 }
@@ -74,7 +71,7 @@ func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	}
 	options := runner.Options{
 		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,
-		NodeExecutable: c.NodeExecutable, RecordHistory: c.RecordHistory, Profile: c.Profile, Progress: os.Stderr,
+		NodeExecutable: c.NodeExecutable, RecordHistory: c.RecordHistory, Profile: c.Profile, ResultPath: c.Result, Progress: os.Stderr,
 	}
 	if len(c.Hosts) > 0 {
 		spec.Hosts, spec.LoadStart, options.Secret = c.Hosts, time.Unix(c.StartAt, 0), os.Getenv("BITLARK_LAB_SECRET")

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -57,9 +57,25 @@ func (c *Checker) ReadSummary(reader io.Reader) error {
 	return nil
 }
 
-// WriteSummary writes the merged history as one summary, for a further merge.
-func (c *Checker) WriteSummary(writer io.Writer) error {
-	return c.state.buildSummary(nil).encodeTo(writer)
+// WriteSummary writes the merged history as one summary, for a further merge. Above maxBytes it omits
+// the evidence of some samples. It omits nothing that the verdict depends on, so it can exceed maxBytes.
+func (c *Checker) WriteSummary(writer io.Writer, maxBytes int) error {
+	built := c.state.buildSummary(nil)
+	for samples := built.failures.rankSamples(); ; {
+		var encoded bytes.Buffer
+		if err := built.encodeTo(&encoded); err != nil {
+			return err
+		}
+		if encoded.Len() <= maxBytes || len(samples) <= minEvidenceCount {
+			_, err := encoded.WriteTo(writer)
+			return err
+		}
+		keptCount := max(len(samples)*maxBytes/encoded.Len()*3/4, minEvidenceCount)
+		for _, sample := range samples[keptCount:] {
+			sample.omitEvidence()
+		}
+		samples = samples[:keptCount]
+	}
 }
 
 // CheckPromises validates the merged history. It does not modify it.
@@ -74,11 +90,7 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 
 	result := Result{Totals: checked.Totals, ViolationCounts: make(map[Clause]int), ExcusedCounts: make(map[Clause]int)}
 	sampleCounts := make(map[Clause]int)
-	keys := slices.SortedFunc(maps.Keys(checked.Findings), func(a, b findingKey) int {
-		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Clause, b.Clause),
-			cmp.Compare(a.Scope.Stream, b.Scope.Stream), cmp.Compare(a.Scope.Server, b.Scope.Server))
-	})
-	for _, key := range keys {
+	for _, key := range slices.SortedFunc(maps.Keys(checked.Findings), compareFindingKeys) {
 		finding := checked.Findings[key]
 		if options.isExcused(key) {
 			result.ExcusedCounts[key.Clause] += finding.Count

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -48,6 +49,10 @@ type scope struct {
 	Server string
 	// Peer is the other host that the client asked, if any.
 	Peer string
+}
+
+func compareScopes(a, b scope) int {
+	return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Server, b.Server), cmp.Compare(a.Peer, b.Peer))
 }
 
 func (f *Fault) overlapsSecond(second int64, clockError time.Duration) bool {

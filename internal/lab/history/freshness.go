@@ -98,6 +98,9 @@ func (v *Viewer) observeNewest(key waitKey, at time.Time) {
 	if isLong {
 		witness.Exchanges = v.trace.listExchanges()
 	}
+	if next := stream.segments[key.CoveredNumber+1]; next != nil && next.availableAt != 0 && until.measureSince(next.availableAt) > FreshnessBound {
+		state.suspectCounts[ClauseLate]++
+	}
 	stream.mergeWait(key, witness)
 }
 

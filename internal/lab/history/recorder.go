@@ -88,6 +88,16 @@ func (r *Recorder) GetAvailableAt(stream string, number uint64) (time.Time, bool
 	return time.Time{}, false
 }
 
+// TakeSuspectCounts counts the events since the last call that look like violations from this process
+// alone. It knows no faults, and has no effect on the verdict.
+func (r *Recorder) TakeSuspectCounts() map[Clause]int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	counts := r.state.suspectCounts
+	r.state.suspectCounts = make(map[Clause]int)
+	return counts
+}
+
 // WriteSummary writes the compressed summary that Checker.ReadSummary reads. Close all viewers
 // first. isLocal, which may be nil, names the streams whose publishers, viewers and fetchers all
 // ran in this process: those are decided now, and only the result is written.

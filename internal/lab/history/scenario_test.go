@@ -145,7 +145,7 @@ func runScenarios(t *testing.T, tests []scenarioTest) {
 				mergeRecorder(t, checkers["merged"], recorder, nil)
 			}
 			var merged bytes.Buffer
-			requireNoError(t, checkers["merged"].WriteSummary(&merged))
+			requireNoError(t, checkers["merged"].WriteSummary(&merged, 0))
 			requireNoError(t, checkers["merged twice"].ReadSummary(&merged))
 
 			for name, checker := range checkers {

@@ -57,6 +57,7 @@ func (v *Viewer) observeSkip(exchange *Exchange, gap Gap) {
 	if session.peer != "" {
 		key.Scope.Peer = session.peer
 	}
+	v.recorder.state.suspectCounts[ClauseSkipped]++
 	sample := v.newViolation(ClauseSkipped, exchange.Number, exchange.FinishedAt)
 	v.recorder.state.ensureStream(session.stream).mergeSkip(key, finding{Count: 1, Sample: sample})
 }

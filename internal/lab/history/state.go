@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -89,6 +90,10 @@ type findingKey struct {
 	IsStaleRefusal bool
 }
 
+func compareFindingKeys(a, b findingKey) int {
+	return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Clause, b.Clause), compareScopes(a.Scope, b.Scope))
+}
+
 type finding struct {
 	Count  int
 	Sample Violation
@@ -112,6 +117,8 @@ type aggregates struct {
 	JoinCounts     map[regionSecond]int // Admitted new viewers.
 	RefusalStreaks map[refusalStreak]int
 	Waits          []wait
+	// suspectCounts is the next result of Recorder.TakeSuspectCounts.
+	suspectCounts map[Clause]int
 }
 
 func newAggregates() aggregates {
@@ -119,6 +126,7 @@ func newAggregates() aggregates {
 		Findings:       make(map[findingKey]finding),
 		JoinCounts:     make(map[regionSecond]int),
 		RefusalStreaks: make(map[refusalStreak]int),
+		suspectCounts:  make(map[Clause]int),
 	}
 }
 
@@ -130,6 +138,7 @@ func (a *aggregates) reportViolation(violation Violation, format string, argumen
 // reportFinding takes the clause and the second of key from violation.
 func (a *aggregates) reportFinding(key findingKey, violation Violation, format string, arguments ...any) {
 	key.Clause, key.Second = violation.Clause, violation.At.Unix()
+	a.suspectCounts[key.Clause]++
 	if a.Findings[key].Count == 0 {
 		violation.Detail = fmt.Sprintf(format, arguments...)
 	}
@@ -137,8 +146,9 @@ func (a *aggregates) reportFinding(key findingKey, violation Violation, format s
 }
 
 func (a *aggregates) addFinding(key findingKey, added finding) {
-	if existing, found := a.Findings[key]; found {
-		added = finding{Count: existing.Count + added.Count, Sample: existing.Sample}
+	existing := a.Findings[key]
+	if added.Count += existing.Count; existing.Sample.Detail != "" {
+		added.Sample = existing.Sample
 	}
 	a.Findings[key] = added
 }

@@ -26,13 +26,14 @@ type summaryRow [10]int64
 // summary is the wire form of a state. Each column holds the varint differences between
 // consecutive rows, which compress to about 3 bytes per row.
 type summary struct {
-	Aggregates    aggregates
-	StreamNames   []string
-	RowCounts     []int
-	Columns       [len(summaryRow{})][]byte
-	FailedFetches []Fetch
-	Waits         map[waitKey]Violation
-	Skips         map[skipKey]finding
+	// Aggregates lacks its findings and waits, which are in failures.
+	Aggregates  aggregates
+	StreamNames []string
+	RowCounts   []int
+	Columns     [len(summaryRow{})][]byte
+	// FailureTable is the encoded form of failures.
+	FailureTable table
+	failures     failures
 }
 
 func newSummaryRow(number uint64, record *segmentRecord) summaryRow {
@@ -64,7 +65,7 @@ func (row summaryRow) toRecord() (number uint64, record segmentRecord) {
 
 // buildSummary returns a summary that shares no mutable memory with s.
 func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
-	built := &summary{Aggregates: newAggregates(), Waits: make(map[waitKey]Violation), Skips: make(map[skipKey]finding)}
+	built := &summary{Aggregates: newAggregates()}
 	built.Aggregates.mergeAggregates(s.aggregates)
 	var previous summaryRow
 	for _, name := range slices.Sorted(maps.Keys(s.streams)) {
@@ -75,9 +76,7 @@ func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
 		}
 		built.StreamNames = append(built.StreamNames, name)
 		built.RowCounts = append(built.RowCounts, len(stream.segments))
-		built.FailedFetches = append(built.FailedFetches, stream.failedFetches...)
-		maps.Copy(built.Waits, stream.waits)
-		maps.Copy(built.Skips, stream.skips)
+		built.failures.addStream(stream)
 		for _, number := range stream.listNumbers() {
 			row := newSummaryRow(number, stream.segments[number])
 			for column := range row {
@@ -86,10 +85,12 @@ func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
 			previous = row
 		}
 	}
+	built.failures.takeFromAggregates(&built.Aggregates)
 	return built
 }
 
 func (s *summary) encodeTo(writer io.Writer) error {
+	s.FailureTable = encodeTable(s.failures.visitFields)
 	compressor := gzip.NewWriter(writer)
 	if err := gob.NewEncoder(compressor).Encode(s); err != nil {
 		return fmt.Errorf("write history summary: %w", err)
@@ -113,21 +114,13 @@ func decodeSummary(reader io.Reader) (*summary, error) {
 	if len(decoded.RowCounts) != len(decoded.StreamNames) {
 		return nil, fmt.Errorf("%d row counts for %d streams", len(decoded.RowCounts), len(decoded.StreamNames))
 	}
-	return decoded, nil
+	return decoded, decodeTable(decoded.FailureTable, decoded.failures.visitFields)
 }
 
 // mergeSummary consumes added.
 func (s *state) mergeSummary(added *summary) error {
 	s.mergeAggregates(added.Aggregates)
-	for _, fetch := range added.FailedFetches {
-		s.addFailedFetch(fetch)
-	}
-	for key, witness := range added.Waits {
-		s.ensureStream(key.Scope.Stream).mergeWait(key, witness)
-	}
-	for key, skip := range added.Skips {
-		s.ensureStream(key.Scope.Stream).mergeSkip(key, skip)
-	}
+	s.mergeFailures(&added.failures)
 	var row summaryRow
 	for streamIndex, name := range added.StreamNames {
 		for range added.RowCounts[streamIndex] {

@@ -44,7 +44,9 @@ type Options struct {
 	// RecordHistory and Profile add the workers' exchanges, and profiles of the measured period,
 	// to LogDirectory.
 	RecordHistory, Profile bool
-	Progress               io.Writer
+	// ResultPath, if not empty, receives the result as soon as this host's workers have exited.
+	ResultPath string
+	Progress   io.Writer
 }
 
 type host struct {
@@ -83,21 +85,37 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 		return nil, err
 	}
 	h.fleet = h.newFleet()
-	if err := h.startNodes(ctx); err != nil {
-		return nil, err
-	}
-	if p.LoadStart.IsZero() {
-		p.LoadStart = time.Now().Add(workerStartTime + time.Second).Truncate(time.Second)
-	}
-	h.clock = p.NewClock()
-	if err := h.startWorkers(); err != nil {
+	if err := h.startProcesses(ctx); err != nil {
 		return nil, err
 	}
 	part := h.runLoad(ctx)
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("run was interrupted: %w", context.Cause(ctx))
 	}
-	return h.mergeResults(part)
+	if merger, err = h.mergeResults(part); err == nil && options.ResultPath != "" {
+		err = merger.WriteFile(options.ResultPath)
+	}
+	// Fetches of other hosts may still need this host's nodes.
+	if len(p.Hosts) > 1 {
+		h.clock.SleepUntil(ctx, p.GetEndTime()+load.FetchRetryTime)
+	}
+	return merger, err
+}
+
+// startProcesses starts the workers as soon as the start time of the load is known, because their
+// schedules take seconds to compute at full scale.
+func (h *host) startProcesses(ctx context.Context) error {
+	startNodes := func() error { return h.startNodes(ctx) }
+	steps := []func() error{h.startWorkers, startNodes, h.requestNodeProfiles}
+	if h.plan.LoadStart.IsZero() {
+		steps = []func() error{startNodes, h.startWorkers, h.requestNodeProfiles}
+	}
+	for _, runStep := range steps {
+		if err := runStep(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // buildProfile returns nil unless profiles are requested.
@@ -111,6 +129,10 @@ func (h *host) buildProfile(name string) *telemetry.Profile {
 }
 
 func (h *host) startWorkers() error {
+	if h.plan.LoadStart.IsZero() {
+		h.plan.LoadStart = time.Now().Add(workerStartTime + time.Second).Truncate(time.Second)
+	}
+	h.clock = h.plan.NewClock()
 	for _, index := range h.plan.ListWorkers(h.options.HostIndex) {
 		worker := h.addProcess(fmt.Sprintf("worker-%d", index), result.RoleWorker)
 		h.workers = append(h.workers, worker)
@@ -125,6 +147,10 @@ func (h *host) startWorkers() error {
 			return err
 		}
 	}
+	return nil
+}
+
+func (h *host) requestNodeProfiles() error {
 	for _, node := range h.fleet.nodes {
 		if err := node.sendCommand(labnode.Command{Profile: h.buildProfile(node.name)}); err != nil {
 			return err
@@ -166,10 +192,7 @@ func (h *host) runLoad(ctx context.Context) *result.Part {
 			stopKill()
 		}
 	}
-	// Fetches of other hosts may still need this host's nodes.
-	if len(h.plan.Hosts) > 1 {
-		h.clock.SleepUntil(ctx, h.plan.GetEndTime()+load.FetchRetryTime)
-	}
+	h.clock.SleepUntil(ctx, h.plan.GetEndTime())
 	stopLoad()
 	tasks.Wait()
 	part.HostUsages = []result.HostUsage{usage}

@@ -62,32 +62,20 @@ func (m *monitor) printProgress(ctx context.Context) {
 	h := m.host
 	m.printEvent(fmt.Sprintf("%d workers; the measured period of %v starts at %s",
 		len(h.workers), h.plan.Scenario.Duration, h.clock.ConvertToTime(0).Format(time.TimeOnly)))
+	// telemetry.SampleHost reports a failure to read the counters.
+	previousTotals, _ := telemetry.ReadHostTotals()
+	previousAt := time.Now()
 	first := h.plan.Timeline.LoadStart.Truncate(progressInterval)
 	for at := first; at <= h.plan.Scenario.Duration && h.clock.SleepUntil(ctx, at+sampleDelay); at += progressInterval {
-		var latest, total telemetry.Load
-		var nodeCPUTime, workerCPUTime time.Duration
-		to := h.clock.ConvertToTime(at + time.Second)
-		for _, supervised := range h.processes {
-			for _, sample := range supervised.series.ListSamples(to.Add(-progressInterval), to) {
-				total.AddLoad(sample.Load)
-				if to.Sub(sample.At) <= time.Second {
-					latest.AddLoad(sample.Load)
-				}
-				if supervised.role == result.RoleWorker {
-					workerCPUTime += sample.CPUTime
-				} else {
-					nodeCPUTime += sample.CPUTime
-				}
-			}
-		}
+		progress := h.sumSamples(h.clock.ConvertToTime(at + time.Second))
+		totals, _ := telemetry.ReadHostTotals()
+		seconds := time.Since(previousAt).Seconds()
+		progress.hostRates.AddScaled(totals, 1/seconds)
+		progress.hostRates.AddScaled(previousTotals, -1/seconds)
+		previousTotals, previousAt = totals, time.Now()
 		m.mu.Lock()
-		raid := m.raid
+		progress.raid = m.raid
 		m.mu.Unlock()
-		seconds := progressInterval.Seconds()
-		m.printEvent(fmt.Sprintf(
-			"%d viewers, %d joining; %.0f deliveries/s, %.0f uploads/s, %d retries; %d replicas; raid %d on %d; busiest %.0f%%; cores %.1f nodes, %.1f load",
-			latest.ViewerCount, latest.WaitingViewerCount, float64(total.DeliveryCount)/seconds, float64(total.UploadCount)/seconds,
-			total.RetryCount, latest.ReplicaCount, raid.ViewerCount, raid.ReplicaCount, 100*latest.ReservedShare,
-			nodeCPUTime.Seconds()/seconds, workerCPUTime.Seconds()/seconds))
+		m.printEvent(progress.formatLine())
 	}
 }

@@ -28,7 +28,7 @@ type loadReader struct {
 	previous    linksim.ByteCounts
 }
 
-func (r *loadReader) readLoad() (telemetry.Load, error) {
+func (r *loadReader) completeSample(sample *telemetry.Sample) error {
 	var total linksim.ByteCounts
 	for receiver, counts := range r.emulator.GetTraffic() {
 		if receiver != linksim.KindClient {
@@ -36,16 +36,17 @@ func (r *loadReader) readLoad() (telemetry.Load, error) {
 			total.PayloadBytes += counts.PayloadBytes
 		}
 	}
-	load := telemetry.Load{ControlBytes: total.ControlBytes - r.previous.ControlBytes}
+	load := &sample.Load
+	load.ControlBytes = total.ControlBytes - r.previous.ControlBytes
 	copyBytes := total.PayloadBytes - r.previous.PayloadBytes
 	r.previous = total
 	if r.capacityBps == 0 {
-		return load, nil
+		return nil
 	}
 
 	families, err := r.metrics.Gather()
 	if err != nil {
-		return telemetry.Load{}, fmt.Errorf("gather metrics: %w", err)
+		return fmt.Errorf("gather metrics: %w", err)
 	}
 	gauges := make(map[string]float64)
 	for _, family := range families {
@@ -57,5 +58,5 @@ func (r *loadReader) readLoad() (telemetry.Load, error) {
 	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
 	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps
 	load.RepairAge = time.Duration(gauges[metricRepairAge] * float64(time.Second))
-	return load, nil
+	return nil
 }

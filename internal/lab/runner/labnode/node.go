@@ -52,7 +52,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		group.Go(func() error { return emulator.ProxyMetadata(ctx, nodeConfig.Proxy) })
 		group.Go(func() error { return node.RunMetadata(ctx, *nodeConfig.Metadata, environment) })
 	}
-	group.Go(func() error { return telemetry.SendSamples(ctx, output, reader.readLoad) })
+	group.Go(func() error { return telemetry.SendSamples(ctx, output, reader.completeSample) })
 	// A read of the standard input cannot be interrupted, so this goroutine ends with the process.
 	go applyCommands(ctx, decoder, emulator, logger)
 	return group.Wait()

@@ -135,5 +135,7 @@ func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publ
 // RoundTrip counts the attempts of the upload in progress.
 func (b *broadcaster) RoundTrip(request *http.Request) (*http.Response, error) {
 	b.requestCount.Add(1)
-	return b.transport.RoundTrip(request)
+	response, err := b.transport.RoundTrip(request)
+	b.worker.meter.recordExchange(request, response)
+	return response, err
 }

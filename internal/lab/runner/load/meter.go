@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/bits"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,12 +32,15 @@ type meter struct {
 	// nodeIndexes maps a node ID to its index, and nearestRegions a region to its nearest other one.
 	nodeIndexes    map[string]int
 	nearestRegions []int
-	waitingCount   atomic.Int64
-	audienceSize   atomic.Int64
+	// nodeNames maps a public address to the ID and the host of its node.
+	nodeNames    map[string]string
+	waitingCount atomic.Int64
+	audienceSize atomic.Int64
 
-	mu      sync.Mutex // Guards the fields below.
-	figures *result.ClientFigures
-	load    telemetry.Load
+	mu       sync.Mutex // Guards the fields below.
+	figures  *result.ClientFigures
+	load     telemetry.Load
+	symptoms telemetry.Symptoms
 }
 
 type measuredDelivery struct {
@@ -62,10 +66,11 @@ type measuredUpload struct {
 func newMeter(p *plan.Plan, host int, logger *slog.Logger) *meter {
 	m := &meter{
 		plan: p, scenario: p.Scenario, clock: p.NewClock(), logger: logger, host: host,
-		nodeIndexes: make(map[string]int), figures: result.NewClientFigures(p.Scenario),
+		nodeIndexes: make(map[string]int), nodeNames: make(map[string]string), figures: result.NewClientFigures(p.Scenario),
 	}
 	for index, node := range p.Nodes {
 		m.nodeIndexes[string(node.ID)] = index
+		m.nodeNames[node.GetAddress(plan.PortPublic)] = fmt.Sprintf("%s@%d", node.ID, node.Host)
 	}
 	for region := range p.Scenario.Regions {
 		regions := p.ListNearestRegions(region)
@@ -76,19 +81,32 @@ func newMeter(p *plan.Plan, host int, logger *slog.Logger) *meter {
 
 func (m *meter) isMeasured(at time.Duration) bool { return at >= 0 && at < m.scenario.Duration }
 
-func (m *meter) readLoad() (telemetry.Load, error) {
+func (m *meter) completeSample(sample *telemetry.Sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	load := m.load
-	m.load = telemetry.Load{}
-	load.WaitingViewerCount, load.AudienceSize = int(m.waitingCount.Load()), int(m.audienceSize.Load())
-	return load, nil
+	sample.Load, sample.Symptoms = m.load, m.symptoms
+	m.load, m.symptoms = telemetry.Load{}, telemetry.Symptoms{}
+	sample.WaitingViewerCount, sample.AudienceSize = int(m.waitingCount.Load()), int(m.audienceSize.Load())
 }
 
-func (m *meter) recordLag(lag time.Duration) {
+// recordLag records that a timer for scheduledAt has fired.
+func (m *meter) recordLag(scheduledAt time.Duration) {
+	lag := m.clock.GetElapsed() - scheduledAt
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.figures.ScheduleLag.RecordDuration(lag, 1)
+	m.symptoms.MaxScheduleLag = max(m.symptoms.MaxScheduleLag, lag)
+	if scheduledAt >= 0 {
+		m.figures.ScheduleLag.RecordDuration(lag, 1)
+	}
+}
+
+// recordExchange counts a request that has no response, or one with a server error, against its node.
+func (m *meter) recordExchange(request *http.Request, response *http.Response) {
+	if response == nil || response.StatusCode >= http.StatusInternalServerError {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.symptoms.FailedRequests.AddCount(m.nodeNames[request.URL.Host], 1)
+	}
 }
 
 // recordJoin records the end of a join. server is "" if the viewer was never served.
@@ -200,7 +218,9 @@ func (m *meter) recordResume(event int, resumedAt time.Duration) {
 func (m *meter) recordUpload(upload measuredUpload) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.load.UploadCount++
+	if upload.latency != workload.Never {
+		m.load.UploadCount++
+	}
 	measurements := m.figures.Measurements
 	switch {
 	case !m.isMeasured(upload.startedAt):
@@ -235,6 +255,7 @@ func (m *meter) countFailure(counts map[string]int64, operation string, cause er
 	m.mu.Lock()
 	counts[class]++
 	m.load.RetryCount++
+	m.symptoms.Retries.AddCount(class, 1)
 	isLogged := bits.OnesCount64(uint64(counts[class])) == 1 || bits.OnesCount64(uint64(m.load.RetryCount)) == 1
 	count := counts[class]
 	if isResourceFailure(cause) {

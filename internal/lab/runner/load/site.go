@@ -45,13 +45,14 @@ func (c *entryListCache) drawList() *client.EntryList {
 	return c.lists[rand.N(len(c.lists))]
 }
 
-// refreshEntryLists fetches the entry list of region, first shortly before the first viewer.
+// refreshEntryLists fetches the entry list of region, first at the start of the initial viewers' ramp.
 func (w *worker) refreshEntryLists(ctx context.Context, region int) {
 	transport := wire.NewTransport(w.newDialer(region, linksim.ReferenceRateBps))
 	defer transport.Close()
 	options := client.EntryListOptions{URLs: w.directories.GetURLs(region, w.config.Index), Region: w.scenario.Regions[region].Name, Transport: transport}
-	at := w.plan.Timeline.ViewerRampStart - siteRetryDelay - rand.N(time.Second)
-	// The first interval is random, so that workers do not fetch in step.
+	rampStart := w.plan.Timeline.ViewerRampStart
+	at := rampStart - siteRetryDelay + rand.N(min(entryListInterval, -rampStart/4))
+	// The first interval is random too, so that workers do not fetch in step.
 	for interval := rand.N(entryListInterval); at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); {
 		list, err := client.FetchEntryList(ctx, options)
 		if err != nil {

@@ -55,9 +55,7 @@ type viewerSession struct {
 }
 
 func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
-	if schedule.JoinAt >= 0 {
-		w.meter.recordLag(w.clock.GetElapsed() - schedule.JoinAt)
-	}
+	w.meter.recordLag(schedule.JoinAt)
 	stream := &w.scenario.Streams[schedule.Stream]
 	rateBps := int64(linksim.ReferenceRateBps)
 	if schedule.Slow {
@@ -176,6 +174,9 @@ func (s *viewerSession) RoundTrip(request *http.Request) (response *http.Respons
 		response, err = trace.traceRoundTrip(s.transport, request)
 	} else {
 		response, err = s.transport.RoundTrip(request)
+	}
+	if !s.hasLeft.Load() {
+		s.worker.meter.recordExchange(request, response)
 	}
 	isRedirect := err == nil && (response.StatusCode == http.StatusTemporaryRedirect || response.StatusCode == http.StatusMovedPermanently)
 	s.countMutex.Lock()

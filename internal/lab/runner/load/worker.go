@@ -21,7 +21,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/labtls"
@@ -118,13 +117,21 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 
 	samplingContext, stopSampling := context.WithCancel(ctx)
 	var sampling errgroup.Group
-	sampling.Go(func() error { return telemetry.SendSamples(samplingContext, output, w.meter.readLoad) })
+	sampling.Go(func() error { return telemetry.SendSamples(samplingContext, output, w.completeSample) })
 	w.runClients(ctx)
 	stopSampling()
 	if err := cmp.Or(sampling.Wait(), ctx.Err()); err != nil {
 		return err
 	}
 	return w.writeResult()
+}
+
+func (w *worker) completeSample(sample *telemetry.Sample) error {
+	w.meter.completeSample(sample)
+	for clause, count := range w.recorder.TakeSuspectCounts() {
+		sample.Symptoms.Suspects.AddCount(string(clause), count)
+	}
+	return nil
 }
 
 func (w *worker) runClients(ctx context.Context) {
@@ -170,15 +177,7 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 			viewer.JoinAt = plan.SpreadEvenly(viewer.Index, timeline.ViewerRampStart, timeline.ViewerRampEnd)
 		}
 	}
-	var directoryAddresses []string
-	for _, node := range w.plan.ListNodes(func(node plan.Node) bool { return node.Role == cluster.RoleDirectory }) {
-		directoryAddresses = append(directoryAddresses, node.GetAddress(plan.PortPublic))
-	}
-	w.rampConnections = wire.NewSharedConnections(directoryAddresses)
-	w.clients.Go(func() {
-		w.clock.SleepUntil(ctx, timeline.ViewerRampEnd)
-		w.rampConnections.Close()
-	})
+	w.openRampConnections(ctx, countByOrigin(viewers)[workload.OriginInitial])
 	slices.SortFunc(viewers, func(a, b workload.Viewer) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
 	for _, viewer := range viewers {
 		if !w.clock.SleepUntil(ctx, viewer.JoinAt) {
@@ -191,7 +190,7 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 // probeLag shows an overloaded worker even while no arrival is scheduled.
 func (w *worker) probeLag(ctx context.Context) {
 	for at := time.Duration(0); at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
-		w.meter.recordLag(w.clock.GetElapsed() - at)
+		w.meter.recordLag(at)
 	}
 }
 

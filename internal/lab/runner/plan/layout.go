@@ -88,7 +88,7 @@ func (p *Plan) placeNodes() error {
 	addNode := func(role cluster.Role, region, ordinal, adjacentServer int) {
 		host := p.LoadHostCount + (firstServers[region]+adjacentServer)*(p.countSharedHosts()-p.LoadHostCount)/firstServers[len(regions)]
 		if p.InterleaveRegions {
-			host = p.LoadHostCount + len(p.Nodes)%(p.countSharedHosts()-p.LoadHostCount)
+			host = p.LoadHostCount + selectEmptiestHost(nodeCounts[p.LoadHostCount:p.countSharedHosts()], role)
 		}
 		if role == cluster.RoleDirectory && p.DirectoryHosts {
 			host = p.countSharedHosts() + region*directoriesPerRegion + ordinal
@@ -124,6 +124,17 @@ func (p *Plan) placeNodes() error {
 		return fmt.Errorf("one host would run %d nodes, expected at most %d", slices.Max(nodeCounts), limit)
 	}
 	return nil
+}
+
+// selectEmptiestHost returns the index of the lowest of nodeCounts. Servers take the last such index and other
+// roles the first, so the hosts of those roles, whose load grows with the fleet, get the fewest nodes.
+func selectEmptiestHost(nodeCounts []int, role cluster.Role) (selected int) {
+	for host, count := range nodeCounts {
+		if count < nodeCounts[selected] || (count == nodeCounts[selected] && role == cluster.RoleServer) {
+			selected = host
+		}
+	}
+	return selected
 }
 
 // countSharedHosts returns the number of leading hosts that are not reserved for a directory node.

@@ -13,6 +13,9 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 )
 
+// totalHistoryBytes is shared by the history summaries of all hosts of a run.
+const totalHistoryBytes = 24 << 20
+
 // Merger sums the parts of one run.
 type Merger struct {
 	plan    *plan.Plan
@@ -109,7 +112,7 @@ func (m *Merger) addFault(fault Fault) {
 // WriteFile saves the sum for a further merge.
 func (m *Merger) WriteFile(path string) error {
 	var summary bytes.Buffer
-	if err := m.checker.WriteSummary(&summary); err != nil {
+	if err := m.checker.WriteSummary(&summary, totalHistoryBytes/len(m.plan.Hosts)); err != nil {
 		return fmt.Errorf("summarize history: %w", err)
 	}
 	m.sum.History = summary.Bytes()

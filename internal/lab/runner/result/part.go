@@ -66,9 +66,9 @@ type RaidSample struct {
 	Second, ViewerCount, ReplicaCount int
 }
 
-// WriteFile saves p as compressed JSON.
+// WriteFile saves p as compressed JSON. The file appears at path only when it is complete.
 func (p *Part) WriteFile(path string) error {
-	file, err := os.Create(path)
+	file, err := os.Create(path + ".partial")
 	if err != nil {
 		return fmt.Errorf("create result: %w", err)
 	}
@@ -76,7 +76,7 @@ func (p *Part) WriteFile(path string) error {
 	if err := errors.Join(json.NewEncoder(compressor).Encode(p), compressor.Close(), file.Close()); err != nil {
 		return fmt.Errorf("write result %s: %w", path, err)
 	}
-	return nil
+	return os.Rename(file.Name(), path)
 }
 
 // ReadFile loads a Part that WriteFile has saved.

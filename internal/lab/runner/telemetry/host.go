@@ -38,7 +38,7 @@ func SampleHost(ctx context.Context, clock plan.Clock, duration time.Duration) (
 	var samples []HostSample
 	var previous HostSample
 	for at := time.Duration(0); at <= duration && clock.SleepUntil(ctx, at); at += time.Second {
-		totals, err := readHostTotals()
+		totals, err := ReadHostTotals()
 		if err != nil {
 			return samples, fmt.Errorf("read the host's counters: %w", err)
 		}
@@ -52,8 +52,8 @@ func SampleHost(ctx context.Context, clock plan.Clock, duration time.Duration) (
 	return samples, nil
 }
 
-// readHostTotals returns the counters since the host's start. One that the kernel lacks is 0.
-func readHostTotals() (HostSample, error) {
+// ReadHostTotals returns the counters since the host's start. One that the kernel lacks is 0.
+func ReadHostTotals() (HostSample, error) {
 	system, systemErr := procfs.NewDefaultFS()
 	self, selfErr := procfs.Self()
 	if err := errors.Join(systemErr, selfErr); err != nil {

@@ -21,6 +21,7 @@ type Sample struct {
 	// MemoryBytes is resident anonymous memory, which excludes the executable's shared pages.
 	MemoryBytes int64
 	Load
+	Symptoms Symptoms `json:",omitzero"`
 }
 
 // Load holds the fields of a Sample that can be summed over processes.
@@ -65,8 +66,8 @@ func (l *Load) AddLoad(other Load) {
 	l.RetryCount += other.RetryCount
 }
 
-// SendSamples writes a Sample of this process to output each second, until ctx ends.
-func SendSamples(ctx context.Context, output io.Writer, readLoad func() (Load, error)) error {
+// SendSamples writes a Sample of this process to output each second, until ctx ends. completeSample sets Load and Symptoms.
+func SendSamples(ctx context.Context, output io.Writer, completeSample func(*Sample) error) error {
 	self, err := procfs.Self()
 	if err != nil {
 		return fmt.Errorf("open the process's /proc entry: %w", err)
@@ -92,7 +93,7 @@ func SendSamples(ctx context.Context, output io.Writer, readLoad func() (Load, e
 		if status, err := self.NewStatus(); err == nil {
 			sample.MemoryBytes = int64(status.RssAnon)
 		}
-		if sample.Load, err = readLoad(); err != nil {
+		if err := completeSample(&sample); err != nil {
 			return err
 		}
 		if err := encoder.Encode(sample); err != nil {
