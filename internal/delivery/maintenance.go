@@ -24,7 +24,7 @@ const (
 func (s *Service) maintainSlots(now time.Time, round uint64) {
 	load, table, lost := s.GetLoad(), s.slots, lostBodies{}
 	defer s.announceLostBodies(lost)
-	hasAdmissionHold := s.options.Router.HasWaitingViewers(s.options.Self.Region)
+	hasAdmissionHold, repairBps := s.options.Router.HasWaitingViewers(s.options.Self.Region), s.options.GetRepairBps()
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	table.budget.UpdateDisplacedDemand(now)
@@ -48,7 +48,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 		}
 		liveBps += int64(len(watching.slots)) * declaredBps
 	}
-	s.options.Scheduler.SetLiveBps(liveBps)
+	s.options.Scheduler.SetReservedRates(liveBps, repairBps)
 	excessBps := table.budget.GetExcessBps() - movingBps
 	if load.Draining {
 		excessBps = load.ViewerBps + 1

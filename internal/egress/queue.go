@@ -34,7 +34,7 @@ const (
 	maxBackgroundShare = 0.2
 	backgroundBurst    = 2 * time.Second
 	// While repair waits, window fetches get windowGrantsPerRepair grants for each of its own, and at
-	// most maxWindowShare of the link, which is all that admission reserves for them.
+	// most Queue.windowShare of the link.
 	windowGrantsPerRepair = 3
 )
 
@@ -54,6 +54,8 @@ type Queue[T any] struct {
 	backgroundShare    float64
 	urgentFirstShare   float64
 	nanosecondsPerByte float64
+	// windowShare is what live deliveries, copies and a timely repair leave, and at least what admission reserves.
+	windowShare float64
 	// heaps has the bodies of each class that have not begun, and then the continuations of each class.
 	heaps        [2 * classCount]itemHeap[T]
 	itemCount    int
@@ -75,14 +77,16 @@ func NewQueue[T any](capacityBps int64) *Queue[T] {
 		capacityBps:        capacityBps,
 		backgroundShare:    maxBackgroundShare,
 		urgentFirstShare:   minFirstShare,
+		windowShare:        maxWindowShare,
 		linkReadyAt:        -idleBurst,
 		firstReadyAt:       -firstBurst,
 	}
 }
 
-// SetLiveBps records the rate that live deliveries and copies need.
-func (q *Queue[T]) SetLiveBps(liveBps int64) {
+// SetReservedRates records the rate that live deliveries and copies need, and the rate that ends repair in time.
+func (q *Queue[T]) SetReservedRates(liveBps, repairBps int64) {
 	spareShare := pacingShare - float64(liveBps)/float64(q.capacityBps)
+	q.windowShare = max(spareShare-float64(repairBps)/float64(q.capacityBps), maxWindowShare)
 	q.urgentFirstShare = min(max(spareShare, minFirstShare), firstShare)
 	q.backgroundShare = min(max(spareShare, minBackgroundShare), maxBackgroundShare)
 }
@@ -172,6 +176,9 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 		return Grant[T]{}, false
 	}
 	item := q.getNextItem(q.choosePacedClass(now))
+	if item.Class >= ClassWindow { // chooseBackgroundClass has accounted for one transfer.
+		return q.grantItem(now, item, 1), true
+	}
 	return q.grantItem(now, item, countAffordable(now-q.linkReadyAt, q.computeLinkTime(item.Bytes), item.Count)), true
 }
 
@@ -237,7 +244,7 @@ func (q *Queue[T]) chooseBackgroundClass(now time.Duration) Class {
 		return ClassWindow
 	case q.CountItems(ClassWindow) > 0 && q.windowGrantCount < windowGrantsPerRepair && q.windowReadyAt <= now:
 		q.windowGrantCount++
-		q.windowReadyAt = q.debitShare(now, q.windowReadyAt, q.getNextItem(ClassWindow).Bytes, maxWindowShare)
+		q.windowReadyAt = q.debitShare(now, q.windowReadyAt, q.getNextItem(ClassWindow).Bytes, q.windowShare)
 		return ClassWindow
 	}
 	q.windowGrantCount = 0

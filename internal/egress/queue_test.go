@@ -44,7 +44,7 @@ func drainQueue(queue *Queue[string], now, tick time.Duration) (time.Duration, [
 
 // spendBackgroundShare leaves window fetches and repair only spare link time, for over 3 s.
 func spendBackgroundShare(queue *Queue[string]) {
-	queue.SetLiveBps(capacityBps)
+	queue.SetReservedRates(capacityBps, capacityBps)
 	queue.Push(0, &Item[string]{Class: ClassRepair, Bytes: 100 * segmentBytes, Count: 1, Deadline: farDeadline})
 	popAll(queue, 0)
 }
@@ -139,7 +139,7 @@ func BenchmarkQueue(b *testing.B) {
 func TestBackgroundGetsTheUnreservedShareDuringLiveBursts(t *testing.T) {
 	const segmentDuration, duration, linkCount = 2 * time.Second, time.Minute, 60 * capacityBps / 8 / segmentBytes
 	queue := NewQueue[string](capacityBps)
-	queue.SetLiveBps(capacityBps * 88 / 100)
+	queue.SetReservedRates(capacityBps*88/100, capacityBps)
 	pushBatch(queue, 0, ClassWindow, linkCount, farDeadline)
 	pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)
 	var counts [classCount]int
@@ -165,23 +165,25 @@ func TestBackgroundGetsTheUnreservedShareDuringLiveBursts(t *testing.T) {
 	}
 }
 
-func TestFetchesCannotTakeTheReservationOfRepair(t *testing.T) {
+func TestFetchesGetOnlyWhatTheReservationOfRepairLeaves(t *testing.T) {
 	const duration, linkCount = time.Minute, 60 * capacityBps / 8 / segmentBytes
-	queue := NewQueue[string](capacityBps)
-	queue.SetLiveBps(capacityBps / 2)
-	pushBatch(queue, 0, ClassWindow, linkCount, farDeadline)
-	pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)
-	var counts [classCount]int
-	for now := time.Duration(0); now < duration; now += 2 * time.Millisecond {
-		if now%(2*time.Second) == 0 {
-			pushBatch(queue, now, ClassLive, linkCount/30/2, now+2500*time.Millisecond)
+	for _, percent := range []struct{ reserved, expectedWindow, expectedRepair int }{{38, 8, 37}, {20, 25, 20}} {
+		queue := NewQueue[string](capacityBps)
+		queue.SetReservedRates(capacityBps/2, capacityBps*int64(percent.reserved)/100)
+		pushBatch(queue, 0, ClassWindow, linkCount, farDeadline)
+		pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)
+		var counts [classCount]int
+		for now := time.Duration(0); now < duration; now += 2 * time.Millisecond {
+			if now%(2*time.Second) == 0 {
+				pushBatch(queue, now, ClassLive, linkCount/30/2, now+2500*time.Millisecond)
+			}
+			for _, grant := range popAll(queue, now) {
+				counts[grant.Item.Class] += grant.Count
+			}
 		}
-		for _, grant := range popAll(queue, now) {
-			counts[grant.Item.Class] += grant.Count
+		if counts[ClassWindow] < linkCount*percent.expectedWindow/100 || counts[ClassRepair] < linkCount*percent.expectedRepair/100 {
+			t.Errorf("grants by class = %v, expected the percentages %+v of %d", counts, percent, linkCount)
 		}
-	}
-	if counts[ClassWindow] < linkCount*8/100 || counts[ClassRepair] < linkCount*37/100 {
-		t.Errorf("grants by class = %v, expected 8%% and 37%% of %d for fetches and repair", counts, linkCount)
 	}
 }
 
@@ -203,7 +205,7 @@ func TestFirstSegmentShareFollowsSlackOfLiveBacklog(t *testing.T) {
 	// 1,000 live deliveries need 490 ms of the link. firstBurst at the spare 10% covers 62 segments.
 	for slack, expectedCount := range map[time.Duration]int{time.Second: 100, 300 * time.Millisecond: 62} {
 		queue := NewQueue[string](capacityBps)
-		queue.SetLiveBps(capacityBps * 88 / 100)
+		queue.SetReservedRates(capacityBps*88/100, capacityBps)
 		pushBatch(queue, 0, ClassLive, 1000, slack)
 		popAll(queue, 0)
 		first := pushBatch(queue, 0, ClassFirst, 100, 2*time.Second)

@@ -86,12 +86,12 @@ func (s *Scheduler) ChargeBytes(bytes int) {
 	s.queue.ChargeBytes(time.Since(s.origin), bytes)
 }
 
-// SetLiveBps records the rate that live deliveries and copies need. Window fetches and repair get
-// the rest of the link without waiting for a live burst.
-func (s *Scheduler) SetLiveBps(liveBps int64) {
+// SetReservedRates is Queue.SetReservedRates. Window fetches and repair get what liveBps leaves of the
+// link without waiting for a live burst.
+func (s *Scheduler) SetReservedRates(liveBps, repairBps int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.SetLiveBps(liveBps)
+	s.queue.SetReservedRates(liveBps, repairBps)
 }
 
 // GetBacklog returns how long the link needs for the first and live transfers that wait or have started.
