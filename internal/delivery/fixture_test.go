@@ -24,6 +24,7 @@ import (
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -94,8 +95,8 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 		scheduler := egress.New(egress.Options{CapacityBps: capacityBps, CPUQueue: cpuQueues[member.ID]})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
-			ResumeWaiters:   scheduler.ResumeWaiters,
-			ReadClockOffset: func() time.Duration { return time.Duration(server.clockOffset.Load()) },
+			ResumeWaiters: scheduler.ResumeWaiters,
+			Suspensions:   suspension.NewDetector(func() time.Duration { return time.Duration(server.clockOffset.Load()) }),
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,

@@ -359,3 +359,20 @@ func TestClockStepDropsViewersOnlyIfNoProofFollows(t *testing.T) {
 		})
 	}
 }
+
+func TestHoldThatEndsJustAfterAClockStepWaitsForTheProof(t *testing.T) {
+	for isCutOff, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.setRouteTarget("b")
+			time.Sleep(timeouts.ProofInterval / 2) // The hold ends 150 ms before a proof.
+			time.AfterFunc(timeouts.HoldTime-time.Millisecond, func() {
+				f.servers["a"].isCutOff.Store(isCutOff)
+				f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+			})
+			if elapsed := f.expectStatus(link, expected).elapsed; elapsed > timeouts.HeaderDeadline {
+				t.Errorf("status %d after %v, expected at most %v", expected, elapsed, timeouts.HeaderDeadline)
+			}
+		})
+	}
+}

@@ -45,12 +45,14 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 			return proven, nil
 		}
 		deadline := s.getReplicaDeadline()
+		// After a clock step, the wait for the renewed proof may use the time of the lookup.
+		renewalDeadline := timing.GetEarlier(s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime), deadline.Add(timeouts.PathAllowance))
+		s.hasSpentLookupTime = renewalDeadline.After(deadline)
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
 		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
-			renewalDueAt := s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime)
-			deadline = timing.GetEarlier(deadline, timing.GetLater(releaseAt, renewalDueAt))
+			deadline = timing.GetEarlier(deadline, releaseAt)
 		}
-		if err := s.waitForReplica(ctx, proven.Snapshot, deadline); err != nil {
+		if err := s.waitForReplica(ctx, proven.Snapshot, timing.GetLater(deadline, renewalDeadline)); err != nil {
 			return provenSnapshot{}, err
 		}
 	}

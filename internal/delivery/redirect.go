@@ -72,7 +72,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	request.ExcludedServer = service.options.Self.ID
 	isSaturated := service.options.IsSaturated()
 	// A resume that has waited here has no time for the same wait elsewhere.
-	hasTime := ctx.Err() == nil && (!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2)
+	hasTime := ctx.Err() == nil && !s.hasSpentLookupTime && (!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2)
 	// A second stale replica indicates a cause that all share. So does a shortage, which handshakes would prolong.
 	mayRedirect := s.Hops < api.MaxHops && hasTime && (reason != causeStale || !s.FollowsStale && !isSaturated)
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.

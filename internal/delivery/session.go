@@ -32,6 +32,8 @@ type Session struct {
 	isReservation bool
 	// hasSlot is true if the viewer had a slot on this server before this request, for any stream.
 	hasSlot bool
+	// hasSpentLookupTime is true if the wait for a proof leaves no time for a redirect.
+	hasSpentLookupTime bool
 
 	slot *slot
 	// moveTarget and isOnlyRequest are the state of the slot's lease at the start of the request.

@@ -30,6 +30,7 @@ import (
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/suspension"
 )
 
 const (
@@ -236,7 +237,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	network := peer.NewNetwork(c.fabric.NewOptions(self.ID))
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
 	server.Service, err = New(Options{
-		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
+		Suspensions: suspension.NewDetector(nil), GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
 		Self: self, Network: network, Metadata: c.metadata, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:          c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
 		UploadBudget:    requestbody.NewBudget(testMaxSegmentBytes),

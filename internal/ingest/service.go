@@ -74,6 +74,7 @@ type Options struct {
 	GetQueueDelay func() time.Duration
 	// IsSaturated reports whether this server lacks CPU time.
 	IsSaturated func() bool
+	Suspensions *suspension.Detector
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams     []ownership.HeldStream
 	MaxSegmentBytes int
@@ -93,8 +94,6 @@ type Service struct {
 	routes    *routeCache
 	holders   *holderPool
 	takedowns sync.Map // Stream name to metadata.Takedown.
-
-	suspensions *suspension.Detector
 
 	// Heartbeats, saves and repair use separate connections, so that none waits for another.
 	control, saves *peer.Messenger
@@ -119,7 +118,6 @@ func New(options Options) (*Service, error) {
 	s := &Service{
 		options:       options,
 		startedAt:     time.Now(),
-		suspensions:   suspension.NewDetector(nil),
 		routes:        newRouteCache(),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		windowFetches: newSharedSegments(options.MaxSegmentBytes),
@@ -217,7 +215,8 @@ func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
 	defer s.mu.Unlock()
 	if s.lifetime.Err() == nil {
 		now := time.Now() // Read first, so that the history covers it.
-		s.node.HandleResume(s.suspensions.GetHistory().Total)
-		use(s.node, now)
+		history := s.options.Suspensions.GetHistory()
+		s.node.HandleResume(history.Total)
+		use(s.node, timing.GetLater(now, history.GetResumeTime().Add(1))) // The event follows the detection.
 	}
 }

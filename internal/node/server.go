@@ -28,6 +28,7 @@ import (
 	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/web"
 )
 
@@ -84,10 +85,11 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsSaturated:        cpuMonitor.IsSaturated,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
+	suspensions := suspension.NewDetector(nil)
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
 		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: cpuMonitor.IsSaturated,
-		Logger: s.Logger, Metrics: s.Metrics,
+		Suspensions: suspensions, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
 	heldStreamsPath := filepath.Join(settings.DataDir, heldStreamsFileName)
@@ -99,7 +101,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		GetQueueDelay: cpuMonitor.GetQueueDelay, IsSaturated: cpuMonitor.IsSaturated,
+		GetQueueDelay: cpuMonitor.GetQueueDelay, IsSaturated: cpuMonitor.IsSaturated, Suspensions: suspensions,
 		HeldStreams: heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {

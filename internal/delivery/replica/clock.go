@@ -27,19 +27,34 @@ func (c clock) getReading(at time.Time) int64 {
 	return int64(at.Sub(c.startedAt) + c.suspensions.GetHistory().Total)
 }
 
-// getTime converts a reading that a peer has computed. The result is never after now.
-func (c clock) getTime(reading int64, now time.Time) time.Time {
-	return c.startedAt.Add(min(time.Duration(reading)-c.suspensions.GetHistory().Total, now.Sub(c.startedAt)))
+// A proof's ValidAt is a hub time: startedAt plus a reading. A suspension thus ages the stored proofs,
+// and not those that a peer sends afterwards.
+
+// decodeReading returns the hub time of a reading that a peer has computed. It is never after now.
+func (c clock) decodeReading(reading int64, now time.Time) time.Time {
+	return c.startedAt.Add(time.Duration(min(reading, c.getReading(now))))
 }
 
-// backdateTime must be applied to each time of a proof or a save that leaves the Hub.
-func (c clock) backdateTime(at time.Time) time.Time {
-	return c.suspensions.GetHistory().BackdateTime(at)
+func (c clock) convertToHubTime(local time.Time) time.Time {
+	history := c.suspensions.GetHistory()
+	return shiftTime(history.BackdateTime(local), history.Total)
+}
+
+func (c clock) convertToLocalTime(hubTime time.Time) time.Time {
+	return shiftTime(hubTime, -c.suspensions.GetHistory().Total)
+}
+
+// shiftTime keeps the zero Time.
+func shiftTime(instant time.Time, offset time.Duration) time.Time {
+	if instant.IsZero() {
+		return instant
+	}
+	return instant.Add(offset)
 }
 
 // backdateSegment returns saved, or a copy if the machine was suspended after the save.
 func (c clock) backdateSegment(saved *segment.Segment) *segment.Segment {
-	savedAt := c.backdateTime(saved.SavedAt)
+	savedAt := c.suspensions.GetHistory().BackdateTime(saved.SavedAt)
 	if savedAt.Equal(saved.SavedAt) {
 		return saved
 	}

@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/suspension"
 )
 
 const (
@@ -98,12 +99,12 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 	network := peer.NewNetwork(c.fabric.NewOptions(id))
 	hub := New(Options{
 		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c,
-		ReadClockOffset: func() time.Duration {
+		Suspensions: suspension.NewDetector(func() time.Duration {
 			if id != suspendedServer {
 				return 0
 			}
 			return time.Duration(c.clockOffset.Load())
-		},
+		}),
 		IsSaturated:  func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
 		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})

@@ -30,6 +30,7 @@ func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof)
 	r, now := h.lockReplica(location.Stream), time.Now()
 	defer r.mu.Unlock()
 	r.becomeOrigin(location, now)
+	proof.ValidAt = h.clock.convertToHubTime(proof.ValidAt)
 	r.addProof(proof, now)
 }
 

@@ -80,7 +80,7 @@ func (h *Hub) decodeStatus(stream string, encoded *replicapb.Status, batch *repl
 		decoded.proof = segment.Proof{
 			NewestNumber: proof.NewestNumber,
 			Ended:        proof.Ended,
-			ValidAt:      h.clock.getTime(proof.ValidAt, now),
+			ValidAt:      h.clock.decodeReading(proof.ValidAt, now),
 		}
 	}
 	if route := encoded.GetRoute(); route != nil {
@@ -122,7 +122,7 @@ func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Tim
 			Size:               len(body),
 			Digest:             digest,
 		},
-		SavedAt: h.clock.getTime(header.SavedAt, now),
+		SavedAt: h.clock.convertToLocalTime(h.clock.decodeReading(header.SavedAt, now)),
 		Body:    body,
 	}, bytes.Equal(digest[:], header.Digest)
 }

@@ -58,10 +58,11 @@ type Options struct {
 	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)
 	// IsSaturated reports whether this server lacks CPU time. Nil means never.
 	IsSaturated func() bool
-	// ReadClockOffset is the argument of suspension.NewDetector.
-	ReadClockOffset func() time.Duration
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	// Suspensions must be the Detector of the publisher of proofs, so that a proof which follows a
+	// detection there is not backdated here. Nil selects a new one.
+	Suspensions *suspension.Detector
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Hub holds the replicas of one server. Only its methods with a context block.
@@ -93,7 +94,7 @@ func New(options Options) *Hub {
 	h := &Hub{
 		options: options,
 		metrics: newMetrics(options.Metrics),
-		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: suspension.NewDetector(options.ReadClockOffset)},
+		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewDetector(nil))},
 	}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
@@ -144,7 +145,10 @@ func (h *Hub) handleResume(duration time.Duration) {
 	for _, value := range h.links.Range {
 		value.(*link).sendClockReading()
 	}
-	h.visitReplicas(func(r *Replica) { r.publishSnapshot(true) })
+	h.visitReplicas(func(r *Replica) {
+		r.publishSnapshot(true)
+		r.requestProof()
+	})
 }
 
 // startTask runs task in a goroutine that Run joins. It does nothing after Run has stopped, so

@@ -126,7 +126,8 @@ func (r *Replica) handleProbeReply(from cluster.NodeID, received status, now tim
 	if index < 0 || u.source == "" || u.source == from {
 		return
 	}
-	if received.hasProof && received.proof.ValidAt.Sub(r.getNewestProofTime()) > fresherMargin {
+	provenAt := r.hub.clock.convertToLocalTime(received.proof.ValidAt)
+	if received.hasProof && provenAt.Sub(r.getNewestProofTime()) > fresherMargin {
 		u.fresher.recordReply(from, candidates, now)
 	}
 	// The reply to a probe from before the silence says nothing about the source.
@@ -134,7 +135,7 @@ func (r *Replica) handleProbeReply(from cluster.NodeID, received status, now tim
 		return
 	}
 	// A descendant of the silent source can still supply a first segment, and replaces that source itself.
-	isCurrent := len(r.segments) == 0 && received.hasProof && now.Sub(received.proof.ValidAt) < outdatedProofAge
+	isCurrent := len(r.segments) == 0 && received.hasProof && now.Sub(provenAt) < outdatedProofAge
 	if isCurrent {
 		u.current.recordReply(from, candidates, now)
 	}

@@ -156,7 +156,9 @@ func (r *Replica) GetSnapshot() *Snapshot { return r.snapshot.Load() }
 // GetCurrentAt returns the newest instant at which no saved segment was above the newest one in
 // the Snapshot, or the zero Time while it waits for the first segment of a broadcast or the first
 // proof. Call it before GetSnapshot.
-func (r *Replica) GetCurrentAt() time.Time { return r.hub.clock.backdateTime(*r.currentAt.Load()) }
+func (r *Replica) GetCurrentAt() time.Time {
+	return r.hub.clock.convertToLocalTime(*r.currentAt.Load())
+}
 
 // IsDraining reports whether the viewers of the replica should move to other servers.
 func (r *Replica) IsDraining() bool { return r.draining.Load() }
@@ -217,7 +219,7 @@ func (r *Replica) publishSnapshot(isChanged bool) {
 		next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
 	}
 	if next.Ended {
-		next.EndProvenAt = r.proof.ValidAt
+		next.EndProvenAt = r.getProofTime()
 	}
 	if previous := r.GetSnapshot(); previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)) {
 		defer r.announceChange(r.changed, previous.GetNewest(), next.GetNewest())

@@ -138,12 +138,12 @@ func (r *Replica) mergeProof(proof segment.Proof, now time.Time) bool {
 	}
 	r.proof = merged
 	if !r.isOrigin {
-		r.hub.metrics.proofAgeSeconds.Observe(now.Sub(merged.ValidAt).Seconds())
+		r.hub.metrics.proofAgeSeconds.Observe(now.Sub(r.getProofTime()).Seconds())
 	}
 	return true
 }
 
-func (r *Replica) getProofTime() time.Time { return r.hub.clock.backdateTime(r.proof.ValidAt) }
+func (r *Replica) getProofTime() time.Time { return r.hub.clock.convertToLocalTime(r.proof.ValidAt) }
 
 // getNewestProofTime includes the proofs whose segments are still in transit.
 func (r *Replica) getNewestProofTime() time.Time {
@@ -151,7 +151,7 @@ func (r *Replica) getNewestProofTime() time.Time {
 	for _, pending := range r.pendingProofs {
 		newest = timing.GetLater(newest, pending.ValidAt)
 	}
-	return r.hub.clock.backdateTime(newest)
+	return r.hub.clock.convertToLocalTime(newest)
 }
 
 // holdsLastSegment reports whether the newest segment is known to be the last of its broadcast.
@@ -161,5 +161,5 @@ func (r *Replica) holdsLastSegment() bool {
 
 // hasEnded is false again from the first sign of a new broadcast.
 func (r *Replica) hasEnded() bool {
-	return r.holdsLastSegment() && len(r.pendingProofs) == 0 && !r.proof.ValidAt.Before(r.reportedLiveAt)
+	return r.holdsLastSegment() && len(r.pendingProofs) == 0 && !r.getProofTime().Before(r.reportedLiveAt)
 }

@@ -30,3 +30,16 @@ func TestClockJumpAgesProofsAndSegmentsUntilTheNextProof(t *testing.T) {
 		c.observeReplicas(5*time.Second, 2*proofInterval, suspended, subscriber)
 	})
 }
+
+func TestReplicaRequestsAProofAfterAClockJump(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		suspended := c.startReplica(suspendedServer, "owner")
+		time.Sleep(3*time.Second + tickInterval)
+		c.updateState(func() { c.silent = true })
+		c.clockOffset.Store(int64(time.Minute))
+		time.Sleep(3 * tickInterval)
+		if age := time.Since(suspended.GetCurrentAt()); age > 2*proofInterval {
+			t.Errorf("proof age before the source's next heartbeat = %v, expected at most %v", age, 2*proofInterval)
+		}
+	})
+}

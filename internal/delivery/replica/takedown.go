@@ -15,7 +15,7 @@ func (h *Hub) ApplyTakedown(stream string, lastNumber uint64) {
 		r.segments = slices.DeleteFunc(r.segments, func(retained retainedSegment) bool { return retained.Number <= lastNumber })
 		r.pendingProofs = slices.DeleteFunc(r.pendingProofs, func(pending segment.Proof) bool { return pending.NewestNumber <= lastNumber })
 		if len(r.segments) == 0 {
-			r.proof, r.reportedLiveAt = segment.Proof{Ended: true, ValidAt: time.Now()}, time.Time{}
+			r.proof, r.reportedLiveAt = segment.Proof{Ended: true, ValidAt: h.clock.convertToHubTime(time.Now())}, time.Time{}
 		}
 		r.publishSnapshot(true)
 	})

@@ -110,8 +110,7 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 		u.ancestors = []cluster.NodeID{u.source}
 		link := r.hub.getLink(u.source)
 		u.answerTimeout = timeouts.ComputeSourceAnswerTimeout(r.hub.estimateRoundTrip(u.source), link.isConnected())
-		link.sendControl(&replicapb.Control{
-			Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay}, true)
+		link.sendControl(r.encodeSubscription(relay), true)
 		link.openSegmentConnection()
 		r.sendPrefetch()
 		r.repeatFetches()
@@ -120,6 +119,17 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 		}
 	}
 	r.sendStatus(now, true, true)
+}
+
+// requestProof repeats the subscription, which the source answers at once with its status.
+func (r *Replica) requestProof() {
+	if r.upstream.hasAnswered {
+		r.hub.getLink(r.upstream.source).sendControl(r.encodeSubscription(nil), false)
+	}
+}
+
+func (r *Replica) encodeSubscription(relay *replicapb.Relay) *replicapb.Control {
+	return &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay}
 }
 
 // recordFailure notes a failure of the current source.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
 // replaceWallClock returns the monotonic reading of instant with the wall clock reading of wall,
@@ -29,4 +31,16 @@ func TestWallClockStepsChangeNothing(t *testing.T) {
 			t.Fatalf("seed %d has %d events with clock steps of up to an hour, expected the same %d as without", seed, stepped.sequence, steady.sequence)
 		}
 	}
+}
+
+func TestHoldersRenewTheirProofsAtOnceAfterAClockJump(t *testing.T) {
+	runScenarios(t, func(sim *simulation, owner, _ *server) {
+		sim.maxDelay = time.Millisecond
+		sim.runFor(time.Second)
+		jumpedAt := sim.now
+		owner.node.HandleResume(5 * time.Second)
+		if sim.runFor(ownership.TickInterval + 10*time.Millisecond); !sim.provedAt.After(jumpedAt) {
+			sim.reportViolation("no proof within one tick and one round trip of a clock jump")
+		}
+	})
 }

@@ -20,7 +20,7 @@ func (n *Node) HandleResume(suspendedTotal time.Duration) {
 	// Pongs name the send time of their ping relative to startedAt.
 	backdateTimes(&n.startedAt, &n.isolation.contactAt, &n.isolation.isolatedAt)
 	for _, p := range n.peers {
-		backdateTimes(&p.lastPingAt, &p.answeredPingAt)
+		backdateTimes(&p.nextPingAt, &p.lastPingAt, &p.answeredPingAt)
 	}
 	for _, s := range n.streams {
 		backdateTimes(&s.confirmedAt, &s.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
