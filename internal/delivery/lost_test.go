@@ -102,3 +102,15 @@ func TestAnnouncedBodyCausesNoRefusalOnceTheViewerHasIt(t *testing.T) {
 		})
 	}
 }
+
+func TestBodyThatCannotBeInTimeEndsEarly(t *testing.T) {
+	runScenarioWithCapacity(t, 100*shapedBitrateBps, func(t *testing.T, f *fixture) {
+		f.saveShapedSegment()
+		startedAt := time.Now()
+		if _, isComplete := f.receiveOnLink(f.startNetwork(), shapedJoinURL, 20*time.Second); isComplete || time.Since(startedAt) != timeouts.SegmentDuration {
+			t.Errorf("a body of 20s ended after %v, expected a reset after %v", time.Since(startedAt), timeouts.SegmentDuration)
+		}
+		f.expectSlowLink(replaceServer(shapedJoinURL, "b"))
+		time.Sleep(time.Second) // The link finishes its last packet.
+	})
+}

@@ -36,9 +36,9 @@ func (s tcpSender) ResetConnection() {
 
 // BodyObserver receives the measurement of a watched body.
 type BodyObserver interface {
-	// RecordTransfer is called on any goroutine: before the connection's next request is handled, at its end, or
-	// at the deadline. It is also called timeouts.ResumeAllowance before the
-	// deadline. transferTime excludes the time in which nothing was in flight.
+	// RecordTransfer is called on any goroutine: before the connection's next request is handled, at its end, and
+	// before a reset. It is also called in advance, once a reset is probable or at most
+	// timeouts.ResumeAllowance away. transferTime excludes the time in which nothing was in flight.
 	RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool)
 }
 
@@ -55,6 +55,7 @@ type bodyWatch struct {
 	startOffset   uint64
 	endOffset     uint64 // 0 until the connection closes. A FIN and a TLS alert follow it.
 	startBusyTime time.Duration
+	forecast      bodyForecast
 }
 
 func getSender(socket net.Conn) sender {
@@ -69,7 +70,8 @@ func getSender(socket net.Conn) sender {
 
 // WatchBody follows a body of size bytes that is about to be written for the request with ctx, also
 // after its handler has returned. At deadline it resets the connection if the peer's host has not
-// acknowledged what was written. observer may be nil, which saves the system calls of a measurement.
+// acknowledged what was written. With an observer it does so as soon as the measured rate rules out the
+// deadline. A nil observer saves the system calls of the measurements.
 func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyObserver) {
 	c := getConnection(ctx)
 	if c == nil || c.bodyWatch.sender == nil {
@@ -78,12 +80,12 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 	w := &c.bodyWatch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.size, w.deadline, w.observer = size, deadline, observer; observer != nil {
+	if w.size, w.deadline, w.observer, w.forecast = size, deadline, observer, (bodyForecast{}); observer != nil {
 		w.startOffset, _, w.startBusyTime, _ = w.sender.ReadSendProgress() // After an error, the final read fails too.
 	}
 	timeout := time.Until(deadline)
 	if observer != nil {
-		timeout -= timeouts.ResumeAllowance
+		timeout = min(timeout-timeouts.ResumeAllowance, firstSampleDelay)
 	}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(timeout, w.enforceDeadline)
@@ -113,7 +115,7 @@ func (w *bodyWatch) finishBody() {
 	if !w.deadline.IsZero() {
 		w.timer.Stop()
 		if w.deadline = (time.Time{}); w.observer != nil {
-			w.measureBody()
+			w.reportProgress(w.measureBody())
 		}
 		w.observer = nil
 	}
@@ -125,20 +127,36 @@ func (w *bodyWatch) enforceDeadline() {
 	if w.deadline.IsZero() {
 		return
 	}
-	remainingTime, isIncomplete := time.Until(w.deadline), w.measureBody()
-	if remainingTime > 0 {
+	progress, isMeasured := w.measureBody()
+	remainingTime := time.Until(w.deadline)
+	if w.observer != nil {
+		w.forecast.addSample(progress, w.size, remainingTime)
+	}
+	if remainingTime <= timeouts.ResumeAllowance || w.forecast.lateCount > 0 {
+		w.reportProgress(progress, isMeasured)
+	}
+	if remainingTime > 0 && !w.forecast.isLost() {
+		if remainingTime > timeouts.ResumeAllowance {
+			remainingTime = min(remainingTime-timeouts.ResumeAllowance, sampleInterval)
+		}
 		w.timer.Reset(remainingTime)
-	} else if w.deadline, w.observer = (time.Time{}), nil; isIncomplete {
+	} else if w.deadline, w.observer = (time.Time{}), nil; progress.isIncomplete {
 		w.sender.ResetConnection()
 		w.connection.cancelConnection()
 	}
 }
 
-// measureBody informs the observer, if any. It requires w.mu.
-func (w *bodyWatch) measureBody() (isIncomplete bool) {
+// reportProgress and measureBody require w.mu.
+func (w *bodyWatch) reportProgress(progress bodyProgress, isMeasured bool) {
+	if isMeasured && w.observer != nil {
+		w.observer.RecordTransfer(progress.receivedBytes, progress.transferTime, progress.isIncomplete)
+	}
+}
+
+func (w *bodyWatch) measureBody() (progress bodyProgress, isMeasured bool) {
 	offset, pendingBytes, busyTime, err := w.sender.ReadSendProgress()
 	if err != nil {
-		return false
+		return progress, false
 	}
 	if w.endOffset > 0 {
 		pendingBytes = min(pendingBytes, int(w.endOffset-min(offset, w.endOffset)))
@@ -148,8 +166,5 @@ func (w *bodyWatch) measureBody() (isIncomplete bool) {
 		// The first bound includes the headers, and the second what has not been written yet.
 		receivedBytes = max(min(int(offset-w.startOffset), w.size-pendingBytes), 0)
 	}
-	if w.observer != nil {
-		w.observer.RecordTransfer(receivedBytes, busyTime-w.startBusyTime, pendingBytes > 0)
-	}
-	return pendingBytes > 0
+	return bodyProgress{receivedBytes, busyTime - w.startBusyTime, pendingBytes > 0}, true
 }
