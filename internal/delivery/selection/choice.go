@@ -126,8 +126,8 @@ func ChooseSegment(state State) Choice {
 	return Choice{Action: Wait, Deadline: deadline}
 }
 
-// planBody lets sent wait in the queue for only the link's idle share of the remaining time. A backlog may
-// follow it, and a link with little headroom cannot make up for the wait.
+// planBody lets sent wait in the queue for only a share of the remaining time: the square of the link's idle
+// share. A backlog may follow it, and a headroom that is small may be an error of the measurement.
 func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choice {
 	latestStart := deadline.Add(-s.predictTransferTime(sent) - slowStartRoundTrips*s.NewPathRoundTrip - timeouts.PathAllowance)
 	choice := Choice{Action: action, Deadline: deadline, LatestStart: latestStart, QueueDeadline: latestStart, LatestHeaders: latestStart}
@@ -135,7 +135,7 @@ func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choic
 	choice.ReplayedUntil = timing.GetLater(s.ReplayedUntil, sent.SavedAt).Add(max(transferTime, sent.Duration))
 	if !s.IsFirst {
 		idleShare := max(1-float64(transferTime)/float64(max(sent.Duration, 1)), 0)
-		choice.QueueDeadline = s.Now.Add(time.Duration(idleShare * float64(latestStart.Sub(s.Now))))
+		choice.QueueDeadline = s.Now.Add(time.Duration(idleShare * idleShare * float64(latestStart.Sub(s.Now))))
 	}
 	return choice
 }

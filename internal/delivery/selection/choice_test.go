@@ -85,3 +85,18 @@ func TestAllowanceBoundsCreditAndDebt(t *testing.T) {
 		}
 	}
 }
+
+// On shaped TCP links a measurement is up to a fifth too short, and a retransmission adds a fifth.
+func TestQueueLeavesTimeForTheSecondSegmentOfABacklog(t *testing.T) {
+	const transferTime = 1600 * time.Millisecond
+	saved := Candidate{time.Unix(1e9, 0), testSize, 2 * time.Second}
+	first := ChooseSegment(State{Now: saved.SavedAt, Newest: saved, Estimate: Estimate{transferTime * 4 / 5, testSize}})
+	actual := Estimate{transferTime * 6 / 5, testSize}
+	second := ChooseSegment(State{
+		Now: first.QueueDeadline.Add(actual.Time), IsBehind: true, Successor: saved, Newest: saved,
+		Estimate: actual, QueueDelay: 2 * time.Second, ReplayedUntil: first.ReplayedUntil,
+	})
+	if second.Action != SendSuccessor {
+		t.Errorf("action %d after a wait of %v, expected the successor", second.Action, first.QueueDeadline.Sub(saved.SavedAt))
+	}
+}
