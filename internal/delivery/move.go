@@ -13,6 +13,69 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
+const (
+	// maxMovesPerRound limits planned moves to 512 a second.
+	maxMovesPerRound = 256
+	// returnRoundCount is the number of rounds between two attempts to move a viewer into its own
+	// region. It is odd, so that the odd viewer IDs spread over all rounds.
+	returnRoundCount = 31
+)
+
+// moveCandidates collects the slots that one round of maintenance may move from a server of region.
+type moveCandidates struct {
+	round  uint64
+	region string
+	// due are on a draining replica, or belong to another region. others move only from an overfull server.
+	due, others []*slot
+	// movingBps is the rate of the slots whose move has started.
+	movingBps int64
+}
+
+// addSlot requires added.mu.
+func (m *moveCandidates) addSlot(now time.Time, added *slot) {
+	list := &m.others
+	if added.audience.replica.IsDraining() || added.region != m.region && (added.viewerID+m.round)%returnRoundCount == 0 {
+		list = &m.due
+	}
+	if len(*list) < maxMovesPerRound && added.lease.CanMove(now) {
+		*list = append(*list, added)
+	}
+}
+
+// startMoves moves the due candidates, and at least excessBps. It requires s.slots.mu.
+func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBps int64) {
+	startMove := func(moved *slot) {
+		if !moved.lease.CanMove(now) { // A reservation may have begun since addSlot.
+			return
+		}
+		move := placement.RouteRequest{
+			Stream: moved.audience.stream, Region: moved.region, Kind: placement.ViewerMoving, ViewerID: moved.viewerID,
+			ExcludedServer: s.options.Self.ID, IsReturning: excessBps <= 0 && !moved.audience.replica.IsDraining(),
+		}
+		if excessBps > 0 {
+			move.Kind = placement.ViewerDisplaced
+		}
+		excessBps -= moved.bitrateBps
+		moved.lease.RequestMove(now)
+		s.requestMove(move, moved.address)
+	}
+	for _, moved := range candidates.due {
+		moved.applyUpdate(startMove)
+	}
+	for index := 0; excessBps > 0 && index < min(len(candidates.others), maxMovesPerRound-len(candidates.due)); index++ {
+		candidates.others[index].applyUpdate(startMove)
+	}
+}
+
+// queueMoveStep makes Run call step. If the queue is full, the move is retried after timeouts.SilenceTimeout.
+func (s *Service) queueMoveStep(step func(context.Context)) {
+	select {
+	case s.moveSteps <- step:
+	default:
+		s.metrics.droppedMessages.Inc()
+	}
+}
+
 // requestMove asks the server that the directory names to reserve a slot for the viewer at address.
 func (s *Service) requestMove(move placement.RouteRequest, address netip.Addr) {
 	s.queueMoveStep(func(ctx context.Context) {
