@@ -19,7 +19,7 @@ import (
 
 // chooseNext sets p.body to the viewer's next segment, or to nil if the hold has ended, or returns a wait with Changed.
 func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait, err error) {
-	for scheduler := p.service.options.Scheduler; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		after := max(p.after, p.minAfter)
 		proven, err := p.waitForProof(ctx, p.isFirst)
 		if err != nil {
@@ -27,16 +27,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		}
 		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHoldDeadline(), p.deferredUntil), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
-		var latestStart time.Time
-		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid {
-			// The viewer switches on this connection, so no body may occupy it then. A viewer that stays
-			// gets that body after the 204 that ends the countdown.
-			holdDeadline = timing.GetEarlier(holdDeadline, notice.SwitchAt)
-			hasTime := time.Until(notice.SwitchAt) >= scheduler.GetBacklog()+timeouts.PathAllowance
-			hasNext = hasNext && (hasTime || p.isFirst || proven.Ended || newest.Number > after+1)
-			if hasTime {
-				latestStart = notice.SwitchAt.Add(-timeouts.PathAllowance)
-			}
+		var switchAt time.Time
+		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid { // A 204 ends the countdown.
+			switchAt, holdDeadline = notice.SwitchAt, timing.GetEarlier(holdDeadline, notice.SwitchAt)
 		}
 		wait = egress.Wait{NeedsGrant: p.canWaitForGrant(), GrantFrom: p.allowance.GetReadyTime()}
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
@@ -49,12 +42,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 				wait.Pending, wait.GrantFrom = findOldestAbove(proven.Snapshot, after), time.Time{}
 			}
 		case hasNext:
-			p.chooseBody(ctx, proven, after)
+			p.chooseBody(ctx, proven, after, switchAt)
 			if p.choice.Action == selection.Refuse {
 				return wait, p.refuseSlowLink(newest)
-			}
-			if !latestStart.IsZero() {
-				p.choice.QueueDeadline = timing.GetEarlier(p.choice.QueueDeadline, latestStart)
 			}
 			wakeAt = timing.GetEarlier(wakeAt, p.choice.Deadline)
 		case proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt):
@@ -62,8 +52,6 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 				return wait, api.NewOfflineProblem(p.Stream)
 			}
 			return wait, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded, "the broadcast of stream %s has ended and has no segment after %d", p.Stream, after)
-		case p.isResume() && !proven.Ended:
-			return wait, nil // The viewer needs to know that this server runs.
 		}
 		if p.body != nil {
 			limit := timing.GetEarlier(p.getHoldDeadline(), p.choice.LatestHeaders)
@@ -72,7 +60,8 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			}
 			continue
 		}
-		if time.Until(holdDeadline) <= 0 {
+		needsHeaders := p.isResume() && !proven.Ended && p.deferredUntil.IsZero() // The viewer needs to know that this server runs.
+		if needsHeaders || time.Until(holdDeadline) <= 0 {
 			return wait, nil
 		}
 		wait.Changed, wait.Deadline = proven.Changed, timing.GetEarlier(wakeAt, holdDeadline)
@@ -109,11 +98,11 @@ func describeSegment(described *segment.Segment) selection.Candidate {
 }
 
 // chooseBody runs selection.ChooseSegment. proven must have a segment above after.
-func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64) {
+func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, switchAt time.Time) {
 	newest := proven.GetNewest()
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
-		Estimate: p.estimate, IsNewPath: p.history.GetHighestNumber() == 0,
+		Estimate: p.estimate, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
 	}
 	if self := &p.service.options.Self; state.IsNewPath && p.Region != self.Region {
 		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {

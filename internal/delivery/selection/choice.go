@@ -43,6 +43,10 @@ type State struct {
 	IsNewPath bool
 	// NewPathRoundTrip is set with IsNewPath for a viewer of another region.
 	NewPathRoundTrip time.Duration
+	// SwitchAt, unless zero, is when an announced raid needs the viewer's connection.
+	SwitchAt time.Time
+	// HasEnded is true if Newest is the last segment of its broadcast.
+	HasEnded bool
 }
 
 // Action is the response to a live request.
@@ -76,9 +80,23 @@ type Choice struct {
 	ReplayedUntil time.Time
 }
 
-// ChooseSegment returns the successor if it is in time, and is owed or leaves time for the newest. Otherwise
-// it returns the newest. It never refuses a link that carries that within timeouts.SegmentDuration.
+// ChooseSegment returns the response for state. No body may occupy the connection at state.SwitchAt, so
+// one that can wait does so until then. A viewer that stays gets it afterwards.
 func ChooseSegment(state State) Choice {
+	choice, lastStart := chooseByDeadline(state), state.SwitchAt.Add(-timeouts.PathAllowance)
+	switch {
+	case state.SwitchAt.IsZero():
+	case lastStart.Sub(state.Now) >= state.QueueDelay:
+		choice.QueueDeadline = timing.GetEarlier(choice.QueueDeadline, lastStart)
+	case !state.IsFirst && !state.IsBehind && !state.HasEnded:
+		return Choice{Action: Wait, Deadline: state.SwitchAt}
+	}
+	return choice
+}
+
+// chooseByDeadline returns the successor if it is in time, and is owed or leaves time for the newest. Otherwise
+// it returns the newest. It never refuses a link that carries that within timeouts.SegmentDuration.
+func chooseByDeadline(state State) Choice {
 	newestTime := state.predictTransferTime(state.Newest)
 	mayBeAdequate := newestTime <= timeouts.SegmentDuration+timeouts.PathAllowance
 	lastNewestStart := state.Newest.SavedAt.Add(timeouts.FreshnessBound - timeouts.PathAllowance - newestTime)
