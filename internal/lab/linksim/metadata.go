@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"net"
+	"net/http"
+	"net/http/httputil"
 	"os"
 	"sync"
 
@@ -36,29 +39,31 @@ func getPeerSocketPath(name string) string { return name + ":2380" } // etcd req
 
 type dialFunc func(ctx context.Context) (net.Conn, error)
 
+type forwardFunc func(ctx context.Context, listener net.Listener, dial dialFunc) error
+
 // ProxyMetadata forwards the client and peer traffic of one etcd member until ctx ends.
 func (e *Emulator) ProxyMetadata(ctx context.Context, proxy MetadataProxy) error {
 	group, ctx := errgroup.WithContext(ctx)
-	startProxy := func(listen func(string) (net.Listener, error), address string, dial dialFunc) {
+	startProxy := func(listen func(string) (net.Listener, error), address string, forward forwardFunc, dial dialFunc) {
 		group.Go(func() error {
 			listener, err := listen(address)
 			if err != nil {
 				return fmt.Errorf("proxy etcd member %s: %w", proxy.Name, err)
 			}
-			return forwardConnections(ctx, listener, dial)
+			return forward(ctx, listener, dial)
 		})
 	}
-	startProxy(e.Listen, proxy.ClientAddress, func(ctx context.Context) (net.Conn, error) {
+	startProxy(e.Listen, proxy.ClientAddress, forwardConnections, func(ctx context.Context) (net.Conn, error) {
 		return DialTCP(ctx, proxy.EtcdClientAddress)
 	})
 	for name, address := range proxy.PeerAddresses {
 		if name == proxy.Name {
-			startProxy(e.Listen, address, func(ctx context.Context) (net.Conn, error) {
+			startProxy(e.Listen, address, forwardConnections, func(ctx context.Context) (net.Conn, error) {
 				return new(net.Dialer).DialContext(ctx, "unix", getPeerSocketPath(name))
 			})
 			continue
 		}
-		startProxy(listenUnix, getPeerSocketPath(name), func(ctx context.Context) (net.Conn, error) {
+		startProxy(listenUnix, getPeerSocketPath(name), forwardRequests, func(ctx context.Context) (net.Conn, error) {
 			return e.Dial(ctx, address)
 		})
 	}
@@ -71,6 +76,29 @@ func listenUnix(path string) (net.Listener, error) {
 		return nil, err
 	}
 	return net.Listen("unix", path)
+}
+
+// forwardRequests reuses connections, as etcd does over TCP. Over a Unix socket it opens one for each
+// lease renewal that it forwards to its leader.
+func forwardRequests(ctx context.Context, listener net.Listener, dial dialFunc) error {
+	const etcdIdleConnectionLimit = 1024
+	transport := &http.Transport{
+		DialContext:         func(context.Context, string, string) (net.Conn, error) { return dial(ctx) },
+		MaxIdleConnsPerHost: etcdIdleConnectionLimit, DisableCompression: true,
+	}
+	defer transport.CloseIdleConnections()
+	server := &http.Server{Handler: &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", request.In.Host
+		},
+		Transport: transport, ErrorLog: log.New(io.Discard, "", 0),
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }, // It closes the connection.
+	}}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+	}
+	return nil
 }
 
 func forwardConnections(ctx context.Context, listener net.Listener, dial dialFunc) error {
