@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	rotateKeyTimeout       = 5 * time.Second
-	listReplicasTimeout    = 1500 * time.Millisecond
-	listReplicasHedgeDelay = 400 * time.Millisecond
+	rotateKeyTimeout    = 5 * time.Second
+	listReplicasTimeout = 1500 * time.Millisecond
 )
 
 // RequireAdmin returns a handler that calls next only for requests with the admin token.
@@ -59,12 +58,11 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), listReplicasTimeout)
 	defer cancel()
-	roster := s.options.Metadata.GetRoster()
-	regions := roster.ListRegions()
+	regions := s.options.Metadata.GetRoster().ListRegions()
 	responses := make([]*directorypb.ListResponse, len(regions))
 	var calls sync.WaitGroup
 	for index, region := range regions {
-		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, roster, region, stream) })
+		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, region, stream) })
 	}
 	calls.Wait()
 
@@ -87,24 +85,4 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Server, b.Server))
 	})
 	return status, nil
-}
-
-// listRegionReplicas returns nil if no directory node of region answers.
-func (s *Service) listRegionReplicas(ctx context.Context, roster *cluster.Roster, region, stream string) *directorypb.ListResponse {
-	request := &directorypb.ListRequest{Stream: stream}
-	if region == s.options.Self.Region {
-		if response, err := (&rpcServer{Service: s}).ListReplicas(ctx, request); err == nil {
-			return response
-		}
-	}
-	directories := slices.DeleteFunc(cluster.RankMembers(string(s.options.Self.ID), roster.ListMembers(cluster.RoleDirectory, region)),
-		func(member cluster.Member) bool { return member.ID == s.options.Self.ID })
-	response, _, err := wire.CallHedged(ctx, s.pool, directories, listReplicasHedgeDelay,
-		func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.ListResponse, error) {
-			return client.ListReplicas(ctx, request)
-		})
-	if err != nil {
-		s.options.Logger.Debug("replica list unavailable", "region", region, "error", err)
-	}
-	return response
 }

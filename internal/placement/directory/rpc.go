@@ -99,21 +99,6 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 	return response
 }
 
-func (r *rpcServer) ListReplicas(ctx context.Context, request *directorypb.ListRequest) (*directorypb.ListResponse, error) {
-	if err := r.checkRegionVisible(ctx); err != nil {
-		return nil, err
-	}
-	response := &directorypb.ListResponse{Replicas: make(map[string]*directorypb.ReplicaReport)}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for server, current := range r.sessions {
-		if replica, found := current.replicas[request.Stream]; found {
-			response.Replicas[string(server)] = wire.EncodeReplica(replica)
-		}
-	}
-	return response, nil
-}
-
 // checkRegionVisible fails on a node that hears no server, so that it never describes its region
 // as empty while another node knows better.
 func (s *Service) checkRegionVisible(ctx context.Context) error {

@@ -80,6 +80,7 @@ type Service struct {
 	warm              chan struct{} // Closed when it knows the other regions too.
 	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
 	locations         sync.Map      // Stream name to *cluster.StreamLocation.
+	replicaListQueues sync.Map      // Region to *replicaListQueue.
 	retries           retryLog
 	// ownHolds were set by this node. knownHolds also has those of other nodes.
 	ownHolds, knownHolds *admissionhold.Table

@@ -937,8 +937,10 @@ func (x *RegionSummary) GetServers() []*RegionSummary_Server {
 }
 
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Further streams. A node of an earlier version ignores them.
+	Batch         []string `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,10 +982,19 @@ func (x *ListRequest) GetStream() string {
 	return ""
 }
 
+func (x *ListRequest) GetBatch() []string {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By server ID.
-	Replicas      map[string]*ReplicaReport `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Replicas map[string]*ReplicaReport `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// One for each stream of ListRequest.batch.
+	Batch         []*ListResponse `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1021,6 +1032,13 @@ func (*ListResponse) Descriptor() ([]byte, []int) {
 func (x *ListResponse) GetReplicas() map[string]*ReplicaReport {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ListResponse) GetBatch() []*ListResponse {
+	if x != nil {
+		return x.Batch
 	}
 	return nil
 }
@@ -1311,11 +1329,13 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x13new_viewer_free_bps\x18\x02 \x01(\x03R\x10newViewerFreeBps\x12,\n" +
-	"\x12displaced_free_bps\x18\x03 \x01(\x03R\x10displacedFreeBps\"%\n" +
+	"\x12displaced_free_bps\x18\x03 \x01(\x03R\x10displacedFreeBps\";\n" +
 	"\vListRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xb8\x01\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05batch\x18\x02 \x03(\tR\x05batch\"\xef\x01\n" +
 	"\fListResponse\x12I\n" +
-	"\breplicas\x18\x01 \x03(\v2-.bitlark.directory.ListResponse.ReplicasEntryR\breplicas\x1a]\n" +
+	"\breplicas\x18\x01 \x03(\v2-.bitlark.directory.ListResponse.ReplicasEntryR\breplicas\x125\n" +
+	"\x05batch\x18\x02 \x03(\v2\x1f.bitlark.directory.ListResponseR\x05batch\x1a]\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x01\"&\n" +
@@ -1383,27 +1403,28 @@ var file_internal_placement_directory_directorypb_directory_proto_depIdxs = []in
 	16, // 8: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
 	17, // 9: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
 	18, // 10: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	19, // 11: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
-	2,  // 12: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 13: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 14: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 15: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 16: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	9,  // 17: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
-	12, // 18: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	14, // 19: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
-	4,  // 20: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 21: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 22: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	11, // 23: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	10, // 24: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
-	13, // 25: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	15, // 26: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 11: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
+	19, // 12: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
+	2,  // 13: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 14: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 15: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 16: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 17: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	9,  // 18: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
+	12, // 19: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	14, // 20: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
+	4,  // 21: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 22: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 23: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	11, // 24: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	10, // 25: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
+	13, // 26: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	15, // 27: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_directory_directorypb_directory_proto_init() }
