@@ -118,3 +118,15 @@ func TestOverflowOfASilentRegionIsSharedBySeveralRegions(t *testing.T) {
 		t.Errorf("targets = %v, expected about half in each region", counts)
 	}
 }
+
+func TestFullRegionWithoutSummariesSendsNewViewersToOtherDirectories(t *testing.T) {
+	const slotCount = 10
+	f := newFixtureWithCapacity(t, 1, slotCount*testBitrateBps, DefaultSettings())
+	f.addSummary("near", 0)
+	f.joinViewers(slotCount, 2)
+	f.checkTarget(RouteRequest{}, "")
+	f.summaries = nil
+	f.advanceTime(2 * time.Second) // The replicas still have recent proofs.
+	f.checkTarget(RouteRequest{}, "near-directory", "far-directory")
+	f.checkTarget(RouteRequest{Forwarded: true}, "")
+}

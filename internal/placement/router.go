@@ -90,13 +90,19 @@ func (l *lookup) chooseTarget() Decision {
 	if decision.Target != "" {
 		return decision
 	}
-	if !hasSummary && !l.Forwarded && !l.IsLastAttempt && (l.policy.degraded.Load() || !l.hasUsableServer()) {
+	mayAskElsewhere := !hasSummary && !l.Forwarded && !l.IsLastAttempt
+	if mayAskElsewhere && (l.policy.degraded.Load() || !l.hasUsableServer()) {
 		if target := l.chooseOtherDirectory(); target != "" {
 			return Decision{Target: target}
 		}
 	}
-	if decision, _ = l.routeToNearestRegion(true); decision.Target == "" && l.Kind == ViewerDisplaced {
+	switch decision, _ = l.routeToNearestRegion(true); {
+	case decision.Target != "":
+	case l.Kind == ViewerDisplaced:
 		return l.routeDisplacedWithoutCapacity(hasSummary)
+	case mayAskElsewhere && l.policy.offersExpireAt.Load() != 0 && !l.isHeldForDisplacedViewers():
+		// Summaries that have stopped are no evidence that the other regions are full.
+		decision.Target = l.drawNode(l.listFallbackDirectories())
 	}
 	return decision
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -168,7 +169,11 @@ func (l *lookup) hasUsableServer() bool {
 // chooseOtherDirectory returns a directory node for the viewers of an isolated node, or "". It
 // prefers other regions, because this node cannot tell whether its whole region is cut off.
 func (l *lookup) chooseOtherDirectory() cluster.NodeID {
-	var candidates []cluster.NodeID
+	return cmp.Or(l.drawNode(l.listFallbackDirectories()), l.drawNode(l.topology.directories[1:]))
+}
+
+// listFallbackDirectories returns the live directory nodes of the nearest other regions.
+func (l *lookup) listFallbackDirectories() (candidates []cluster.NodeID) {
 	regionCount := 0
 	for _, region := range l.topology.regionsByDistance[l.policy.self.Region][1:] {
 		previousCount := len(candidates)
@@ -183,9 +188,10 @@ func (l *lookup) chooseOtherDirectory() cluster.NodeID {
 			}
 		}
 	}
-	if len(candidates) == 0 {
-		candidates = l.topology.directories[1:]
-	}
+	return candidates
+}
+
+func (l *lookup) drawNode(candidates []cluster.NodeID) cluster.NodeID {
 	if len(candidates) == 0 {
 		return ""
 	}
