@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/egress"
@@ -26,6 +28,7 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const fleetTimeout = 2 * time.Minute
@@ -250,4 +253,76 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 			}
 		}
 	})
+}
+
+// BenchmarkBroadcastStarts offers 30,000 key requests and first uploads at a fixed rate, and repeats those that fail.
+// It has one etcd member's share of a full-scale fleet, and all five endpoints lead to that member. Run it with -benchtime 1x.
+func BenchmarkBroadcastStarts(b *testing.B) {
+	for _, rate := range []int{1500, 15_000} {
+		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) { measureBroadcastStarts(startEmbeddedFleet(b), rate) })
+	}
+}
+
+func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
+	const streamCount, serverCount, directoryCount, timeLimit = 30_000, 240, 9, time.Minute
+	ctx := f.b.Context()
+	f.etcd.Endpoints = slices.Repeat(f.etcd.Endpoints, 5)
+	members := append(listEmbeddedMembers(cluster.RoleDirectory, "fleet", directoryCount), listEmbeddedMembers(cluster.RoleServer, "fleet", serverCount)...)
+	var clients []*metadata.Client
+	var services []*ingest.Service
+	for _, member := range members {
+		client, network := f.startClient(ctx, member)
+		clients = append(clients, client)
+		f.services.Go(func() { client.WatchTakedowns(ctx, func(map[string]metadata.Takedown) {}) })
+		if member.Role == cluster.RoleDirectory {
+			f.startService(ctx, func(ctx context.Context) error {
+				return client.WatchStreams(ctx, &takeoverObserver{moved: make(map[string]bool)})
+			})
+		} else {
+			f.services.Go(func() { client.WatchRaids(ctx, func(map[string]api.Raid) {}) })
+			services = append(services, f.startIngest(ctx, member, client, network))
+		}
+	}
+	f.waitForRosters(clients, members)
+	time.Sleep(2 * metadata.FencingDelay)
+
+	ctx, cancel := context.WithTimeout(ctx, timeLimit)
+	defer cancel()
+	repeatRequest := func(request func(context.Context) error) bool {
+		for ok := true; ok; ok = timing.SleepFor(ctx, time.Second) {
+			attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
+			err := request(attempt)
+			if cancel(); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	var latencies eventLog[time.Duration]
+	f.measureEtcd(func() {
+		var starts sync.WaitGroup
+		startedAt := time.Now()
+		for index := range streamCount {
+			dueAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(startsPerSecond))
+			time.Sleep(time.Until(dueAt))
+			starts.Go(func() {
+				upload := ingest.Upload{Stream: fmt.Sprint("stream-", index), BroadcastID: "a", Body: []byte{1}}
+				if repeatRequest(func(ctx context.Context) (err error) {
+					upload.Key, err = clients[index%directoryCount].RotateKey(ctx, upload.Stream)
+					return err
+				}) && repeatRequest(func(ctx context.Context) error {
+					_, err := services[index%serverCount].UploadSegment(ctx, upload)
+					return err
+				}) {
+					latencies.appendEvent(time.Since(dueAt))
+				}
+			})
+		}
+		starts.Wait()
+	})
+	sorted := slices.Sorted(slices.Values(latencies.listEvents()))
+	f.b.ReportMetric(float64(len(sorted)), "started")
+	if len(sorted) > 0 {
+		f.b.ReportMetric(sorted[len(sorted)*99/100].Seconds(), "p99-s")
+	}
 }
