@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 )
 
 // RosterSource provides the newest known membership. GetRoster does not block or return nil. It
@@ -19,6 +21,7 @@ type Roster struct {
 	membersByGroup map[memberGroup][]Member
 	coordinates    map[string]Coordinates
 	regions        []string
+	nearestRegions sync.Map // Region to the result of sortRegions.
 }
 
 type memberGroup struct {
@@ -95,6 +98,17 @@ func (r *Roster) GetCoordinates(region string) (Coordinates, bool) {
 
 // ListNearestRegions returns all regions except region, ascending by distance and then by name.
 func (r *Roster) ListNearestRegions(region string) []string {
+	nearest, found := r.nearestRegions.Load(region)
+	if !found {
+		nearest = r.sortRegions(region)
+		if _, isKnown := r.coordinates[region]; isKnown { // A client can name any region.
+			r.nearestRegions.Store(strings.Clone(region), nearest)
+		}
+	}
+	return slices.Clone(nearest.([]string))
+}
+
+func (r *Roster) sortRegions(region string) []string {
 	origin := r.coordinates[region]
 	others := slices.DeleteFunc(slices.Clone(r.regions), func(name string) bool { return name == region })
 	slices.SortStableFunc(others, func(a, b string) int {

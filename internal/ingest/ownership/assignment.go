@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -47,21 +46,22 @@ type observerCache struct {
 func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, regionCount, serversPerRegion int) []cluster.NodeID {
 	owner, _ := roster.GetMember(ownerID)
 	backup, _ := roster.GetMember(backupID)
-	getPenalty := func(member cluster.Member) int {
-		if host := getHost(member); member.Draining || host == getHost(owner) || host == getHost(backup) {
-			return 1
-		}
-		return 0
-	}
+	holderHosts := []string{getHost(owner), getHost(backup)}
 	var ids []cluster.NodeID
 	for _, region := range append([]string{owner.Region}, roster.ListNearestRegions(owner.Region)...) {
-		members := slices.DeleteFunc(cluster.RankMembers(string(ownerID), roster.ListMembers(cluster.RoleServer, region)),
-			func(member cluster.Member) bool { return !member.Live || member.ID == ownerID || member.ID == backupID })
-		slices.SortStableFunc(members, func(a, b cluster.Member) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
-		for _, member := range members[:min(len(members), serversPerRegion)] {
-			ids = append(ids, member.ID)
+		var preferred, others []cluster.NodeID
+		for _, member := range cluster.RankMembers(string(ownerID), roster.ListMembers(cluster.RoleServer, region)) {
+			switch {
+			case len(preferred) == serversPerRegion || !member.Live || member.ID == ownerID || member.ID == backupID:
+			case member.Draining || slices.Contains(holderHosts, getHost(member)):
+				others = append(others, member.ID)
+			default:
+				preferred = append(preferred, member.ID)
+			}
 		}
-		if regionCount -= min(len(members), 1); regionCount == 0 {
+		ranking := append(preferred, others...)
+		ids = append(ids, ranking[:min(len(ranking), serversPerRegion)]...)
+		if regionCount -= min(len(ranking), 1); regionCount == 0 {
 			break
 		}
 	}
