@@ -13,6 +13,8 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -32,9 +34,8 @@ type endpointSet struct {
 	clients     []*clientv3.Client
 	connections map[*clientv3.Client]*connection
 	// preferred is the index of the member that last answered first.
-	preferred atomic.Int32
-	// latency is the moving average of the durations of successful attempts, in nanoseconds.
-	latency atomic.Int64
+	preferred  atomic.Int32
+	hedgeDelay timing.HedgeDelay
 	// hedgeLimiter keeps a slow etcd from receiving a multiple of its load.
 	hedgeLimiter *rate.Limiter
 }
@@ -72,17 +73,6 @@ func (s *endpointSet) closeClients() {
 	for _, client := range s.clients {
 		client.Close()
 	}
-}
-
-// getHedgeDelay grows with etcd's latency, because a request to a second member adds to an overload.
-func (s *endpointSet) getHedgeDelay() time.Duration {
-	return max(minHedgeDelay, 2*time.Duration(s.latency.Load()))
-}
-
-// recordSuccess may lose a concurrent sample.
-func (s *endpointSet) recordSuccess(index int, latency time.Duration) {
-	s.preferred.Store(int32(index))
-	s.latency.Store((3*s.latency.Load() + int64(latency)) / 4)
 }
 
 type etcdRequest[T any] func(ctx context.Context, client *clientv3.Client) (T, error)
@@ -137,7 +127,8 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		select {
 		case result := <-outcomes:
 			if result.err == nil {
-				set.recordSuccess(result.index, result.latency)
+				set.preferred.Store(int32(result.index))
+				set.hedgeDelay.RecordLatency(result.latency)
 				return result.response, nil
 			}
 			inFlight[result.index] = false
@@ -151,7 +142,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 				startNextAttempt()
 			}
 		case <-ticker.C:
-			isOverdue, preferred := time.Since(hedgedAt) >= set.getHedgeDelay(), set.preferred.Load()
+			isOverdue, preferred := time.Since(hedgedAt) >= set.hedgeDelay.GetDelay(minHedgeDelay), set.preferred.Load()
 			switch {
 			case preferred != knownPreferred && isOverdue && !inFlight[preferred]:
 				knownPreferred, hedgedAt = preferred, time.Now() // Another request has found a member that works.

@@ -47,6 +47,8 @@ type fakeMetadata struct {
 	err       error
 	// loadedAt is the time until which the watch is still reading the records.
 	loadedAt time.Time
+	// barrierDelay is the duration of each WaitForStreamWatch.
+	barrierDelay, barrierCount atomic.Int64
 }
 
 func (m *fakeMetadata) setStream(stream string, live bool) {
@@ -73,6 +75,8 @@ func (m *fakeMetadata) WatchStreams(ctx context.Context, observer metadata.Strea
 }
 
 func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
+	m.barrierCount.Add(1)
+	time.Sleep(time.Duration(m.barrierDelay.Load()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Now().Before(m.loadedAt) {

@@ -20,11 +20,12 @@ import (
 	"bitlark.example/bitlark/internal/placement/admissionhold"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	// hedgeDelay is the wait for one directory node before the next is asked as well.
-	hedgeDelay = 60 * time.Millisecond
+	// minHedgeDelay is the shortest wait for one directory node before the next is asked as well.
+	minHedgeDelay = 60 * time.Millisecond
 	// callTimeout bounds one question to all directory nodes.
 	callTimeout = time.Second
 	// readyTimeout covers the start of a directory node that loads 60,000 stream records.
@@ -58,6 +59,7 @@ type Agent struct {
 	options       Options
 	pool          *wire.Pool
 	order         atomic.Pointer[callOrder]
+	hedgeDelay    timing.HedgeDelay
 	routeCalls    chan *routeCall
 	routed        chan struct{}             // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
 	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
@@ -153,12 +155,15 @@ func callDirectory[Response any](ctx context.Context, a *Agent, waitsForEtcd boo
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	order := a.getCallOrder()
-	delay := hedgeDelay
+	delay, startedAt := a.hedgeDelay.GetDelay(minHedgeDelay), time.Now()
 	if waitsForEtcd || (a.options.IsSaturated != nil && a.options.IsSaturated()) { // Another directory node would be no faster.
 		delay = callTimeout / 2
 	}
 	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, delay, call)
 	index := slices.IndexFunc(order.directories, func(member cluster.Member) bool { return member.ID == responder })
+	if index == 0 && !waitsForEtcd {
+		a.hedgeDelay.RecordLatency(time.Since(startedAt))
+	}
 	if index > 0 && order.directories[index].Region == a.options.Self.Region {
 		directories := slices.Clone(order.directories)
 		directories[0], directories[index] = directories[index], directories[0]
