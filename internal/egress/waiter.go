@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -37,12 +38,6 @@ type Wait struct {
 // errNoGrant is the outcome of a waiter that is woken without link time.
 var errNoGrant = errors.New("the wait ended without a grant")
 
-// Resumer continues a request whose wait has ended.
-type Resumer interface {
-	// ResumeRequest must not block or call the Scheduler.
-	ResumeRequest()
-}
-
 // Waiter is the state of one wait. The zero value is ready for use, and FinishWait makes it reusable.
 type Waiter struct {
 	// transfer is in the waitlist of changed, unless that is nil, and otherwise in the Queue while its
@@ -50,7 +45,7 @@ type Waiter struct {
 	transfer, timeout     Item[*Waiter]
 	changed               <-chan struct{}
 	grantFrom, enqueuedAt time.Duration
-	resumer               Resumer
+	resumer               httpserver.Resumer
 	timeouts              *itemHeap[*Waiter]
 	outcome               error
 }
@@ -58,18 +53,16 @@ type Waiter struct {
 // blockedWaiter is a Waiter whose goroutine blocks.
 type blockedWaiter struct {
 	Waiter
-	resumed chan struct{}
+	resumed httpserver.BlockingResumer
 }
 
-func newBlockedWaiter() any { return &blockedWaiter{resumed: make(chan struct{}, 1)} }
-
-func (w *blockedWaiter) ResumeRequest() { notify.SendSignal(w.resumed) }
+func newBlockedWaiter() any { return &blockedWaiter{resumed: httpserver.NewBlockingResumer()} }
 
 // WaitForChange is StartWait and FinishWait for a caller that blocks.
 func (s *Scheduler) WaitForChange(ctx context.Context, wait Wait) (grantedBytes int, err error) {
 	w := s.waiters.Get().(*blockedWaiter)
 	defer s.waiters.Put(w)
-	s.StartWait(&w.Waiter, w, wait)
+	s.StartWait(&w.Waiter, w.resumed, wait)
 	if s.waitForOutcome(ctx, w) != nil {
 		return 0, ctx.Err()
 	}
@@ -88,8 +81,8 @@ func (s *Scheduler) FinishWait(w *Waiter) (grantedBytes int) {
 	return 0
 }
 
-// StartWait calls resumer once, when wait ends.
-func (s *Scheduler) StartWait(w *Waiter, resumer Resumer, wait Wait) {
+// StartWait calls resumer once, when wait ends. resumer must not call the Scheduler.
+func (s *Scheduler) StartWait(w *Waiter, resumer httpserver.Resumer, wait Wait) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.origin)
@@ -150,7 +143,7 @@ func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Seg
 func (s *Scheduler) waitForLink(ctx context.Context, transfer Transfer, bytes int, timeoutAt time.Time) error {
 	w := s.waiters.Get().(*blockedWaiter)
 	defer s.waiters.Put(w)
-	w.resumer = w
+	w.resumer = w.resumed
 	if err := s.enqueueWaiter(&w.Waiter, transfer, bytes, timeoutAt); err != nil {
 		return err
 	}
@@ -202,10 +195,8 @@ func (s *Scheduler) addTimeout(w *Waiter, canDefer bool) {
 }
 
 func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error {
-	select {
-	case <-w.resumed:
+	if w.resumed.WaitForResume(ctx) {
 		return w.outcome
-	case <-ctx.Done():
 	}
 	if s.FinishWait(&w.Waiter); len(w.resumed) > 0 {
 		<-w.resumed

@@ -29,17 +29,29 @@ func SuspendRequest(ctx context.Context, writer http.ResponseWriter, continuatio
 		startWait(simple.connection)
 		return
 	}
-	resumed := make(blockedRequest, 1)
-	startWait(resumed)
-	select {
-	case <-resumed:
-	case <-ctx.Done():
-	}
+	resumer := NewBlockingResumer()
+	startWait(resumer)
+	resumer.WaitForResume(ctx)
 	continuation.ContinueRequest(ctx, writer)
 }
 
 func (c *connection) ResumeRequest() { c.signalEvents(eventResume) }
 
-type blockedRequest chan struct{}
+// BlockingResumer is the Resumer of a request that keeps its goroutine.
+type BlockingResumer chan struct{}
 
-func (r blockedRequest) ResumeRequest() { notify.SendSignal(r) }
+// NewBlockingResumer returns a BlockingResumer that has not been resumed.
+func NewBlockingResumer() BlockingResumer { return make(BlockingResumer, 1) }
+
+// ResumeRequest ends the current or the next WaitForResume.
+func (r BlockingResumer) ResumeRequest() { notify.SendSignal(r) }
+
+// WaitForResume returns false if ctx ends first.
+func (r BlockingResumer) WaitForResume(ctx context.Context) (isResumed bool) {
+	select {
+	case <-r:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
