@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"runtime/debug"
@@ -20,6 +21,12 @@ type exchange struct {
 }
 
 var exchanges = sync.Pool{New: func() any { return &exchange{response: response{header: make(http.Header)}} }}
+
+// AllowHalfClose returns request with a context that never ends. Any other ends at the client's FIN, because only a write
+// shows whether the client still reads. The handler needs timeouts of its own, and must end at a write error.
+func AllowHalfClose(request *http.Request) *http.Request {
+	return request.WithContext(context.WithoutCancel(request.Context()))
+}
 
 // serveRequests answers simple requests until c is parked, closed, or adopted by net/http.
 func (c *connection) serveRequests(e *exchange) {

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
@@ -123,6 +124,7 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 		return api.ConvertReadError(segment.ErrExpired, number)
 	}
 	deadline := time.Now().Add(readTimeout)
+	request = httpserver.AllowHalfClose(request)
 	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()
 	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, func() (*segment.Segment, error) {

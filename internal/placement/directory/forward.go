@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/requestbody"
 )
 
@@ -51,6 +52,7 @@ func newForwarder(service *Service) *forwarder {
 
 // handlePlayback forwards a window fetch or a leave, which any server can answer.
 func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Request) {
+	request = httpserver.AllowHalfClose(request)
 	err := useSlot(f.playbackSlots, request, func(stream string) error { return f.forwardRequest(writer, request, stream, nil) })
 	if err != nil {
 		api.SetPlaybackHeaders(writer.Header())
