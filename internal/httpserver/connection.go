@@ -33,6 +33,8 @@ type connection struct {
 	isPolled      bool // The poller reports input, so a read does not wait for it.
 	isLastRequest bool
 	continuation  Continuation // Of the suspended request.
+	heldResponse  *response    // Complete, and not sent yet.
+	writeDeadline time.Time
 	remoteAddress string
 	tlsState      *tls.ConnectionState
 	unread        []byte // Bytes that were read before net/http adopted the connection.
@@ -75,7 +77,8 @@ func (c *connection) startConnection() {
 	c.remoteAddress = c.RemoteAddr().String()
 	reused := exchanges.Get().(*exchange)
 	defer exchanges.Put(reused)
-	c.serveRequests(reused)
+	for c.serveRequests(reused) {
+	}
 }
 
 func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {

@@ -28,12 +28,16 @@ func AllowHalfClose(request *http.Request) *http.Request {
 	return request.WithContext(context.WithoutCancel(request.Context()))
 }
 
-// serveRequests answers simple requests until c is parked, closed, or adopted by net/http.
-func (c *connection) serveRequests(e *exchange) {
-	for isOpen := true; isOpen; {
+// serveRequests answers simple requests until c is parked, closed, or adopted by net/http. It also returns
+// when c holds a response, which the next call sends.
+func (c *connection) serveRequests(e *exchange) (holdsResponse bool) {
+	for isOpen := c.heldResponse == nil || c.sendHeldResponse(); isOpen; {
+		if c.heldResponse != nil {
+			return true
+		}
 		if c.continuation != nil {
 			if c.parkConnection(eventResume) {
-				return
+				return false
 			}
 			c.takeEvent(eventResume)
 			isOpen = c.serveRequest(&e.response, nil)
@@ -43,7 +47,7 @@ func (c *connection) serveRequests(e *exchange) {
 		size, err := c.readPlaintext(e.input[:])
 		if size == 0 && errors.Is(err, errWouldBlock) {
 			if c.parkConnection(eventInput) {
-				return
+				return false
 			}
 			continue
 		}
@@ -55,11 +59,12 @@ func (c *connection) serveRequests(e *exchange) {
 			c.unread, c.isPolled = bytes.Clone(e.input[:size]), false
 			_ = c.server.workers.poller.watchInput(c, false) // It fails only for a closed socket.
 			c.server.standard.adoptConnection(c)
-			return
+			return false
 		}
 		isOpen = c.serveRequest(&e.response, request)
 	}
 	c.Close()
+	return false
 }
 
 func (c *connection) readPlaintext(buffer []byte) (int, error) {
@@ -97,5 +102,15 @@ func (c *connection) serveRequest(writer *response, request *http.Request) (isOp
 		request.RemoteAddr, c.isLastRequest = c.remoteAddress, request.Close
 		c.callHandler(writer, request)
 	}
-	return c.continuation != nil || writer.finishResponse() && c.server.Connections.setState(c, stateIdle)
+	return c.continuation != nil || writer.holdResponse() || c.finishRequest(writer)
+}
+
+func (c *connection) sendHeldResponse() (isOpen bool) {
+	held := *c.heldResponse // The original returns to the pool with its buffers.
+	c.heldResponse = nil
+	return c.finishRequest(&held)
+}
+
+func (c *connection) finishRequest(writer *response) (isOpen bool) {
+	return writer.finishResponse() && c.server.Connections.setState(c, stateIdle)
 }

@@ -14,8 +14,9 @@ import (
 
 const (
 	// maxBufferedBodyBytes is the largest body that leaves in one write with its headers.
-	maxBufferedBodyBytes = 12 << 10
-	unknownLength        = -1
+	maxBufferedBodyBytes  = 12 << 10
+	writeTimeoutTolerance = time.Second
+	unknownLength         = -1
 )
 
 // prefixWriter is implemented by *rawsocket.Conn, and by the connections above one.
@@ -28,6 +29,7 @@ type responseBuffers struct {
 	output, body bytes.Buffer
 	dateField    []byte
 	dateSecond   int64
+	held         response
 }
 
 func (b *responseBuffers) getDateField() []byte {
@@ -204,14 +206,26 @@ func (r *response) sendBytes(data []byte, isPrefix bool) {
 	if r.err != nil || len(data) == 0 {
 		return
 	}
-	if !r.hasDeadline {
+	// Moving a timer costs 2% of a lookup, so the default deadline moves in steps.
+	if !r.hasDeadline && (time.Until(r.connection.writeDeadline)-writeTimeout).Abs() > writeTimeoutTolerance {
 		_ = r.SetWriteDeadline(time.Now().Add(writeTimeout)) // A closed socket fails the write.
 	}
+	r.hasDeadline = true
 	if writer, isPrefixWriter := r.connection.Conn.(prefixWriter); isPrefix && isPrefixWriter {
 		_, r.err = writer.WritePrefix(data)
 	} else {
 		_, r.err = r.connection.Write(data)
 	}
+}
+
+// holdResponse moves r to its connection, unless r has a deadline: from its handler, or because it has begun.
+func (r *response) holdResponse() (isHeld bool) {
+	if r.WriteHeader(http.StatusOK); r.hasDeadline {
+		return false
+	}
+	r.buffers.held = *r
+	r.connection.heldResponse = &r.buffers.held
+	return true
 }
 
 // finishResponse reports whether the response was complete and the connection may stay open.
@@ -236,7 +250,7 @@ func (r *response) FlushError() error {
 }
 
 func (r *response) SetWriteDeadline(deadline time.Time) error {
-	r.hasDeadline = true
+	r.hasDeadline, r.connection.writeDeadline = true, deadline
 	return r.connection.SetWriteDeadline(deadline)
 }
 

@@ -51,14 +51,42 @@ func (c *connection) parkConnection(event eventSet) bool {
 	return c.events.awaited != 0
 }
 
+// connectionQueue is a FIFO queue that is linked through connection.nextInQueue.
+type connectionQueue struct {
+	first, last *connection
+	length      int
+}
+
+func (q *connectionQueue) appendConnection(c *connection) { q.appendQueue(connectionQueue{c, c, 1}) }
+
+func (q *connectionQueue) appendQueue(tail connectionQueue) {
+	if q.length == 0 {
+		*q = tail
+	} else if tail.length > 0 {
+		q.last.nextInQueue, q.last, q.length = tail.first, tail.last, q.length+tail.length
+	}
+}
+
+func (q *connectionQueue) takeConnection() *connection {
+	c := q.first
+	q.first, c.nextInQueue, q.length = c.nextInQueue, nil, q.length-1
+	return c
+}
+
+// maxHeldResponses bounds the delay of a held response to that many short handlers, and one of any length.
+const maxHeldResponses = 128
+
 // workerQueue serves connections in the order of their events. One goroutine serves a whole batch, with
 // a stack and buffers that stay in the CPU's caches. While a connection waits, one more goroutine is
 // always runnable, so a handler that blocks delays no other (journal/delivery-cost.md).
 type workerQueue struct {
 	poller *poller
 
-	mu                sync.Mutex // Guards the fields below, and connection.nextInQueue.
-	first, last       *connection
+	mu    sync.Mutex // Guards the fields below, and connection.nextInQueue.
+	ready connectionQueue
+	// held has the connections whose responses wait while the next handlers also end with a short one.
+	// Consecutive writes share the wake-ups that the kernel sends for their packets (journal/public-lookups.md).
+	held              connectionQueue
 	hasStartingWorker bool
 	// idleCount workers wait for needed. A new goroutine would have to grow its stack.
 	idleCount, maxIdleCount int
@@ -84,17 +112,12 @@ func (q *workerQueue) Close() {
 
 func (q *workerQueue) addConnection(c *connection) {
 	q.mu.Lock()
-	if q.first == nil {
-		q.first = c
-	} else {
-		q.last.nextInQueue = c
-	}
-	q.last = c
+	q.ready.appendConnection(c)
 	q.unlockAndStartWorker()
 }
 
 func (q *workerQueue) unlockAndStartWorker() {
-	if q.first == nil || q.hasStartingWorker {
+	if q.ready.length+q.held.length == 0 || q.hasStartingWorker {
 		q.mu.Unlock()
 		return
 	}
@@ -120,16 +143,27 @@ func (q *workerQueue) runWorker() {
 	reused := exchanges.Get().(*exchange)
 	defer exchanges.Put(reused)
 	for isNeeded := true; isNeeded; isNeeded = q.poller.waitForEvents() || q.waitUntilNeeded() {
-		q.mu.Lock()
-		q.hasStartingWorker = false
-		for c := q.first; c != nil; c = q.first {
-			q.first, c.nextInQueue = c.nextInQueue, nil
-			q.unlockAndStartWorker()
-			c.serveRequests(reused)
-			q.mu.Lock()
-		}
-		q.mu.Unlock()
+		q.serveConnections(reused)
 	}
+}
+
+// serveConnections is called by the starting worker. It returns when no connection waits.
+func (q *workerQueue) serveConnections(reused *exchange) {
+	q.mu.Lock()
+	q.hasStartingWorker = false
+	for holdsResponse := false; q.ready.length+q.held.length > 0; {
+		if !holdsResponse || q.ready.length == 0 || q.held.length >= maxHeldResponses {
+			q.held.appendQueue(q.ready)
+			q.ready, q.held = q.held, connectionQueue{}
+		}
+		c := q.ready.takeConnection()
+		q.unlockAndStartWorker()
+		holdsResponse = c.serveRequests(reused)
+		if q.mu.Lock(); holdsResponse {
+			q.held.appendConnection(c)
+		}
+	}
+	q.mu.Unlock()
 }
 
 // waitUntilNeeded returns false at once if enough workers are idle.

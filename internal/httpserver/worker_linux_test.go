@@ -142,6 +142,35 @@ func TestBlockedHandlersDelayNoOtherConnection(t *testing.T) {
 	c.expectBody(t, "done")
 }
 
+// On one processor, one worker takes the resumed requests in order, and holds their responses.
+func TestBlockedHandlerDelaysNoHeldResponse(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const answeredCount = maxHeldResponses + 9
+	suspended := make(chan Resumer)
+	server := startServer(t, "http", func(writer http.ResponseWriter, request *http.Request) {
+		path := request.URL.Path
+		SuspendRequest(request.Context(), writer, continuationFunc(func(_ context.Context, writer http.ResponseWriter) {
+			if path == fmt.Sprint("/", answeredCount) {
+				<-t.Context().Done()
+			}
+			fmt.Fprint(writer, path)
+		}), func(resumer Resumer) { suspended <- resumer })
+	})
+	var connections []*testConnection
+	var resumers []Resumer
+	for index := range answeredCount + 1 {
+		c := server.openConnection(t)
+		c.sendRequest(fmt.Sprint("/", index))
+		connections, resumers = append(connections, c), append(resumers, <-suspended)
+	}
+	for _, resumer := range resumers {
+		resumer.ResumeRequest()
+	}
+	for index, c := range connections[:answeredCount] {
+		c.expectBody(t, fmt.Sprint("/", index))
+	}
+}
+
 func TestBufferedAndPartialRecordsAreRead(t *testing.T) {
 	c := startServer(t, "https", func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.URL.Path) }).openConnection(t)
 	c.sendRequest("/")
