@@ -66,6 +66,7 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 	if c.Process.Check {
 		return checkDirectory(parsed, c.Settings)
 	}
+	defer allocateBallast(directoryBallastBytes)()
 	return runNode(ctx, node.RunDirectory, c.Settings, c.Process.newEnvironment(terminated))
 }
 
