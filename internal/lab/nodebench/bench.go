@@ -26,6 +26,7 @@ type Options struct {
 	Server            []string      `required:"" placeholder:"KIND=PATH" help:"A server to measure: bitlark, nginx, varnish, haproxy or mediamtx, and its executable. Repeat it to compare."`
 	CongestionControl string        `default:"cubic" enum:"cubic,bbr" help:"TCP congestion control of the server."`
 	Loopback          bool          `help:"Connect over loopback instead of the veth pair. It flatters every server."`
+	ServerCoreCount   uint8         `help:"Cores of the server, instead of the scenario's count. Raise it if a server is saturated under a cadence."`
 	Repeats           int           `default:"3" help:"Runs of each server, in alternation."`
 	Warmup            time.Duration `default:"4s" help:"Time under load before each measurement."`
 	Duration          time.Duration `default:"6s" help:"Length of each measurement; a multiple of 2s."`
@@ -59,7 +60,7 @@ func Run(ctx context.Context, options Options, commands Commands) error {
 		return fmt.Errorf("repeats is %d and duration is %v, expected at least 1 and %v", options.Repeats, options.Duration, segmentDuration)
 	}
 	for _, name := range options.Scenarios {
-		selected, err := findScenario(name)
+		selected, err := findScenario(name, int(options.ServerCoreCount))
 		if err != nil {
 			return err
 		}
@@ -104,7 +105,7 @@ func RunInNamespace(ctx context.Context, input io.Reader, output io.Writer) erro
 }
 
 func (h *hostInput) runScenario(ctx context.Context, name string) ([]*row, error) {
-	selected, err := findScenario(name)
+	selected, err := findScenario(name, int(h.Options.ServerCoreCount))
 	if err != nil {
 		return nil, err
 	}

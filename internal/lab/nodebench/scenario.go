@@ -1,6 +1,7 @@
 package nodebench
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -70,9 +71,11 @@ func listScenarios() []scenario {
 	return scenarios
 }
 
-func findScenario(name string) (scenario, error) {
+// findScenario keeps the scenario's own core count if coreCount is 0.
+func findScenario(name string, coreCount int) (scenario, error) {
 	scenarios := listScenarios()
 	if index := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name }); index >= 0 {
+		scenarios[index].coreCount = cmp.Or(coreCount, scenarios[index].coreCount)
 		return scenarios[index], nil
 	}
 	var names []string
