@@ -22,6 +22,35 @@ func (s *Service) ListHeldStreams() []ownership.HeldStream {
 	return s.node.ListHeldStreams()
 }
 
+// restoreRecords writes the held records that a recent restore lacks, because none of their holders was
+// running. It must precede the node's reads of them, or the node would take its segments for expired.
+func (s *Service) restoreRecords(ctx context.Context, numberFloor uint64) {
+	if time.Since(time.UnixMicro(int64(numberFloor))) > ownership.Retention {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, held := range s.options.HeldStreams {
+		if held.Record.Epoch < numberFloor {
+			calls.Go(func() { s.restoreRecord(ctx, held.Record) })
+		}
+	}
+}
+
+// restoreRecord replaces only an absent record, or an older one of another holder.
+func (s *Service) restoreRecord(ctx context.Context, held metadata.StreamRecord) {
+	current, err := s.options.Metadata.GetStream(ctx, held.Stream)
+	for err == nil && (current.Revision == 0 || current.Epoch < held.Epoch) {
+		held.Revision = current.Revision
+		current, _, err = s.options.Metadata.SwapStream(ctx, held)
+	}
+	if err != nil {
+		s.options.Logger.Warn("a stream record from before the restore was not written back", "stream", held.Stream, "error", err)
+	}
+}
+
 // publishHints tells other nodes what this server holds while the metadata store has no record of
 // it: retainedStreams after a restore, and everything after each loss.
 func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {

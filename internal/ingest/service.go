@@ -151,10 +151,12 @@ func New(options Options) (*Service, error) {
 
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
 	var retainedStreams []string
 	s.useNode(func(node *ownership.Node, _ time.Time) {
-		retainedStreams = node.EnterGeneration(s.options.Metadata.GetPosition().Generation.NumberFloor)
+		retainedStreams = node.EnterGeneration(numberFloor)
 	})
+	s.restoreRecords(ctx, numberFloor)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		s.publishHints(ctx, retainedStreams)

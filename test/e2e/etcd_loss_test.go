@@ -33,25 +33,27 @@ type etcdLoss struct {
 
 func runEtcdLosses(t *testing.T, test func(*etcdLoss)) {
 	for _, state := range []string{"old", "empty"} {
-		t.Run(state, func(t *testing.T) {
-			t.Parallel()
-			c := &etcdLoss{Cluster: testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 4}), t: t, snapshot: t.TempDir()}
-			endedKey := c.CreateKey("ended")
-			if state == "old" {
-				c.snapshot = c.CopyDisk(etcdID)
-			}
-			c.ended = startBroadcast(t, c.Cluster, "ended", broadcastOptions{Key: endedKey})
-			c.ended.Stop()
-			if err := c.ended.Publisher.Close(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			c.running = startBroadcast(t, c.Cluster, "running", broadcastOptions{})
-			c.running.waitForMore(t, 2) // The holders have written their records to disk by then.
-			c.backupPath = filepath.Join(t.TempDir(), "backup.json")
-			c.RunCommand("etcd", "backup", c.backupPath)
-			test(c)
-		})
+		t.Run(state, func(t *testing.T) { test(startEtcdLoss(t, state)) })
 	}
+}
+
+func startEtcdLoss(t *testing.T, state string) *etcdLoss {
+	t.Parallel()
+	c := &etcdLoss{Cluster: testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 4}), t: t, snapshot: t.TempDir()}
+	endedKey := c.CreateKey("ended")
+	if state == "old" {
+		c.snapshot = c.CopyDisk(etcdID)
+	}
+	c.ended = startBroadcast(t, c.Cluster, "ended", broadcastOptions{Key: endedKey})
+	c.ended.Stop()
+	if err := c.ended.Publisher.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c.running = startBroadcast(t, c.Cluster, "running", broadcastOptions{})
+	c.running.waitForMore(t, 2) // The holders have written their records to disk by then.
+	c.backupPath = filepath.Join(t.TempDir(), "backup.json")
+	c.RunCommand("etcd", "backup", c.backupPath)
+	return c
 }
 
 // wipeOtherServers kills and wipes all servers except holders, and returns them.
@@ -108,7 +110,6 @@ func restoreFencedEtcd(t *testing.T, c *testcluster.Cluster, backupPath string) 
 
 func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
 	t := c.t
-	restoreFencedEtcd(t, c.Cluster, c.backupPath)
 	saved := broadcast.listEvents()
 	uploadIndex := func(index int, body []byte, expectedStatus int) (result api.UploadResult) {
 		url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s/segments/%d", c.DirectoryURLs[0], broadcast.Stream, broadcast.Publisher.GetBroadcastID(), index)
@@ -162,8 +163,23 @@ func TestEtcdLosesDataWhileTheClusterIsStopped(t *testing.T) {
 		c.RestartNodes(slices.DeleteFunc(ids, func(id string) bool { return id == witness })...)
 		checkSegmentStatus(c.t, c.Cluster, c.ended.Stream, 1, http.StatusServiceUnavailable)
 		c.RestartNodes(witness)
+		restoreFencedEtcd(c.t, c.Cluster, c.backupPath)
 		c.checkRestore(c.ended)
 	})
+}
+
+func TestRestoreBeforeAnyServerRunsKeepsNumbers(t *testing.T) {
+	c := startEtcdLoss(t, "empty")
+	c.running.Stop()
+	ids := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	for _, id := range append([]string{etcdID}, ids...) {
+		c.KillNode(id)
+	}
+	c.ReplaceDisk(etcdID, c.snapshot)
+	c.RestartNodes(etcdID)
+	c.RunCommand("etcd", "restore", c.backupPath)
+	c.RestartNodes(ids...)
+	c.checkRestore(c.running)
 }
 
 func TestEtcdLosesDataWhileTheClusterRuns(t *testing.T) {
@@ -188,6 +204,7 @@ func TestEtcdLosesDataWhileTheClusterRuns(t *testing.T) {
 		joined.checkDeliveries(t, c.running)
 		c.running.Stop()
 		checkIngestNumbers(t, c.running, false)
+		restoreFencedEtcd(t, c.Cluster, c.backupPath)
 		c.checkRestore(c.running)
 	})
 }
