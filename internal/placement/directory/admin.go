@@ -52,17 +52,18 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	if err != nil {
 		return api.StreamStatus{}, err
 	}
-	location, err := s.confirmLocation(request.Context(), stream)
-	if location == nil {
-		return api.StreamStatus{}, cmp.Or(err, error(api.NewOfflineProblem(stream)))
-	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(request.Context(), listReplicasTimeout)
 	defer cancel()
 	regions := s.options.Metadata.GetRoster().ListRegions()
 	responses := make([]*directorypb.ListResponse, len(regions))
-	var calls sync.WaitGroup
 	for index, region := range regions {
 		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, region, stream) })
+	}
+	location, err := s.confirmLocation(request.Context(), stream)
+	if location == nil {
+		return api.StreamStatus{}, cmp.Or(err, error(api.NewOfflineProblem(stream)))
 	}
 	calls.Wait()
 
