@@ -10,6 +10,8 @@ type StreamRecord struct {
 	Stream string `json:"stream"`
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
+	// isStoredAsRetired is the value of Retired at Revision.
+	isStoredAsRetired bool
 	// Writer has made the last change. It is zero after a restore or an earlier release.
 	Writer Writer `json:"writer,omitzero"`
 	// Retired is true once the stream is neither live nor in the window. Directory nodes do not

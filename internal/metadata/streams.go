@@ -51,36 +51,31 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	if err := c.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
 	}
-	activeKey, retiredKey := activePrefix+record.Stream, retiredPrefix+record.Stream
+	presentKey, absentKey := getStreamKey(record.Stream, record.isStoredAsRetired), getStreamKey(record.Stream, !record.isStoredAsRetired)
 	record.Writer = c.getWriter()
 	encoded := encodeValue(record)
-	nextKey := activeKey
-	if record.Retired {
-		nextKey = retiredKey
-	}
 	// A record is under at most one of its two keys, and an absent key has revision 0.
-	buildSwap := func(presentKey, absentKey string, otherwise ...clientv3.Op) clientv3.Op {
-		conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision)}
-		if record.Revision == 0 {
-			conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
-		}
-		writes := []clientv3.Op{clientv3.OpPut(nextKey, encoded)}
-		if nextKey != presentKey {
-			writes = append(writes, clientv3.OpDelete(presentKey))
-		}
-		return clientv3.OpTxn(conditions, writes, otherwise)
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision)}
+	writes := []clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}
+	if record.Revision == 0 {
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
+	} else if record.Retired != record.isStoredAsRetired {
+		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
-	swap := buildSwap(activeKey, retiredKey, buildSwap(retiredKey, activeKey, buildStreamReads(record.Stream)...))
-	result, err := c.swaps.commitOperations(ctx, activeKey, swap)
+	result, err := c.swaps.commitOperations(ctx, activePrefix+record.Stream, clientv3.OpTxn(conditions, writes, buildStreamReads(record.Stream)))
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
 	response := result.responses[0].GetResponseTxn()
-	if response.Succeeded || response.Responses[0].GetResponseTxn().Succeeded {
-		record.Revision = result.revision
+	if response.Succeeded {
+		record.Revision, record.isStoredAsRetired = result.revision, record.Retired
 		return record, true, nil
 	}
-	current, err = c.decodeStreamReads(record.Stream, response.Responses[0].GetResponseTxn().Responses)
+	current, err = c.decodeStreamReads(record.Stream, response.Responses)
+	if err == nil && current.Revision == record.Revision && current.isStoredAsRetired != record.isStoredAsRetired {
+		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
+		return c.SwapStream(ctx, record)
+	}
 	if err != nil || !result.isRepeated {
 		return current, false, err
 	}
@@ -98,6 +93,13 @@ func (c *Client) WatchStreams(ctx context.Context, observer StreamObserver) erro
 	c.followPrefix(ctx, activePrefix, &streamFollower{observer: observer, logger: c.logger}, c.barrier)
 	barrierLoop.Wait()
 	return nil
+}
+
+func getStreamKey(stream string, isRetired bool) string {
+	if isRetired {
+		return retiredPrefix + stream
+	}
+	return activePrefix + stream
 }
 
 func buildStreamReads(stream string) []clientv3.Op {
@@ -119,7 +121,7 @@ func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.Resp
 
 func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {
 	record, err := decodeValue[StreamRecord](entry.Key, entry.Value)
-	record.Revision = entry.ModRevision
+	record.Revision, record.isStoredAsRetired = entry.ModRevision, strings.HasPrefix(string(entry.Key), retiredPrefix)
 	return record, err
 }
 

@@ -26,6 +26,7 @@ import (
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 	"bitlark.example/bitlark/internal/timing"
@@ -164,7 +165,7 @@ func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, cl
 		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
 		Self: self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
-		MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
+		Suspensions: suspension.NewDetector(nil), MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 	})
 	f.checkError(err)
 	f.startService(ctx, func(ctx context.Context) error {

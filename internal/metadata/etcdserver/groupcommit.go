@@ -21,8 +21,9 @@ import (
 const (
 	groupDelay    = 10 * time.Millisecond
 	maxGroupBytes = 128 << 10 // About 100 swaps of stream records.
-	// maxGroupsInFlight covers a commit across regions, and bounds the backlog that every read waits for.
-	maxGroupsInFlight = 16
+	// maxGroupsInFlight intervals of groupDelay cover a commit across regions. The limit also
+	// bounds the backlog that every read waits for.
+	maxGroupsInFlight = 32
 )
 
 type groupRequest = batching.Request[*etcdserverpb.TxnRequest]
