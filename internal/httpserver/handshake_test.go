@@ -14,21 +14,21 @@ import (
 	"bitlark.example/bitlark/internal/rawsocket"
 )
 
-func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
+func TestOldestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newHandshakeQueue(idle.NewQueue(), nil, nil)
+		queue := newHandshakeQueue(idle.NewQueue(), nil)
 		departing, disconnect := context.WithCancel(t.Context())
 		results := make([]error, 3)
-		for index, ctx := range []context.Context{t.Context(), t.Context(), departing} {
+		for index, ctx := range []context.Context{departing, t.Context(), t.Context()} {
 			go func() { results[index] = queue.waitForAdmission(ctx, time.Now().Add(readHeaderTimeout)) }()
 			synctest.Wait()
 		}
 		disconnect()
 		synctest.Wait()
-		queue.admitNext()
+		queue.runStep()
 		time.Sleep(readHeaderTimeout)
 		synctest.Wait()
-		for index, expected := range []error{context.DeadlineExceeded, nil, context.Canceled} {
+		for index, expected := range []error{context.Canceled, nil, context.DeadlineExceeded} {
 			if !errors.Is(results[index], expected) {
 				t.Errorf("handshake %d = %v, expected %v", index, results[index], expected)
 			}
@@ -39,61 +39,56 @@ func TestNewestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 	})
 }
 
-func TestSteadyArrivalsDoNotStarveTheOldestConnection(t *testing.T) {
-	queue, oldest := newHandshakeQueue(idle.NewQueue(), nil, nil), new(connection)
-	queue.addConnection(oldest)
-	for startCount := 1; startCount <= oldestStartPeriod; startCount++ {
-		expected := new(connection)
-		if queue.addConnection(expected); startCount == oldestStartPeriod {
-			expected = oldest
-		}
-		if actual := queue.takeAccepted(); actual != expected {
-			t.Fatalf("start %d took the oldest connection: %v, expected %v", startCount, actual == oldest, expected == oldest)
-		}
-	}
-}
-
-func TestShortQueueStartsTheOldestConnection(t *testing.T) {
+func TestAcceptsResumeAfterTheLastWaitingHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, oldest := newHandshakeQueue(idle.NewQueue(), nil, nil), &connection{acceptedAt: time.Now()}
-		queue.addConnection(oldest)
-		time.Sleep(maxOrderedDelay)
-		if queue.addConnection(&connection{acceptedAt: time.Now()}); queue.takeAccepted() != oldest {
-			t.Errorf("the newest connection started before one that had waited for only %v", maxOrderedDelay)
+		const waiterCount = 3
+		queue, isResumed := newHandshakeQueue(idle.NewQueue(), nil), false
+		queue.runStep() // Its signal must not end a later wait.
+		for range waiterCount {
+			queue.waiters.PushBack(make(chan struct{}))
+		}
+		go func() { queue.waitUntilEmpty(t.Context()); isResumed = true }()
+		for stepCount := range waiterCount + 1 {
+			if synctest.Wait(); isResumed != (stepCount == waiterCount) {
+				t.Errorf("isResumed after %d steps for %d handshakes = %t", stepCount, waiterCount, isResumed)
+			}
+			queue.runStep()
 		}
 	})
 }
 
-func TestFullQueueDropsSYNsUntilItHasDrained(t *testing.T) {
+func TestFullBacklogDropsSYNsUntilAnAccept(t *testing.T) {
 	listener, err := rawsocket.ListenTCP("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	const dialCount = 8
-	dialAll := func(timeout time.Duration) error {
-		for range dialCount {
-			socket, err := (&net.Dialer{Timeout: timeout}).DialContext(t.Context(), "tcp", listener.Addr().String())
-			if err != nil {
-				return err
-			}
+	dial := func(timeout time.Duration) error {
+		socket, err := (&net.Dialer{Timeout: timeout}).DialContext(t.Context(), "tcp", listener.Addr().String())
+		if err == nil {
 			t.Cleanup(func() { socket.Close() })
 		}
-		return nil
+		return err
 	}
-	queue := newHandshakeQueue(idle.NewQueue(), listener, nil)
-	queue.maxWaiterCount = fullBacklogDivisor
-	for range queue.maxWaiterCount + 1 {
-		queue.waiters.PushBack(make(chan struct{}))
+	const backlog = 4
+	setBacklog(listener, backlog)
+	for range backlog {
+		if err := dial(10 * time.Second); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if queue.runStep(); len(queue.stepped) > 0 || dialAll(100*time.Millisecond) == nil {
-		t.Errorf("a full queue allowed an accept or %d connections, expected neither", dialCount)
+	for dialCount := backlog; dial(100*time.Millisecond) == nil; dialCount++ {
+		if dialCount == 2*backlog {
+			t.Fatalf("a backlog of %d took over %d connections", backlog, dialCount)
+		}
 	}
-	for queue.countWaiters() > 0 {
-		queue.runStep()
+	for range backlog {
+		if socket, err := listener.Accept(); err == nil {
+			socket.Close()
+		}
 	}
-	if err := dialAll(10 * time.Second); err != nil || len(queue.stepped) == 0 {
-		t.Errorf("an empty queue allowed no accept, or a dial failed: %v", err)
+	if err := dial(10 * time.Second); err != nil {
+		t.Errorf("dial after the accepts: %v", err)
 	}
 }
 

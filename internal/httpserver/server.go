@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -71,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		options.CPUQueue = idle.NewQueue()
 	}
 	s := &server{
-		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, listener, options.Metrics),
+		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
 		files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {
@@ -81,6 +82,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
+		setBacklog(listener, backlogPerProcessor*runtime.GOMAXPROCS(0))
 	}
 	if s.workers, err = newWorkerQueue(); err != nil {
 		return err
@@ -90,10 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	// These loops outlast ctx, for the connections that are still finishing.
 	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
 	loops, loopContext := errgroup.WithContext(loopContext)
-	loops.Go(func() error {
-		defer s.handshakes.closeAbandoned()
-		return s.CPUQueue.Run(loopContext)
-	})
+	loops.Go(func() error { return s.CPUQueue.Run(loopContext) })
 	loops.Go(func() error { s.Connections.expireConnections(loopContext); return nil })
 	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -111,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
 	for acceptCount := uint(1); ; acceptCount++ {
 		if acceptCount%acceptsPerStep == 0 {
-			s.handshakes.waitForStep(ctx)
+			s.handshakes.waitUntilEmpty(ctx)
 		}
 		socket, err := listener.Accept()
 		if err != nil {
@@ -121,6 +120,11 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener) e
 			s.warningLog.Do(func() { s.Logger.Warn("cannot accept a connection", "error", err) })
 			continue
 		}
+		if s.TLSConfig != nil && isDisconnected(socket) {
+			s.handshakes.abandonedCount.Inc()
+			socket.Close()
+			continue
+		}
 		accepted := s.newConnection(socket)
 		if evicted := s.Connections.addConnection(accepted); evicted != nil {
 			evicted.abortConnection()
@@ -128,11 +132,7 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener) e
 				s.Logger.Warn("closing unused connections; raise the limit of open files", "max_connections", s.Connections.maxCount)
 			})
 		}
-		if s.TLSConfig != nil {
-			s.handshakes.addConnection(accepted)
-		} else {
-			go accepted.startConnection()
-		}
+		go accepted.startConnection()
 	}
 }
 
