@@ -101,7 +101,7 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,
 			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
-			IsSaturated: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			IsSaturated: server.isSaturated.Load, IsCongested: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

@@ -48,7 +48,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 		excessBps = 0
 	}
 	// A move costs a handshake, so a server that lacks CPU time starts only those of its own drain.
-	if load.Draining || !s.options.IsSaturated() {
+	if load.Draining || !s.options.IsCongested() {
 		s.startMoves(now, &moves, excessBps)
 	}
 }

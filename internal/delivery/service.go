@@ -51,6 +51,8 @@ type Options struct {
 	GetRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
+	// IsCongested is also true while only handshakes wait for CPU time.
+	IsCongested func() bool
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr

@@ -3,6 +3,7 @@ package idle
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/notify"
@@ -18,21 +19,23 @@ const (
 	classCount
 )
 
-// saturatedHandshakePeriod gives handshakes one turn in so many while the deliveries of a saturated
-// process wait. They get some, because the client may be a publisher or an operator.
-const saturatedHandshakePeriod = 32
+// Unlimited is the argument of LimitHandshakes that removes the limit.
+const Unlimited = math.MaxInt64
 
 // Queue runs one task of each Class whenever a processor is idle (journal/cpu-queue.md). The owner of a
 // Class orders its own work: its task starts a bounded amount, and is submitted again if more remains.
 type Queue struct {
-	submitted   chan struct{}
-	tasks       [classCount]chan func()
-	isSaturated atomic.Bool
+	submitted chan struct{}
+	tasks     [classCount]chan func()
+	// handshakeTurnCount is the number of turns that ClassHandshake may still take.
+	handshakeTurnCount atomic.Int64
 }
 
 // NewQueue returns a Queue whose tasks run while Run is active.
 func NewQueue() *Queue {
-	return &Queue{submitted: make(chan struct{}, 1), tasks: [classCount]chan func(){make(chan func(), 1), make(chan func(), 1)}}
+	q := &Queue{submitted: make(chan struct{}, 1), tasks: [classCount]chan func(){make(chan func(), 1), make(chan func(), 1)}}
+	q.LimitHandshakes(Unlimited)
+	return q
 }
 
 // SubmitTask schedules one call of task, which must not block, unless class already has a waiting task.
@@ -47,8 +50,14 @@ func (q *Queue) SubmitTask(class Class, task func()) {
 // HasTask reports whether work of class waits for a processor.
 func (q *Queue) HasTask(class Class) bool { return len(q.tasks[class]) > 0 }
 
-// SetSaturated records whether the process lacks CPU time.
-func (q *Queue) SetSaturated(isSaturated bool) { q.isSaturated.Store(isSaturated) }
+// LimitHandshakes gives ClassHandshake turnCount turns until the next call. It reports whether
+// the previous limit has delayed a handshake.
+func (q *Queue) LimitHandshakes(turnCount int64) (wasExceeded bool) {
+	if wasExceeded = q.handshakeTurnCount.Swap(turnCount) < 0; wasExceeded {
+		notify.SendSignal(q.submitted)
+	}
+	return wasExceeded
+}
 
 // Run returns nil when ctx ends.
 func (q *Queue) Run(ctx context.Context) error {
@@ -57,7 +66,7 @@ func (q *Queue) Run(ctx context.Context) error {
 		return err
 	}
 	defer waiter.Close()
-	for turn := uint(0); ; turn++ {
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -66,13 +75,13 @@ func (q *Queue) Run(ctx context.Context) error {
 		if err := waiter.WaitForProcessor(); err != nil {
 			return fmt.Errorf("wait for an idle processor: %w", err)
 		}
-		q.runTurn(turn)
+		q.runTurn()
 	}
 }
 
-func (q *Queue) runTurn(turn uint) {
+func (q *Queue) runTurn() {
 	q.runTask(ClassDelivery)
-	if !q.isSaturated.Load() || !q.HasTask(ClassDelivery) || turn%saturatedHandshakePeriod == 0 {
+	if q.HasTask(ClassHandshake) && q.handshakeTurnCount.Add(-1) >= 0 {
 		q.runTask(ClassHandshake)
 	}
 }

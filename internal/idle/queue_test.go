@@ -2,25 +2,36 @@ package idle
 
 import "testing"
 
-func TestHandshakesYieldOnlyToDeliveriesOfASaturatedProcess(t *testing.T) {
-	const turnCount = 3 * saturatedHandshakePeriod
-	for _, test := range []struct {
-		isSaturated, hasDeliveries bool
-		expected                   int
-	}{{false, true, turnCount}, {true, false, turnCount}, {true, true, 3}} {
-		queue, actual := NewQueue(), 0
-		queue.SetSaturated(test.isSaturated)
-		var submitDelivery func()
-		submitDelivery = func() { queue.SubmitTask(ClassDelivery, submitDelivery) }
-		if test.hasDeliveries {
-			submitDelivery()
+func TestLimitAppliesOnlyToHandshakes(t *testing.T) {
+	const turnCount = 100
+	queue := NewQueue()
+	for _, limit := range []int64{3, 1, Unlimited} {
+		var actual [classCount]int64
+		queue.LimitHandshakes(limit)
+		for range turnCount {
+			for class := range classCount {
+				queue.SubmitTask(class, func() {})
+			}
+			queue.runTurn()
+			for class := range classCount {
+				if !queue.HasTask(class) {
+					actual[class]++
+				}
+			}
 		}
-		for turn := range uint(turnCount) {
-			queue.SubmitTask(ClassHandshake, func() { actual++ })
-			queue.runTurn(turn)
+		if expected := [classCount]int64{ClassDelivery: turnCount, ClassHandshake: min(limit, turnCount)}; actual != expected {
+			t.Errorf("turns of each class with limit %d = %v, expected %v", limit, actual, expected)
 		}
-		if actual != test.expected {
-			t.Errorf("%+v: handshakes had %d of %d turns", test, actual, turnCount)
-		}
+	}
+}
+
+func TestNewLimitResumesAWaitingHandshake(t *testing.T) {
+	queue := NewQueue()
+	queue.LimitHandshakes(0)
+	queue.SubmitTask(ClassHandshake, func() {})
+	<-queue.submitted
+	queue.runTurn()
+	if !queue.LimitHandshakes(1) || len(queue.submitted) == 0 {
+		t.Error("the delayed handshake is not reported, or no turn is scheduled for it")
 	}
 }

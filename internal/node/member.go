@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/privacy"
+	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -31,6 +32,7 @@ type member struct {
 
 	connections   *httpserver.ConnectionTable
 	cpuQueue      *idle.Queue
+	cpuMonitor    *saturation.Monitor
 	publicAddress string
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
@@ -73,6 +75,8 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	}
 	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
 	m.addServices(m.publishCertificateState, func(ctx context.Context) error { return m.reloadCertificates(ctx, m.Logger) })
+	m.cpuMonitor = saturation.NewMonitor(m.Logger, m.cpuQueue, m.signer.RecordOutage)
+	m.addServices(m.cpuMonitor.Run)
 	var minIdleTime time.Duration
 	if own.role == cluster.RoleServer {
 		minIdleTime = timeouts.SlotLease // Until then the connection may be an admitted viewer's.

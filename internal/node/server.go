@@ -26,7 +26,6 @@ import (
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
 	"bitlark.example/bitlark/internal/requestbody"
-	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/web"
@@ -79,16 +78,15 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	scheduler := egress.New(egress.Options{
 		CapacityBps: s.self.CapacityBps, FairShare: s.FairShare, MaxRandomDelay: s.MaxRandomDelay, CPUQueue: s.cpuQueue, Metrics: s.Metrics,
 	})
-	cpuMonitor := saturation.NewMonitor(s.Logger, s.cpuQueue)
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
-		IsSaturated:        cpuMonitor.IsSaturated,
+		IsSaturated:        s.cpuMonitor.IsSaturated,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	suspensions := suspension.NewDetector(nil)
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
-		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: cpuMonitor.IsSaturated,
+		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
 		Suspensions: suspensions, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
@@ -101,7 +99,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		GetQueueDelay: cpuMonitor.GetQueueDelay, IsSaturated: cpuMonitor.IsSaturated, Suspensions: suspensions,
+		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspensions,
 		HeldStreams: heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
@@ -113,7 +111,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:       s.ingest.GetRepairBps,
-		IsSaturated:        cpuMonitor.IsSaturated,
+		IsSaturated:        s.cpuMonitor.IsSaturated,
+		IsCongested:        s.cpuMonitor.IsCongested,
 		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
@@ -133,7 +132,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
-	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, cpuMonitor.Run,
+	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain,
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
 		},
@@ -149,7 +148,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		readInitialWindow = func() float64 { return 0 }
 	}
 	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, readInitialWindow)
-	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", cpuMonitor.IsSaturated)
+	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", s.cpuMonitor.IsSaturated)
 	return handler, nil
 }
 

@@ -24,18 +24,26 @@ const (
 	minCountedDelay = 10 * time.Millisecond
 	// windowLength is the number of probe intervals in the period of the load.
 	windowLength = int(timeouts.SegmentDuration / probeInterval)
+	windowMask   = 1<<windowLength - 1
 	// minDelayedCount intervals of the window must have had a queue.
 	minDelayedCount = windowLength * 2 / 3
+	// maxHandshakeLimit handshakes in one probe interval need about 50 cores.
+	maxHandshakeLimit = 4096
 )
 
 // Monitor probes the scheduler while Run is active.
 type Monitor struct {
-	logger           *slog.Logger
-	queue            *idle.Queue
-	delayedIntervals uint64 // One bit for each probe interval, the newest lowest. Owned by Run.
-	warningLog       rate.Sometimes
-	isSaturated      atomic.Bool
-	probe            atomic.Pointer[probe] // Nil before Run.
+	logger      *slog.Logger
+	queue       *idle.Queue
+	onCongested func(now time.Time)
+
+	isSaturated, isCongested atomic.Bool
+	probe                    atomic.Pointer[probe] // Nil before Run.
+
+	// Run owns the fields below. The intervals have one bit for each probe interval, the newest lowest.
+	delayedIntervals, limitedIntervals uint64
+	handshakeLimit                     int64
+	warningLog                         rate.Sometimes
 }
 
 // probe is the outstanding probe.
@@ -45,13 +53,16 @@ type probe struct {
 }
 
 // NewMonitor returns a Monitor that logs saturation, and reports it to queue. Deliveries that wait
-// there count as a late probe.
-func NewMonitor(logger *slog.Logger, queue *idle.Queue) *Monitor {
-	return &Monitor{logger: logger, queue: queue, warningLog: rate.Sometimes{Interval: time.Minute}}
+// there count as a late probe. It calls onCongested after each probe while IsCongested is true.
+func NewMonitor(logger *slog.Logger, queue *idle.Queue, onCongested func(now time.Time)) *Monitor {
+	return &Monitor{logger: logger, queue: queue, onCongested: onCongested, handshakeLimit: maxHandshakeLimit, warningLog: rate.Sometimes{Interval: time.Minute}}
 }
 
 // IsSaturated reports whether goroutines have had to wait for a core for most of the last segment duration.
 func (m *Monitor) IsSaturated() bool { return m.isSaturated.Load() }
+
+// IsCongested reports whether the process is saturated, or has limited handshakes during the last segment duration.
+func (m *Monitor) IsCongested() bool { return m.isCongested.Load() }
 
 // GetQueueDelay returns the delay of the last probe, or that of the outstanding one if it is longer.
 func (m *Monitor) GetQueueDelay() time.Duration {
@@ -84,12 +95,31 @@ func (m *Monitor) Run(ctx context.Context) error {
 func (m *Monitor) recordProbe(delay time.Duration) {
 	// One stall, however long, is no saturation.
 	intervalCount := min(1+int(max(delay, 0)/probeInterval), minDelayedCount/2)
-	if m.delayedIntervals <<= intervalCount; delay >= minCountedDelay || m.queue.HasTask(idle.ClassDelivery) {
+	isLate, hasDeliveries := delay >= minCountedDelay, m.queue.HasTask(idle.ClassDelivery)
+	if m.delayedIntervals <<= intervalCount; isLate || hasDeliveries {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}
-	isSaturated := bits.OnesCount64(m.delayedIntervals&(1<<windowLength-1)) >= minDelayedCount
-	m.queue.SetSaturated(isSaturated)
+	isSaturated := bits.OnesCount64(m.delayedIntervals&windowMask) >= minDelayedCount
 	if m.isSaturated.Store(isSaturated); isSaturated {
 		m.warningLog.Do(func() { m.logger.Warn("process lacks CPU time", "queue_delay", delay) })
+	}
+	m.adjustHandshakeLimit(isLate || isSaturated && hasDeliveries)
+	if m.limitedIntervals <<= intervalCount; m.queue.LimitHandshakes(m.handshakeLimit) {
+		m.limitedIntervals |= 1
+	}
+	isCongested := isSaturated || m.limitedIntervals&windowMask != 0
+	if m.isCongested.Store(isCongested); isCongested {
+		m.onCongested(time.Now())
+	}
+}
+
+// adjustHandshakeLimit gives handshakes the CPU time that other work leaves, also on cores that are shared with
+// other processes. They can make half of the probes late, which is less than saturation. One handshake for each
+// probe remains, because its client may be a publisher or an operator.
+func (m *Monitor) adjustHandshakeLimit(hasQueue bool) {
+	if hasQueue {
+		m.handshakeLimit = max(m.handshakeLimit/2, 1)
+	} else {
+		m.handshakeLimit = min(m.handshakeLimit*2, maxHandshakeLimit)
 	}
 }

@@ -13,8 +13,12 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 )
 
+func newTestMonitor() *Monitor {
+	return NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue(), func(time.Time) {})
+}
+
 func TestOnlySustainedDelayIsSaturation(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue())
+	monitor := newTestMonitor()
 	// runPeriods records periods of 2 s that start with one burst each.
 	runPeriods := func(periodCount int, burst time.Duration) {
 		for range periodCount {
@@ -47,7 +51,7 @@ func TestOnlySustainedDelayIsSaturation(t *testing.T) {
 }
 
 func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue())
+	monitor := newTestMonitor()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -70,7 +74,7 @@ func TestRunnableGoroutinesSaturateTheProcess(t *testing.T) {
 func TestLongBurstsInAnOrderedQueueAreSaturation(t *testing.T) {
 	for burst, expected := range map[time.Duration]bool{time.Second: false, 1400 * time.Millisecond: true} {
 		var elapsed time.Duration
-		monitor := NewMonitor(slog.New(slog.DiscardHandler), nil)
+		monitor := newTestMonitor()
 		for ; elapsed < 21*time.Second; elapsed += probeInterval {
 			if monitor.queue = idle.NewQueue(); elapsed%(2*time.Second) < burst {
 				monitor.queue.SubmitTask(idle.ClassDelivery, func() {})
@@ -79,6 +83,22 @@ func TestLongBurstsInAnOrderedQueueAreSaturation(t *testing.T) {
 		}
 		if actual := monitor.IsSaturated(); actual != expected {
 			t.Errorf("IsSaturated with a burst of %v every 2s = %t, expected %t", burst, actual, expected)
+		}
+	}
+}
+
+func TestHandshakesUseSpareCPUTimeWithoutCausingSaturation(t *testing.T) {
+	const probeCount = 200
+	for _, spareCount := range []int64{0, 3, 50, 1000} { // More handshakes in one interval make the next probe late.
+		monitor, handshakeCount := newTestMonitor(), int64(0)
+		for probeIndex := -windowLength; probeIndex < probeCount; probeIndex++ {
+			if probeIndex >= 0 {
+				handshakeCount += monitor.handshakeLimit
+			}
+			monitor.recordProbe(map[bool]time.Duration{true: minCountedDelay}[monitor.handshakeLimit > spareCount])
+		}
+		if mean := handshakeCount / probeCount; mean < max(spareCount/2, 1) || mean > max(2*spareCount, 1) || monitor.IsSaturated() != (spareCount == 0) {
+			t.Errorf("CPU time for %d handshakes in each interval admitted %d, with IsSaturated %t", spareCount, mean, monitor.IsSaturated())
 		}
 	}
 }

@@ -12,6 +12,7 @@ func newSteppedSigner(t *testing.T, step time.Duration) (*Signer, time.Time) {
 	signer := newTestSigner(t, "secret")
 	signer.origin.monotonic = signer.origin.monotonic.Add(-time.Hour)
 	signer.origin.wall = signer.origin.wall.Add(-time.Hour - step)
+	signer.outage.Store(&outage{endedAt: signer.origin.monotonic})
 	return signer, time.Now()
 }
 

@@ -12,6 +12,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -20,10 +21,6 @@ import (
 
 // Lifetime is how long a token stays valid after the response that carried it.
 const Lifetime = 30 * time.Second
-
-// maxOutage is how long before its start a node may have been unable to renew tokens. During its
-// first Lifetime it accepts those that have expired since.
-const maxOutage = 5 * time.Minute
 
 // A token is the unpadded base64url form of: version (1 byte), viewer ID (8), expiry in Unix
 // seconds (8), transfer time in milliseconds (2), transfer bytes (4; ignored without a transfer
@@ -66,6 +63,7 @@ type Signer struct {
 	// hasherPools has one pool of *hasher for each secret.
 	hasherPools []*sync.Pool
 	origin      clockOrigin
+	outage      atomic.Pointer[outage]
 }
 
 type hasher struct {
@@ -80,7 +78,9 @@ func NewSigner(secrets [][]byte) (*Signer, error) {
 	if len(secrets) == 0 {
 		return nil, errors.New("token signer has 0 secrets, expected at least 1")
 	}
-	signer := &Signer{origin: newClockOrigin(time.Now())}
+	now := time.Now()
+	signer := &Signer{origin: newClockOrigin(now)}
+	signer.outage.Store(&outage{startedAt: now.Add(-maxOutage), endedAt: now})
 	for index, secret := range secrets {
 		if len(secret) == 0 {
 			return nil, fmt.Errorf("token secret %d is empty", index)
@@ -140,8 +140,7 @@ func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 	if claims.TransferTime != 0 {
 		claims.TransferBytes = int(binary.BigEndian.Uint32(payload[19:]))
 	}
-	followsOutage := now.Sub(s.origin.monotonic) < Lifetime && s.origin.wall.Sub(claims.ExpiresAt) < maxOutage
-	if s.origin.getEarlierReading(now).After(claims.ExpiresAt) && !followsOutage {
+	if s.hasExpired(claims.ExpiresAt, now) {
 		return claims, ErrExpired
 	}
 	return claims, nil

@@ -64,6 +64,25 @@ func TestNodeThatHasJustStartedAcceptsTokensOfTheOutage(t *testing.T) {
 	}
 }
 
+func TestTokenOutlastsAShortage(t *testing.T) {
+	for _, testCase := range []struct {
+		validity, shortage, delay time.Duration // validity counts from the start of the shortage, and delay from its end.
+		expectedErr               error
+	}{
+		{2 * time.Second, time.Minute, Lifetime - time.Second, nil}, {2 * time.Second, time.Minute, Lifetime, ErrExpired},
+		{-time.Second, time.Minute, 0, ErrExpired}, {2 * time.Second, maxOutage + time.Minute, 0, ErrExpired},
+	} {
+		signer, claims, startedAt := newTestSigner(t, "secret"), newTestClaims(), time.Now().Add(time.Hour)
+		claims.ExpiresAt = startedAt.Add(testCase.validity)
+		for elapsed := time.Duration(0); elapsed <= testCase.shortage; elapsed += time.Second {
+			signer.RecordOutage(startedAt.Add(elapsed))
+		}
+		if _, err := signer.VerifyToken(signer.SignToken(claims), startedAt.Add(testCase.shortage+testCase.delay)); !errors.Is(err, testCase.expectedErr) {
+			t.Errorf("%+v: error = %v", testCase, err)
+		}
+	}
+}
+
 func TestSecretRotation(t *testing.T) {
 	oldSigner, rotatingSigner, claims := newTestSigner(t, "old"), newTestSigner(t, "new", "old"), newTestClaims()
 	if _, err := rotatingSigner.VerifyToken(oldSigner.SignToken(claims), claims.ExpiresAt); err != nil {
