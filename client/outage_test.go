@@ -247,3 +247,19 @@ func TestPublisherWithFullQueueCatchesUpOnSlowPath(t *testing.T) {
 		}
 	})
 }
+
+func TestPublisherHedgesAtTheNodeThatHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, hangRequest)
+		transport.setNode("backup", hangRequest)
+		for range 2 {
+			transport.requests = nil
+			if _, err := publishSegment(t, publisher); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if actual, expected := listAttempts(transport), []string{"owner 2", "d 2"}; !slices.Equal(actual, expected) {
+			t.Errorf("attempts = %q, expected %q", actual, expected)
+		}
+	})
+}

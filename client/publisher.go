@@ -146,7 +146,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.hedgeDelay = request.adaptHedgeDelay()
-			p.setUploadURLs(result.UploadURLs, request.baseURLs[request.final.nodeIndex])
+			p.setUploadURLs(result.UploadURLs, request)
 			return result.Number, nil
 		}
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
@@ -217,17 +217,21 @@ func isPlainURL(baseURL string) bool {
 	return !strings.HasPrefix(baseURL, "https://")
 }
 
-// setUploadURLs prefers the usable ones of uploadURLs, or else responderURL, which has sent them.
-func (p *Publisher) setUploadURLs(uploadURLs []string, responderURL string) {
+// setUploadURLs prefers the usable ones of uploadURLs, or else the node that has sent them. After a hedge, that node
+// follows the owner: its connection is open, and a new one may wait behind thousands of viewers.
+func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
+	responderURL := request.baseURLs[request.final.nodeIndex]
 	if !isPlainURL(responderURL) {
 		uploadURLs = slices.DeleteFunc(uploadURLs, isPlainURL)
 	}
 	if validateBaseURLs(uploadURLs) != nil {
-		uploadURLs = []string{joinURL(responderURL, "")}
+		uploadURLs = []string{responderURL}
+	} else if request.isHedged {
+		uploadURLs = slices.Insert(uploadURLs, 1, responderURL)
 	}
-	p.baseURLs = uploadURLs
-	for _, baseURL := range p.options.URLs {
-		if !slices.Contains(uploadURLs, joinURL(baseURL, "")) {
+	p.baseURLs = nil
+	for _, baseURL := range append(uploadURLs, p.options.URLs...) {
+		if baseURL = joinURL(baseURL, ""); !slices.Contains(p.baseURLs, baseURL) {
 			p.baseURLs = append(p.baseURLs, baseURL)
 		}
 	}

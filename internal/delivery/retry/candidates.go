@@ -53,26 +53,32 @@ func ListCandidates[Node any](entries, directories []Node) []Node {
 type rotation[Node comparable] struct {
 	standbys, entries []Node
 	index             int
-	last              Node
+	// returnCount counts the returns to the viewer's server or first standby since index has advanced.
+	returnCount int
 }
 
-// selectNext returns the next node that is not in flight or, if all are, the next node. In an outage
-// the first standby precedes each entry, or all viewers would be at the few directory nodes when it ends.
-func (r *rotation[Node]) selectNext(isOutage bool, isInFlight func(Node) bool) Node {
-	if isOutage && 0 < len(r.standbys) && len(r.standbys) <= r.index && r.last != r.standbys[0] && !isInFlight(r.standbys[0]) {
-		r.last = r.standbys[0]
-		return r.last
+// selectNext returns the next node that is not in flight or, if all are, the next node. In an outage, server and the first
+// standby precede each entry. When it ends, most viewers then need one handshake, and none at the few directory nodes.
+func (r *rotation[Node]) selectNext(isOutage bool, server Node, isInFlight func(Node) bool) (node Node) {
+	if isOutage && 0 < len(r.standbys) && len(r.standbys) <= r.index {
+		returns := [...]Node{server, r.standbys[0], server}
+		for _, node := range returns[r.returnCount:] {
+			if r.returnCount++; node != *new(Node) && !isInFlight(node) {
+				return node
+			}
+		}
 	}
+	r.returnCount = 0
 	nodeCount := len(r.standbys) + len(r.entries)
 	for range nodeCount + 1 {
 		if r.index %= nodeCount; r.index < len(r.standbys) {
-			r.last = r.standbys[r.index]
+			node = r.standbys[r.index]
 		} else {
-			r.last = r.entries[r.index-len(r.standbys)]
+			node = r.entries[r.index-len(r.standbys)]
 		}
-		if r.index++; !isInFlight(r.last) {
+		if r.index++; !isInFlight(node) {
 			break
 		}
 	}
-	return r.last
+	return node
 }

@@ -18,16 +18,18 @@ const (
 
 // RecordDial notes that the attempt needs a connection. The target of a redirect may be distant.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil && dialing.redirectCount == 0 {
-		dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
+	if dialing := p.findAttempt(id); dialing != nil {
+		if dialing.stage = max(dialing.stage, stageDialing); dialing.redirectCount == 0 {
+			dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
+		}
 	}
 }
 
 // RecordConnect notes the end of a TCP handshake, which measures the round trip. Of several, the last counts.
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil && !dialing.isConfirmed {
+	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
-		dialing.isConnected, dialing.overdueAt = true, max(dialing.startedAt+timeout, p.minOverdueAt)
+		dialing.stage, dialing.overdueAt = stageConnected, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
 
@@ -38,10 +40,14 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	if connected == nil {
 		return
 	}
-	connected.isConfirmed = connected.isConfirmed || isConfirmed
+	if isConfirmed {
+		connected.stage = max(connected.stage, stageConfirmed)
+	} else if connected.stage == stageDialing {
+		connected.stage = stageStarted // The transport has reused a connection.
+	}
 	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
 		connected.answeredAt, p.node = now, connected.node
-		p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && !other.isConfirmed })
+		p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && other.stage < stageConfirmed })
 	}
 }
 
@@ -76,13 +82,13 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 	if winner == nil {
 		return
 	}
-	if winner.isConfirmed && winner.overdueAt == Never {
+	if winner.stage == stageConfirmed && winner.overdueAt == Never {
 		p.budget.restoreBalance(handshakeCost) // It pays for the failure of one region.
 	} else if !p.hasLostBody {
 		p.budget.restoreBalance(maxBudget)
 		p.candidates.index = 0
 	}
-	winner.isConfirmed, winner.isReceiving, winner.bodyDeadline = true, true, bodyDeadline
+	winner.stage, winner.bodyDeadline = stageReceiving, bodyDeadline
 	p.RecordProgress(now, id)
 }
 
@@ -122,7 +128,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if p.refusalCount++; refused.state == stateServed {
 		return
 	}
-	if refused.state == stateSearching || refused.isConfirmed {
+	if refused.state == stateSearching || refused.stage >= stageConfirmed {
 		p.budget.spendTime(now, handshakeCost)
 	}
 	hasBudget, isPersistent := !p.budget.hasBackedOff(), p.refusalCount >= maxRefusalCount
@@ -142,33 +148,35 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	}
 	if p.avoidNode(&failed); failed.state == stateSearching && failed.overdueAt != Never {
 		p.budget.spendTime(now, failureCost) // It also pays for the return to p.node.
+	} else if len(p.attempts) == 0 && p.budget.backoffEndsAt > now+handshakeCost {
+		p.budget.spendTime(now, failureCost) // The viewer waits in no queue any more.
 	}
 	isLoop := p.hasLostBody && now-failed.startedAt < timeouts.ResumeAllowance
-	if failed.isReceiving && now-failed.answeredAt < timeouts.HeaderDeadline && !isLoop {
+	if failed.stage == stageReceiving && now-failed.answeredAt < timeouts.HeaderDeadline && !isLoop {
 		p.state, p.node = stateRepeating, failed.node
 	} else {
 		p.minOverdueAt = -Never
 	}
-	p.hasLostBody = p.hasLostBody || failed.isReceiving
+	p.hasLostBody = p.hasLostBody || failed.stage == stageReceiving
 }
 
 // RecordInvalidResponse notes a body that the viewer cannot use. It asks another node.
 func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
 	if failed := p.findAttempt(id); failed != nil {
-		failed.isReceiving, p.hasLostBody = false, true
+		failed.stage, p.hasLostBody = stageConfirmed, true
 		p.RecordFailure(now, id)
 	}
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
-	started.isConnected, started.isConfirmed, started.startedAt = false, false, now
+	started.stage, started.startedAt = stageStarted, now
 	started.overdueAt = p.getResponseDeadline(now, started)
 }
 
 // getResponseDeadline is early at a candidate without a TLS handshake: a paused node's kernel still
 // accepts connections, so only the response shows that the node is running.
 func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
-	if sent.isConfirmed || (sent.node == p.node && !p.hasLostBody) {
+	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
 		return now + p.silenceTimeout
 	}
 	return max(now+p.getPathAllowance(), p.minOverdueAt)

@@ -36,6 +36,17 @@ const (
 	stateRepeating
 )
 
+// stage is the progress of an attempt at its current node.
+type stage uint8
+
+const (
+	stageStarted   stage = iota
+	stageDialing         // The attempt needs a new connection.
+	stageConnected       // Its TCP handshake has completed.
+	stageConfirmed       // The node's process has answered on this connection.
+	stageReceiving       // The headers of a 200 or 204 have arrived.
+)
+
 // AttemptID identifies a request and the redirects that follow it. The zero value is no attempt.
 type AttemptID uint64
 
@@ -44,15 +55,16 @@ type attempt[Node comparable] struct {
 	node          Node
 	state         state // That of the Policy at the start of the attempt.
 	redirectCount uint8
-	isMoved       bool          // The last redirect was a planned move.
-	isConnected   bool          // A TCP handshake with node has completed.
-	isConfirmed   bool          // The process of node has answered on this connection.
-	isReceiving   bool          // The headers of a 200 or 204 have arrived.
+	isMoved       bool // The last redirect was a planned move.
+	stage         stage
 	startedAt     time.Duration // The start of the request to node.
 	answeredAt    time.Duration // The last byte from any node's process, or -Never.
 	overdueAt     time.Duration // Never once the attempt is overdue.
 	bodyDeadline  time.Duration
 }
+
+// isQueued reports whether the attempt waits for its node to accept a new connection.
+func (a *attempt[Node]) isQueued() bool { return a.stage == stageDialing || a.stage == stageConnected }
 
 // Step is the result of Policy.Advance. At most one of Attempt and TimedOutNode is set.
 type Step[Node comparable] struct {
@@ -109,8 +121,8 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 		if now >= current.overdueAt {
 			switch p.avoidNode(&current); {
 			case current.state == stateServed || current.overdueAt <= p.minOverdueAt: // The server's silence leaves the budget for the resume.
-			case current.isConnected && p.budget.balance < handshakeCost && p.state == stateSearching: // No other node answers.
-				p.budget.spendTime(now, queueCost)
+			case current.isQueued() && p.budget.balance < handshakeCost && p.state == stateSearching: // No other node answers.
+				p.budget.spendTime(now, p.computeQueueCost())
 			default:
 				p.budget.spendTime(now, handshakeCost)
 			}
@@ -123,7 +135,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	}
 	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, bodyDeadline: Never}
 	if p.state = stateSearching; started.state == stateSearching {
-		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
+		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), p.server, func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
 		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
 			return Step[Node]{}
 		}
@@ -133,7 +145,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	}
 	p.beginRequest(now, &started)
 	if started.state == stateServed {
-		started.isConfirmed, started.answeredAt, p.minOverdueAt = true, now, started.overdueAt
+		started.stage, started.answeredAt, p.minOverdueAt = stageConfirmed, now, started.overdueAt
 	}
 	p.lastID++
 	p.addAttempt(started)
@@ -158,7 +170,7 @@ func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = st
 // CancelAttempts cancels the attempts in flight at the application's request, as for a channel
 // switch. A served viewer continues at its server at once.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
-	isAtServer := len(p.attempts) > 0 && (p.attempts[0].isReceiving || p.attempts[0].state != stateSearching)
+	isAtServer := len(p.attempts) > 0 && (p.attempts[0].stage == stageReceiving || p.attempts[0].state != stateSearching)
 	if none := *new(Node); p.server != none && (p.state == stateServed || isAtServer) {
 		p.state, p.node, p.notBefore = stateRepeating, p.server, now
 	}
@@ -183,6 +195,15 @@ func (p *Policy[Node]) getStartTime() time.Duration {
 		return p.notBefore
 	}
 	return max(p.notBefore, p.budget.backoffEndsAt)
+}
+
+// computeQueueCost doubles the backoff of a resume that waits at two nodes. The whole audience
+// probably does, and a further attempt would give up a position in one of their queues.
+func (p *Policy[Node]) computeQueueCost() time.Duration {
+	if index := len(p.attempts) - 2; len(p.candidates.standbys) > 0 && index >= 0 && p.attempts[index].isQueued() && p.attempts[index+1].isQueued() {
+		return 2 * queueCost
+	}
+	return queueCost
 }
 
 // addAttempt replaces one of two attempts that are not polls: the older, unless it has answered last.
@@ -213,7 +234,7 @@ func (p *Policy[Node]) avoidNode(failed *attempt[Node]) {
 		var none Node
 		p.state, p.node = stateSearching, none
 	}
-	p.forbidsRedirect = p.forbidsRedirect || (failed.redirectCount > 0 && !failed.isMoved && !failed.isConfirmed)
+	p.forbidsRedirect = p.forbidsRedirect || (failed.redirectCount > 0 && !failed.isMoved && failed.stage < stageConfirmed)
 }
 
 func (p *Policy[Node]) findAttempt(id AttemptID) *attempt[Node] {

@@ -394,3 +394,32 @@ func TestLongOutageAlternatesBetweenStandbyAndCandidates(t *testing.T) {
 		}
 	}
 }
+
+func TestLongOutageMostlyReturnsToTheViewersServer(t *testing.T) {
+	p := newJoiningPolicy(t, "own", "a", "b", "c", "d", "e")
+	p.RecordCompletion(0, p.expectAttempt("own", 0), false)
+	p.SetStandbys([]string{"near", "far"})
+	for index, expected := range []string{"own", "near", "far", "own", "a", "b", "own", "near", "own", "c", "own", "near", "own", "d"} {
+		step := p.waitForAttempt()
+		if p.RecordFailure(p.now, step.Attempt); step.Node != expected {
+			t.Errorf("node of attempt %d = %q, expected %q", index, step.Node, expected)
+		}
+	}
+}
+
+func TestResumeKeepsTwoQueuePositionsUntilTheyFail(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.RecordFailure(0, poll)
+	for range 3 {
+		id := p.waitForAttempt().Attempt
+		p.RecordDial(p.now, id) // A full backlog drops the SYN.
+	}
+	p.now = p.GetWakeTime()
+	if p.Advance(p.now); p.GetWakeTime()-p.now < 10*time.Second || p.GetWakeTime()-p.now > 20*time.Second {
+		t.Errorf("backoff = %v, expected 10s to 20s", p.GetWakeTime()-p.now)
+	}
+	p.RecordFailure(p.now, p.lastID-1)
+	if p.RecordFailure(p.now, p.lastID); p.GetWakeTime()-p.now > 2*time.Second {
+		t.Errorf("backoff without an attempt in flight = %v, expected at most 2s", p.GetWakeTime()-p.now)
+	}
+}
