@@ -54,13 +54,24 @@ func newBodyRandom(header []byte) (random rand.PCG) {
 	return random
 }
 
-// ParseBody returns the spec of body, and false unless every byte equals GenerateBody's output.
-func ParseBody(body []byte) (BodySpec, bool) {
+// ParseBodyHeader returns the spec that body states. It does not check the pseudo-random bytes.
+func ParseBodyHeader(body []byte) (BodySpec, bool) {
 	if len(body) < MinBodyBytes || !bytes.HasPrefix(body, []byte(bodyMarker)) {
 		return BodySpec{}, false
 	}
 	realBytes, fullBytes := parseSizes(body)
-	if realBytes != int64(len(body)) {
+	return BodySpec{
+		Series:    binary.BigEndian.Uint32(body[sizePrefixBytes:]),
+		Index:     binary.BigEndian.Uint32(body[sizePrefixBytes+4:]),
+		Bytes:     len(body),
+		FullBytes: int(fullBytes),
+	}, realBytes == int64(len(body))
+}
+
+// ParseBody returns the spec of body, and false unless every byte equals GenerateBody's output.
+func ParseBody(body []byte) (BodySpec, bool) {
+	spec, hasHeader := ParseBodyHeader(body)
+	if !hasHeader {
 		return BodySpec{}, false
 	}
 	random := newBodyRandom(body)
@@ -73,12 +84,7 @@ func ParseBody(body []byte) (BodySpec, bool) {
 	if !bytes.HasPrefix(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), random.Uint64()), unchecked) {
 		return BodySpec{}, false
 	}
-	return BodySpec{
-		Series:    binary.BigEndian.Uint32(body[sizePrefixBytes:]),
-		Index:     binary.BigEndian.Uint32(body[sizePrefixBytes+4:]),
-		Bytes:     len(body),
-		FullBytes: int(fullBytes),
-	}, true
+	return spec, true
 }
 
 func parseSizes(prefix []byte) (realBytes, fullBytes int64) {

@@ -17,13 +17,12 @@ const lingerTimeout = 10 * time.Minute
 
 // conn is an emulated connection. Writes go through sender; reads go to the socket directly.
 type conn struct {
-	emulator  *Emulator
-	route     route
-	socket    net.Conn
-	rawSocket *rawsocket.Conn
-	// batchedSocket is nil unless socket has this method.
-	batchedSocket interface{ IsBatched() bool }
-	isClosed      atomic.Bool // Set under Emulator.mu.
+	emulator      *Emulator
+	route         route
+	socket        net.Conn
+	rawSocket     *rawsocket.Conn
+	batchedSocket batchedSocket // Nil unless socket is one.
+	isClosed      atomic.Bool   // Set under Emulator.mu.
 
 	writeMu   sync.Mutex // Keeps concurrent writes from interleaving.
 	writeGate gate
@@ -43,7 +42,7 @@ func (e *Emulator) newConn(socket net.Conn, route route) net.Conn {
 	c := &conn{emulator: e, route: route, socket: socket}
 	c.sender = sender{conn: c, traffic: e.traffic[route.remote.Kind], windowBytes: ComputeInitialWindow(e.options.InitialWindow)}
 	c.rawSocket, _ = socket.(*rawsocket.Conn)
-	c.batchedSocket, _ = socket.(interface{ IsBatched() bool })
+	c.batchedSocket, _ = socket.(batchedSocket)
 	return c
 }
 
@@ -92,8 +91,8 @@ func (c *conn) waitForInboundPath() error {
 func (c *conn) Write(data []byte) (int, error) {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
-	length := 0
-	for {
+	length := c.writeAfterHold(data)
+	for length < len(data) {
 		acceptedLength, err := c.enqueueData(data[length:])
 		length += acceptedLength
 		if err != nil || length == len(data) {
@@ -103,6 +102,7 @@ func (c *conn) Write(data []byte) (int, error) {
 			return length, c.newError("write", err)
 		}
 	}
+	return length, nil
 }
 
 func (c *conn) enqueueData(data []byte) (int, error) {

@@ -22,6 +22,9 @@ func (c *conn) WrapPlaintext(encryptor io.Writer) io.Writer {
 	defer c.emulator.mu.Unlock()
 	// The handshake may have left the start of a marker in the scanner.
 	c.sender.isEncrypted, c.sender.scanner = true, bodyScanner{}
+	if c.batchedSocket != nil {
+		return encryptor
+	}
 	return plaintextWriter{conn: c, encryptor: encryptor}
 }
 

@@ -86,8 +86,8 @@ func (s *sender) removeArrivals(chunkCount int, unwritten []byte) {
 // writeWithoutBlocking returns how many bytes the socket accepted at once. It leaves errors to
 // the blocking write that follows a short count.
 func (c *conn) writeWithoutBlocking(data []byte) (length int) {
-	if socket, isNonBlocking := c.socket.(interface{ WriteWithoutBlocking([]byte) int }); isNonBlocking {
-		return socket.WriteWithoutBlocking(data)
+	if c.batchedSocket != nil {
+		return c.batchedSocket.WriteWithoutBlocking(data)
 	}
 	if c.rawSocket == nil { // An in-memory connection.
 		return 0

@@ -22,11 +22,13 @@ type connection struct {
 	localAddress, remoteAddress net.Addr
 	changed                     chan struct{} // Wakes the reader.
 	hasEnded                    atomic.Bool   // The end of the stream or an error follows the data.
+	wasHeld                     atomic.Bool   // The socket's unread data has waited for Poller.interval.
 
 	mu           sync.Mutex // Guards the fields below, and each use of descriptor.
 	descriptor   int
 	isClosed     bool
 	isDrained    bool             // The last read has emptied the socket, so an event precedes any further data.
+	holdTime     time.Duration    // That wait, for the data of the last read.
 	instance     *rawsocket.Epoll // Nil before the first read.
 	readDeadline time.Time
 }
@@ -62,6 +64,9 @@ func (c *connection) readWithoutBlocking(buffer []byte, hasEvent bool) (length i
 		length, err = c.transferData(unix.SYS_RECVFROM, buffer)
 		if c.isDrained = length < len(buffer); length == 0 && err == nil {
 			err = io.EOF
+		}
+		if c.holdTime = 0; c.wasHeld.Swap(false) && length > 0 {
+			c.holdTime = c.poller.interval
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			return length, deadline, err
@@ -133,6 +138,15 @@ func (c *connection) wakeReader() { notify.SendSignal(c.changed) }
 
 // IsBatched lets the link emulator batch the writes too.
 func (c *connection) IsBatched() bool { return c.isBatched.Load() }
+
+// TakeHoldTime returns, once, the least time for which the data of the last read had waited in the socket.
+// The link emulator counts it toward the latency of the reply.
+func (c *connection) TakeHoldTime() (holdTime time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holdTime, c.holdTime = c.holdTime, 0
+	return holdTime
+}
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {
 	c.mu.Lock()

@@ -17,6 +17,7 @@ import (
 type Poller struct {
 	// Go's poller watches immediate. batched is read at each interval.
 	immediate, batched *rawsocket.Epoll
+	interval           time.Duration
 	closed             chan struct{}
 	loops              sync.WaitGroup
 
@@ -24,29 +25,23 @@ type Poller struct {
 	connections map[int32]*connection // By descriptor.
 }
 
-// StartPoller returns a Poller that delays a batched read by at most interval, which may be 0.
+// StartPoller returns a Poller that delays a batched read by one to two times interval, which may be 0.
 func StartPoller(interval time.Duration) (*Poller, error) {
 	immediate, err := rawsocket.NewEpoll(true)
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{immediate: immediate, batched: immediate, closed: make(chan struct{}), connections: make(map[int32]*connection)}
+	p := &Poller{immediate: immediate, batched: immediate, interval: interval, closed: make(chan struct{}), connections: make(map[int32]*connection)}
 	if interval > 0 {
 		if p.batched, err = rawsocket.NewEpoll(false); err != nil {
 			immediate.Close()
 			return nil, err
 		}
-		p.loops.Go(func() {
-			for ticks := time.Tick(interval); ; p.batched.DrainEvents(p.wakeReaders) {
-				select {
-				case <-ticks:
-				case <-p.closed:
-					return
-				}
-			}
-		})
+		p.loops.Go(p.runBatches)
 	}
-	p.loops.Go(func() { immediate.WatchEvents(p.wakeReaders) })
+	p.loops.Go(func() {
+		immediate.WatchEvents(func(events []unix.EpollEvent) { p.visitReadable(events, (*connection).wakeReader) })
+	})
 	return p, nil
 }
 
@@ -58,7 +53,32 @@ func (p *Poller) Close() {
 	p.batched.Close()
 }
 
-func (p *Poller) wakeReaders(events []unix.EpollEvent) {
+// runBatches holds each readable connection for one more interval. See connection.TakeHoldTime.
+func (p *Poller) runBatches() {
+	var held, released []*connection
+	holdConnection := func(readable *connection) {
+		readable.wasHeld.Store(false) // A read would now also get newer data.
+		held = append(held, readable)
+	}
+	for timer := time.NewTimer(p.interval); ; {
+		select {
+		case <-timer.C:
+		case <-p.closed:
+			return
+		}
+		held, released = released[:0], held
+		for _, readable := range released {
+			readable.wasHeld.Store(true)
+		}
+		p.batched.DrainEvents(func(events []unix.EpollEvent) { p.visitReadable(events, holdConnection) })
+		timer.Reset(p.interval)
+		for _, readable := range released {
+			readable.wakeReader()
+		}
+	}
+}
+
+func (p *Poller) visitReadable(events []unix.EpollEvent, visit func(*connection)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, event := range events {
@@ -66,7 +86,7 @@ func (p *Poller) wakeReaders(events []unix.EpollEvent) {
 			if event.Events != unix.EPOLLIN {
 				ready.hasEnded.Store(true)
 			}
-			ready.wakeReader()
+			visit(ready)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
 )
 
 func requireResult[Result any](result Result, err error) Result {
@@ -74,5 +76,34 @@ func TestResetAndCloseEndRead(t *testing.T) {
 	time.AfterFunc(10*time.Millisecond, func() { client.Close() })
 	if _, err := io.ReadAll(client); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("read during Close = %v, expected net.ErrClosed", err)
+	}
+}
+
+func TestHoldTimeCountsTowardTheLatencyOfOneRequest(t *testing.T) {
+	const interval, tolerance = 10 * time.Millisecond, time.Millisecond
+	for _, nodeRoundTrip := range []time.Duration{0, 40 * time.Millisecond} {
+		roundTrips, poller := [][]time.Duration{{nodeRoundTrip}}, requireResult(StartPoller(interval))
+		defer poller.Close()
+		listener := requireResult(requireResult(linksim.New(linksim.Options{RoundTrips: roundTrips, Self: linksim.Endpoint{Kind: linksim.KindServer}})).Listen("127.0.0.1:0"))
+		defer listener.Close()
+		var isBatched atomic.Bool
+		emulator := requireResult(linksim.New(linksim.Options{RoundTrips: roundTrips, BatchInterval: interval, DialSocket: poller.Dial}))
+		client := requireResult(emulator.DialAs(WithMode(t.Context(), &isBatched), linksim.Endpoint{Kind: linksim.KindClient}, listener.Addr().String()))
+		defer client.Close()
+		server := requireResult(listener.Accept()).(interface{ NetConn() net.Conn }).NetConn()
+		defer server.Close()
+		isBatched.Store(true)
+
+		buffer, startedAt := make([]byte, 8), time.Now()
+		requireResult(server.Write(buffer[:1]))
+		requireResult(client.Read(buffer))
+		for _, name := range []string{"response", "first request"} {
+			requireResult(client.Write(buffer[:1]))
+			requireResult(server.Read(buffer))
+			if actual, expected := time.Since(startedAt), (nodeRoundTrip+linksim.ClientRoundTrip)/2; actual < expected-tolerance {
+				t.Errorf("a request arrived %v after the %s, expected at least %v", actual, name, expected)
+			}
+			startedAt = time.Now()
+		}
 	}
 }

@@ -220,7 +220,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 		at: now, fullBytes: stream.GetSegmentBytes(), skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
 	}
 	// The segments that existed when the viewer arrived say nothing about the cluster's lag.
-	if body, isIntact := linksim.ParseBody(delivery.Body); isIntact && !s.isJoining && !s.schedule.Slow {
+	if body, isSynthetic := linksim.ParseBodyHeader(delivery.Body); isSynthetic && !s.isJoining && !s.schedule.Slow {
 		if encodedAt := w.plan.ComputeEncodingTime(body.Series, body.Index); encodedAt > s.join.ArrivedAt {
 			measured.encoderLag = now - encodedAt
 		}
