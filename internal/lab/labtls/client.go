@@ -37,7 +37,7 @@ func WrapDialer(dialSocket DialFunc, identity *Identity) DialFunc {
 		if identity == nil {
 			return socket, nil
 		}
-		encrypted := tls.Client(socket, identity.ClientConfig)
+		encrypted := tls.Client(socket, identity.loadConfig)
 		// The key exchange needs a stack of 32 KiB or more, which the caller's goroutine would keep.
 		handshakeErr := make(chan error)
 		go func() { handshakeErr <- encrypted.HandshakeContext(ctx) }()

@@ -3,6 +3,7 @@ package labtls
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"log/slog"
 	"net/http"
@@ -66,6 +67,19 @@ func TestEncryptedBodiesAreChargedAtFullSizeInBothDirections(t *testing.T) {
 		downloaded, uploaded := emulators[0].GetTraffic()[linksim.KindClient], emulators[1].GetTraffic()[linksim.KindServer]
 		if expected := int64(index+1) * fullBytes; downloaded.PayloadBytes != expected || uploaded.PayloadBytes != expected {
 			t.Errorf("traffic is %+v down and %+v up, expected %d payload bytes each", downloaded, uploaded, expected)
+		}
+	}
+}
+
+func TestCacheOfVerifiedChainsAcceptsNoOtherCertificate(t *testing.T) {
+	own, err := DeriveIdentity("secret of this run")
+	requireNoError(t, err)
+	foreign, err := DeriveIdentity("secret of another run")
+	requireNoError(t, err)
+	for _, presented := range []*Identity{own, foreign, own, foreign} {
+		err := own.loadConfig.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{presented.Certificate.Leaf}})
+		if (err == nil) != (presented == own) {
+			t.Errorf("verification = %v, expected success only for the run's own certificate", err)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/credentials"
@@ -23,6 +24,8 @@ type Identity struct {
 	Certificate tls.Certificate
 	// ClientConfig trusts only Certificate. It has no session cache, so each handshake is a full one.
 	ClientConfig *tls.Config
+	// loadConfig is ClientConfig, except that it verifies the chain of each certificate only once.
+	loadConfig *tls.Config
 }
 
 // DeriveIdentity returns the same certificate for the same secret, so hosts need not exchange it.
@@ -47,10 +50,31 @@ func DeriveIdentity(secret string) (*Identity, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(leaf)
+	clientConfig := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: serverName, RootCAs: roots, DynamicRecordSizingDisabled: true}
 	return &Identity{
 		Certificate:  tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf},
-		ClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, ServerName: serverName, RootCAs: roots, DynamicRecordSizingDisabled: true},
+		ClientConfig: clientConfig, loadConfig: cacheVerifiedChains(clientConfig),
 	}, nil
+}
+
+// cacheVerifiedChains returns a copy of config that remembers valid certificates, as browsers do. Each handshake
+// still verifies the server's signature.
+func cacheVerifiedChains(config *tls.Config) *tls.Config {
+	var verified sync.Map
+	caching := config.Clone()
+	caching.InsecureSkipVerify = true // VerifyConnection replaces the default verification.
+	caching.VerifyConnection = func(state tls.ConnectionState) error {
+		leaf := state.PeerCertificates[0]
+		if _, isVerified := verified.Load(string(leaf.Raw)); isVerified {
+			return nil
+		}
+		_, err := leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, DNSName: config.ServerName})
+		if err == nil {
+			verified.Store(string(leaf.Raw), true)
+		}
+		return err
+	}
+	return caching
 }
 
 // WriteHostCertificate saves a new certificate that also names host, as a node requires of its own.
