@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/lab/runner/load"
 	"bitlark.example/bitlark/internal/lab/runner/process"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
@@ -48,7 +47,7 @@ func (h *host) addProcess(name string, role cluster.Role) *supervisedProcess {
 	command, environment := "node", []string{"GOMAXPROCS=" + strconv.Itoa(min(maxThreadCount, runtime.GOMAXPROCS(0)))}
 	executable := cmp.Or(h.options.NodeExecutable, h.options.Executable)
 	if role == result.RoleWorker {
-		executable, command, environment = h.options.Executable, "worker", append(environment, "GOGC="+strconv.Itoa(load.GCPercent))
+		executable, command = h.options.Executable, "worker"
 	}
 	supervised.options = process.Options{
 		Executable: executable, Arguments: []string{command}, Directory: filepath.Join(h.directory, name),

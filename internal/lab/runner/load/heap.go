@@ -1,44 +1,60 @@
 package load
 
 import (
+	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
-	"bitlark.example/bitlark/internal/lab/workload"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	// GCPercent is the GOGC value of a worker. It keeps a worker in garbage collection for under 1% of the time,
-	// so that its collections stay out of the 99th percentile. See journal/load-generator.md.
-	GCPercent = 400
-	// joinHeapBytes is about what one TLS join allocates. viewerHeapBytes also covers its first deliveries,
-	// and the share of the heap that it has later.
-	joinHeapBytes   = 104 << 10
-	viewerHeapBytes = 160 << 10
+	// clientMemoryBytes is about four times the live memory of a viewer or a broadcaster. A worker then collects
+	// garbage for under 1% of the time, which stays out of the 99th percentile. See journal/load-generator.md.
+	clientMemoryBytes = 160 << 10
+	baseMemoryBytes   = 32 << 20
+	// minLimitRatio is the lowest ratio of the memory limit to the live memory.
+	minLimitRatio = 3
+
+	metricLiveBytes  = "/gc/heap/live:bytes"
+	metricCycleCount = "/gc/cycles/total:gc-cycles"
 )
 
-func countByOrigin(viewers []workload.Viewer) map[workload.Origin]int {
-	viewerCounts := make(map[workload.Origin]int)
-	for _, viewer := range viewers {
-		viewerCounts[viewer.Origin]++
-	}
-	return viewerCounts
+// reserveMemory gives the process a constant amount of memory for clientCount clients, and touches all of it.
+// In a virtual machine, a growing heap can stall a worker for seconds. See journal/load-generator-cpu.md.
+func reserveMemory(clientCount int) {
+	runtime.GC()
+	debug.SetMemoryLimit(baseMemoryBytes + minLimitRatio*readMetric(metricLiveBytes) + int64(clientCount)*clientMemoryBytes)
+	debug.SetGCPercent(-1)
+	emptyHeap()
 }
 
-// reserveHeap requests huge pages for the heap that the viewers will need, and lets those of a raid join without
-// a garbage collection or a page fault. The caller keeps ballast alive; it takes no resident memory.
-// See journal/load-generator-cpu.md.
-func reserveHeap(viewerCounts map[workload.Origin]int) (ballast []byte) {
-	raidViewerCount := viewerCounts[workload.OriginRaid]
-	ballast = make([]byte, raidViewerCount*viewerHeapBytes*100/GCPercent)
-	// Later allocations reuse these addresses.
-	requestHugePages(make([]byte, (viewerCounts[workload.OriginInitial]+raidViewerCount)*viewerHeapBytes))
-	runtime.GC()
-	// garbage stays below the collector's trigger, so the runtime retains its pages after the next collection.
-	garbage := make([]byte, raidViewerCount*joinHeapBytes)
-	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
-		garbage[offset] = 1
+// emptyHeap fills the heap until it is collected. After runtime.GC, the runtime would release the unused pages.
+func emptyHeap() {
+	const chunkCount = 32
+	for cycleCount := readMetric(metricCycleCount); readMetric(metricCycleCount) == cycleCount; {
+		garbage := make([]byte, debug.SetMemoryLimit(-1)/chunkCount)
+		requestHugePages(garbage)
+		for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
+			garbage[offset] = 1
+		}
 	}
-	runtime.GC()
-	return ballast
+}
+
+// raiseMemoryLimit prevents continuous garbage collection if the clients outgrow the reserved memory, until ctx ends.
+func raiseMemoryLimit(ctx context.Context) {
+	for timing.SleepFor(ctx, time.Second) {
+		if neededBytes := minLimitRatio * readMetric(metricLiveBytes); neededBytes > debug.SetMemoryLimit(-1) {
+			debug.SetMemoryLimit(neededBytes)
+		}
+	}
+}
+
+func readMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }

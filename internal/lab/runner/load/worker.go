@@ -69,7 +69,6 @@ type worker struct {
 	signer          *token.Signer
 	meter           *meter
 	logger          *slog.Logger
-	heapBallast     []byte
 	// clients owns the goroutine of each viewer, broadcaster, lookup and fetch.
 	clients sync.WaitGroup
 }
@@ -82,9 +81,6 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	}
 	if w.plan, err = plan.New(w.config.Spec); err != nil {
 		return err
-	}
-	if w.config.Index < w.plan.BackgroundWorkers.Count {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxBackgroundThreadCount))
 	}
 	poller, err := batchio.StartPoller(w.plan.ReadInterval)
 	if err != nil {
@@ -137,8 +133,11 @@ func (w *worker) completeSample(sample *telemetry.Sample) error {
 func (w *worker) runClients(ctx context.Context) {
 	var viewers []workload.Viewer
 	w.shards, viewers = w.plan.AssignViewers(w.config.Index)
-	viewerCounts := countByOrigin(viewers)
-	w.clients.Go(func() { w.heapBallast = reserveHeap(viewerCounts) })
+	viewerCounts := make(map[workload.Origin]int)
+	for _, viewer := range viewers {
+		viewerCounts[viewer.Origin]++
+	}
+	clientCount := viewerCounts[workload.OriginInitial] + viewerCounts[workload.OriginRaid]
 	if w.config.Profile != nil {
 		w.clients.Go(func() { w.config.Profile.RecordOrLog(ctx, w.logger) })
 	}
@@ -150,8 +149,10 @@ func (w *worker) runClients(ctx context.Context) {
 	for stream, shard := range w.shards {
 		if shard.GetHome() == w.config.Index {
 			w.clients.Go(func() { w.runBroadcaster(ctx, stream, fetcher) })
+			clientCount++
 		}
 	}
+	w.clients.Go(func() { w.tuneRuntime(ctx, clientCount) })
 	if w.plan.Access.EntersAtServers() {
 		for region := range w.scenario.Regions {
 			w.clients.Go(func() { w.refreshEntryLists(ctx, region) })
@@ -165,8 +166,32 @@ func (w *worker) runClients(ctx context.Context) {
 			w.clients.Go(func() { w.sendLookups(ctx, event) })
 		}
 	}
+	w.openRampConnections(ctx, viewerCounts[workload.OriginInitial])
 	w.dispatchViewers(ctx, viewers)
 	w.clients.Wait()
+}
+
+// tuneRuntime controls the memory and the processors of Go's runtime until the load ends.
+func (w *worker) tuneRuntime(ctx context.Context, clientCount int) {
+	ctx, cancel := context.WithDeadline(ctx, w.clock.ConvertToTime(w.plan.GetEndTime()))
+	defer cancel()
+	reserveMemory(clientCount)
+	if w.config.Index < w.plan.BackgroundWorkers.Count {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxBackgroundThreadCount))
+	} else {
+		w.clients.Go(func() { w.emptyHeapBeforeRaids(ctx) })
+	}
+	raiseMemoryLimit(ctx)
+}
+
+// emptyHeapBeforeRaids lets the viewers of each raid join without a garbage collection of their worker.
+func (w *worker) emptyHeapBeforeRaids(ctx context.Context) {
+	const leadTime = 3 * time.Second
+	for _, event := range w.scenario.Events {
+		if at := event.At - leadTime; event.Type == workload.EventRaid && !w.scenario.IsSurgeActive(at) && w.clock.SleepUntil(ctx, at) {
+			emptyHeap()
+		}
+	}
 }
 
 // dispatchViewers starts each viewer at its scheduled time, whatever has become of earlier ones.
@@ -177,7 +202,6 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 			viewer.JoinAt = plan.SpreadEvenly(viewer.Index, timeline.ViewerRampStart, timeline.ViewerRampEnd)
 		}
 	}
-	w.openRampConnections(ctx, countByOrigin(viewers)[workload.OriginInitial])
 	slices.SortFunc(viewers, func(a, b workload.Viewer) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
 	for _, viewer := range viewers {
 		if !w.clock.SleepUntil(ctx, viewer.JoinAt) {
