@@ -26,6 +26,10 @@ type Result struct {
 	// for all viewers that waited for it at the same server.
 	ViolationCount  int            `json:"violation_count"`
 	ViolationCounts map[Clause]int `json:"violation_counts"`
+	// CountsBySource and CountsByServer divide ViolationCount by Violation.Source and by the viewer's server.
+	// Violations with the same clause, second, stream and servers count for one source.
+	CountsBySource map[string]int `json:"-"`
+	CountsByServer map[string]int `json:"-"`
 	// Violations holds the earliest samples of each clause, ascending by time.
 	Violations []Violation `json:"violations"`
 	// ExcusedCounts counts the failures that CheckOptions.Faults excuse.
@@ -46,9 +50,15 @@ type Checker struct {
 func NewChecker() *Checker { return &Checker{state: newState()} }
 
 // ReadSummary adds the output of one WriteSummary. After an error the Checker is incomplete.
-func (c *Checker) ReadSummary(reader io.Reader) error {
+func (c *Checker) ReadSummary(reader io.Reader) error { return c.ReadSummaryFrom(reader, "") }
+
+// ReadSummaryFrom is ReadSummary, and sets Violation.Source of the summary's samples.
+func (c *Checker) ReadSummaryFrom(reader io.Reader, source string) error {
 	added, err := decodeSummary(reader)
 	if err == nil {
+		for _, sample := range added.failures.rankSamples() {
+			sample.Source = source
+		}
 		err = c.state.mergeSummary(added)
 	}
 	if err != nil {
@@ -89,6 +99,7 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 	checked.validateOverload()
 
 	result := Result{Totals: checked.Totals, ViolationCounts: make(map[Clause]int), ExcusedCounts: make(map[Clause]int)}
+	result.CountsBySource, result.CountsByServer = make(map[string]int), make(map[string]int)
 	sampleCounts := make(map[Clause]int)
 	for _, key := range slices.SortedFunc(maps.Keys(checked.Findings), compareFindingKeys) {
 		finding := checked.Findings[key]
@@ -99,6 +110,8 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 		}
 		result.ViolationCount += finding.Count
 		result.ViolationCounts[key.Clause] += finding.Count
+		result.CountsBySource[finding.Sample.Source] += finding.Count
+		result.CountsByServer[key.Scope.Server] += finding.Count
 		if sampleCounts[key.Clause]++; sampleCounts[key.Clause] <= maxSamplesPerClause {
 			result.Violations = append(result.Violations, finding.Sample)
 		}

@@ -43,6 +43,8 @@ type Violation struct {
 	// ViewerID is 0 if no viewer is involved or the summary kept no witness.
 	ViewerID uint64 `json:"viewer_id,omitzero"`
 	Detail   string `json:"detail"`
+	// Source is the argument of the Checker.ReadSummaryFrom that added the sample, if any.
+	Source string `json:"source,omitzero"`
 	// Exchanges are the last ones of the viewer, up to the one that showed the violation.
 	Exchanges []TracedExchange `json:"exchanges,omitzero"`
 }

@@ -14,7 +14,7 @@ import (
 // recordCollapse records one of 256 hosts, on which 3,000 viewers of 270 streams each lose their
 // server, are late and skip segments. One of them then also gets a duplicate.
 func recordCollapse() (*Recorder, CheckOptions) {
-	const streamCount, serverCount, viewerCount, segmentCount = 270, 1200, 3000, 100
+	const streamCount, serverCount, viewerCount, segmentCount = 270, 1200, 3000, 30
 	random := rand.New(rand.NewPCG(1, 2))
 	recorder := NewRecorder(Options{})
 	getServer := func(index int) string { return fmt.Sprintf("host%d:%d", index%256, 10000+index%serverCount/256*4) }
@@ -42,7 +42,7 @@ func recordCollapse() (*Recorder, CheckOptions) {
 		}
 		viewer.closeAt(getTime(at + 10))
 	}
-	fault := Fault{Kind: FaultStop, Start: getTime(50), End: getTime(120), Streams: map[string][]string{"stream-200": nil}}
+	fault := Fault{Kind: FaultStop, Start: getTime(15), End: getTime(25), Streams: map[string][]string{"stream-200": nil}}
 	for server := range serverCount / 3 {
 		fault.Hosts = append(fault.Hosts, getServer(server))
 	}

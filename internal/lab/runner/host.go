@@ -237,5 +237,6 @@ func (h *host) mergeResults(part *result.Part) (*result.Merger, error) {
 			part.Failures = append(part.Failures, fmt.Sprintf("%s has no result: %v", worker.name, err))
 		}
 	}
+	part.HostUsages[0].ScheduleLag = merger.ComputeScheduleLag()
 	return merger, merger.AddPart(part)
 }

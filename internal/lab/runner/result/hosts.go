@@ -14,6 +14,7 @@ type HostUsage struct {
 	Host        int                    `json:"host"`
 	ClockOffset telemetry.ClockOffset  `json:"clock_offset"`
 	Seconds     []telemetry.HostSample `json:"seconds"`
+	ScheduleLag report.Percentiles     `json:"schedule_lag_ms"`
 	// RaidJoins and BackgroundJoins are set in the report only.
 	RaidJoins       HostJoins `json:"raid_join_ms,omitzero"`
 	BackgroundJoins HostJoins `json:"background_join_ms,omitzero"`

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 )
@@ -65,7 +66,11 @@ func (m *Merger) AddPart(part *Part) error {
 		}
 	}
 	if part.History != nil {
-		if err := m.checker.ReadSummary(bytes.NewReader(part.History)); err != nil {
+		var source string
+		if len(part.Hosts) == 1 {
+			source = m.plan.Hosts[part.Hosts[0]]
+		}
+		if err := m.checker.ReadSummaryFrom(bytes.NewReader(part.History), source); err != nil {
 			return err
 		}
 	}
@@ -107,6 +112,11 @@ func (m *Merger) addFault(fault Fault) {
 	known.Nodes = slices.Concat(known.Nodes, fault.Nodes)
 	maps.Copy(known.Snapshot, fault.Snapshot)
 	known.Start, known.End = min(known.Start, fault.Start), max(known.End, fault.End)
+}
+
+// ComputeScheduleLag returns how late the timers of the added workers fired.
+func (m *Merger) ComputeScheduleLag() report.Percentiles {
+	return m.sum.Client.ScheduleLag.ComputePercentiles()
 }
 
 // WriteFile saves the sum for a further merge.

@@ -48,6 +48,7 @@ type Details struct {
 	Roles         map[cluster.Role]RoleUsage `json:"usage_by_role"`
 	Processes     []ProcessUsage             `json:"processes"`
 	Hosts         []HostUsage                `json:"hosts"`
+	HostOutliers  *HostOutliers              `json:"host_outliers,omitempty"`
 }
 
 // detailsKey is the key of Details in report.Run.Details.
@@ -81,7 +82,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	details := Details{
 		CoalesceResponses: m.plan.CoalesceResponses,
 		HostCount:         len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
-		ClockError: report.ConvertDuration(clockError), ScheduleLag: client.ScheduleLag.ComputePercentiles(), Failures: m.sum.Failures,
+		ClockError: report.ConvertDuration(clockError), ScheduleLag: m.ComputeScheduleLag(), Failures: m.sum.Failures,
 		History: m.checker.CheckPromises(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
 		Phases: m.listPhases(), Faults: m.listFaultFigures(), LongestRepair: m.findLongestRepair(), Processes: m.sum.Processes,
@@ -91,6 +92,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	}
 
 	m.describeViewers(details.History.Violations)
+	details.HostOutliers = m.findHostOutliers(details.History)
 
 	run := policy.NewRun(report.ModeRun)
 	run.Access, run.SegmentBytes = m.plan.Access, m.plan.SegmentBytes

@@ -48,6 +48,13 @@ func (o *Outcome) FormatSummary() string {
 	if len(details.Hosts) > 0 {
 		printLine("hosts", "%s", formatHosts(details.Hosts))
 	}
+	if outliers := details.HostOutliers; outliers != nil {
+		printLine("  worst", "ms of schedule lag: %s; stolen core-seconds: %s", outliers.MaxScheduleLag.FormatLargest(), outliers.StolenSeconds.FormatLargest())
+		printLine("  raid joins", "%s without the viewers of the tenth with the most stolen time", formatPercentiles(outliers.UndisturbedRaidJoins))
+		if details.History.ViolationCount > 0 {
+			printLine("  violations", "of clients on: %s; of servers on: %s", outliers.ViolationsByClientHost.FormatLargest(), outliers.ViolationsByServerHost.FormatLargest())
+		}
+	}
 	for _, role := range slices.Sorted(maps.Keys(details.Roles)) {
 		usage := details.Roles[role]
 		printLine(fmt.Sprintf("%d x %s", usage.ProcessCount, role), "%.2f cores (busiest %.2f, peak %.2f), %.0f µs a delivery, %.0f MB, %.0f kB/s of control traffic",
