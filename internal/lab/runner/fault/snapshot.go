@@ -14,6 +14,8 @@ const (
 	// snapshotRequestInterval spaces the admin requests of all hosts, up to maxSnapshotDuration in all.
 	snapshotRequestInterval = 3 * time.Millisecond
 	maxSnapshotDuration     = 10 * time.Second
+	// snapshotLeadTime lets the last request, which needs round trips to all regions, end before the fault.
+	snapshotLeadTime = 1200 * time.Millisecond
 )
 
 // takeSnapshot returns the placement of this host's share of the streams just before faultAt. It
@@ -29,7 +31,7 @@ func (i *Injector) takeSnapshot(ctx context.Context, clock plan.Clock, faultAt t
 	var requests sync.WaitGroup
 	for index, stream := range slices.Backward(streams) {
 		if index%len(i.Plan.Hosts) != i.Host || stream.StartAt > faultAt ||
-			!clock.SleepUntil(ctx, faultAt-resolutionLeadTime-time.Duration(index)*interval) {
+			!clock.SleepUntil(ctx, faultAt-snapshotLeadTime-time.Duration(index)*interval) {
 			continue
 		}
 		requests.Go(func() {
