@@ -14,10 +14,8 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,13 +30,6 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner/wire"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/token"
-)
-
-const (
-	// lagProbeInterval is how often a worker measures the delay of its own timers.
-	lagProbeInterval = 20 * time.Millisecond
-	// maxBackgroundThreadCount limits a worker without a raid's handshakes, because each batch of deliveries wakes all threads.
-	maxBackgroundThreadCount = 2
 )
 
 // Config is the JSON value on a worker's standard input.
@@ -141,7 +132,6 @@ func (w *worker) runClients(ctx context.Context) {
 	if w.config.Profile != nil {
 		w.clients.Go(func() { w.config.Profile.RecordOrLog(ctx, w.logger) })
 	}
-	w.clients.Go(func() { w.probeLag(ctx) })
 	w.clients.Go(func() {
 		w.plan.FollowRoundTrips(ctx, w.clock, func(roundTrips plan.RoundTrips) { roundTrips.ApplyTo(w.emulator) })
 	})
@@ -162,36 +152,13 @@ func (w *worker) runClients(ctx context.Context) {
 		if event.Notice > 0 && w.config.Index == 0 {
 			w.clients.Go(func() { w.announceRaid(ctx, event) })
 		}
-		if event.Type == workload.EventLookups && w.config.Index < w.plan.BackgroundWorkers.Count {
+		if event.Type == workload.EventLookups && !w.isRaidWorker() {
 			w.clients.Go(func() { w.sendLookups(ctx, event) })
 		}
 	}
 	w.openRampConnections(ctx, viewerCounts[workload.OriginInitial])
 	w.dispatchViewers(ctx, viewers)
 	w.clients.Wait()
-}
-
-// tuneRuntime controls the memory and the processors of Go's runtime until the load ends.
-func (w *worker) tuneRuntime(ctx context.Context, clientCount int) {
-	ctx, cancel := context.WithDeadline(ctx, w.clock.ConvertToTime(w.plan.GetEndTime()))
-	defer cancel()
-	reserveMemory(clientCount)
-	if w.config.Index < w.plan.BackgroundWorkers.Count {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxBackgroundThreadCount))
-	} else {
-		w.clients.Go(func() { w.emptyHeapBeforeRaids(ctx) })
-	}
-	raiseMemoryLimit(ctx)
-}
-
-// emptyHeapBeforeRaids lets the viewers of each raid join without a garbage collection of their worker.
-func (w *worker) emptyHeapBeforeRaids(ctx context.Context) {
-	const leadTime = 3 * time.Second
-	for _, event := range w.scenario.Events {
-		if at := event.At - leadTime; event.Type == workload.EventRaid && !w.scenario.IsSurgeActive(at) && w.clock.SleepUntil(ctx, at) {
-			emptyHeap()
-		}
-	}
 }
 
 // dispatchViewers starts each viewer at its scheduled time, whatever has become of earlier ones.
@@ -208,13 +175,6 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 			return
 		}
 		w.clients.Go(func() { w.runViewer(ctx, viewer) })
-	}
-}
-
-// probeLag shows an overloaded worker even while no arrival is scheduled.
-func (w *worker) probeLag(ctx context.Context) {
-	for at := time.Duration(0); at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
-		w.meter.recordLag(at)
 	}
 }
 

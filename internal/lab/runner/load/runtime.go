@@ -1,0 +1,71 @@
+package load
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/lab/workload"
+)
+
+const (
+	// lagProbeInterval is how often a worker measures the delay of its own timers.
+	lagProbeInterval = 20 * time.Millisecond
+	// A timer that is later than maxSingleProcessorLag gives the worker a second processor for processorHoldTime.
+	maxSingleProcessorLag = 10 * time.Millisecond
+	processorHoldTime     = time.Second
+)
+
+// tuneRuntime controls the memory and the processors of Go's runtime until the load ends.
+func (w *worker) tuneRuntime(ctx context.Context, clientCount int) {
+	ctx, cancel := context.WithDeadline(ctx, w.clock.ConvertToTime(w.plan.GetEndTime()))
+	defer cancel()
+	reserveMemory(clientCount)
+	w.clients.Go(func() { w.probeLag(ctx) })
+	if w.isRaidWorker() {
+		w.clients.Go(func() { w.emptyHeapBeforeRaids(ctx) })
+	}
+	raiseMemoryLimit(ctx)
+}
+
+func (w *worker) isRaidWorker() bool { return w.config.Index >= w.plan.BackgroundWorkers.Count }
+
+// emptyHeapBeforeRaids lets the viewers of each raid join without a garbage collection of their worker.
+func (w *worker) emptyHeapBeforeRaids(ctx context.Context) {
+	const leadTime = 3 * time.Second
+	for _, event := range w.scenario.Events {
+		if at := event.At - leadTime; event.Type == workload.EventRaid && !w.scenario.IsSurgeActive(at) && w.clock.SleepUntil(ctx, at) {
+			emptyHeap()
+		}
+	}
+}
+
+// probeLag shows an overloaded worker even while no arrival is scheduled. It keeps the worker on one processor
+// while that causes no lag, because each batch of deliveries wakes all threads. See journal/load-generator-cpu.md.
+func (w *worker) probeLag(ctx context.Context) {
+	processorLimit, laggedAt := runtime.GOMAXPROCS(0), w.clock.GetElapsed()
+	for at := laggedAt; at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
+		w.meter.recordLag(at)
+		if now := w.clock.GetElapsed(); now-at > maxSingleProcessorLag {
+			laggedAt = now
+		}
+		switch {
+		case w.hasRaidJoins(at):
+			runtime.GOMAXPROCS(processorLimit)
+		case at < max(laggedAt+processorHoldTime, w.plan.Timeline.ViewerRampEnd):
+			runtime.GOMAXPROCS(min(processorLimit, 2))
+		default:
+			runtime.GOMAXPROCS(1)
+		}
+	}
+	runtime.GOMAXPROCS(processorLimit)
+}
+
+// hasRaidJoins reports whether viewers of this worker may join a raid within processorHoldTime of at.
+func (w *worker) hasRaidJoins(at time.Duration) bool {
+	return slices.ContainsFunc(w.scenario.Events, func(event workload.Event) bool {
+		return event.Type == workload.EventRaid && (w.isRaidWorker() || event.FromStream != workload.None) &&
+			at >= event.At-processorHoldTime && at <= event.At+event.Over+processorHoldTime
+	})
+}
