@@ -46,3 +46,35 @@ Both came from fault runs. Each fix came with planted violations and was reviewe
 - Slow viewers that left during a body were reported as late, although the gap marker had arrived in
   time with the headers. Markers are now recorded when they arrive. The same runs also held a real
   bug in the server: see [slow-viewers.md](slow-viewers.md).
+
+## A failing run must fit too
+
+The budget above held only for clean runs. When scale 0.5 collapsed, a host had about 8,800 violations and a result of 2.3 MB, against
+250 kB that could be copied from each of 256 hosts. So the run that most needed a report had none. Each finding and each long wait carried
+its viewer's last eight exchanges, as rows with full timestamps.
+
+| Option | Verdict |
+|---|---|
+| Cap the findings | Rejected. Which ones a fault excuses is known only at the merge |
+| Drop the servers from their keys above a limit | Rejected. It is stricter, but the counts would depend on the size |
+| Store failures in columns, each field relative to one that predicts it | Kept. A synthetic host with 8,182 violations takes 160 kB |
+| Also omit the evidence of samples above a host's share of 24 MiB | Kept. 95 kB, with the same counts and excuses |
+
+Samples are ranked within their clause and 10 s period, so one duplicate among thousands of drops keeps its exchanges. The keys still grow
+with the violations, so a longer collapse can exceed the limit.
+
+## What else grew with the fleet
+
+Found by reading the code, and by running single workers of the full-scale plan. Only the first and the last were measured.
+
+| Work | At full scale | Change |
+|---|---|---|
+| Each worker generates all viewers twice | 1.6 s on a fast core, after the nodes were ready | Workers start beside the nodes |
+| The ramp's shared connections | About 1,000 handshakes at each directory node in the ramp's first second | They open during the broadcasts' ramp |
+| The first entry lists | 10,752 handshakes in one second | They are spread over 10 s |
+| Round-robin placement | The hosts of etcd and directory nodes had the most nodes | They have the fewest |
+| The wait for other hosts' fetches | 15 s before any result was written | The result is written first |
+| The admin snapshot's last requests | Unanswered in time for 1.8% of the streams, the largest ones, which any fault then excused | It ends 1.2 s before the fault instead of 0.7 s |
+
+Overlapping the two ramps would save about 35 s of each run. It was rejected: viewers of streams that are not yet live were the suspected reason why scale 0.5 did not recover,
+and a failure of the starts is cheapest to see before the first viewer.
