@@ -265,11 +265,13 @@ func (f *fixture) expectStatus(url string, status int) reply {
 	return result
 }
 
-func (f *fixture) expectSlowLink(url string) {
+func (f *fixture) expectSlowLink(url string) (retryAfter string) {
 	f.t.Helper()
-	if body := f.expectStatus(url, http.StatusServiceUnavailable).Body.String(); !strings.Contains(body, "slow-link") {
-		f.t.Fatalf("GET %s is refused with %s, expected slow-link", url, body)
+	refusal := f.expectStatus(url, http.StatusServiceUnavailable)
+	if !strings.Contains(refusal.Body.String(), "slow-link") {
+		f.t.Fatalf("GET %s is refused with %s, expected slow-link", url, refusal.Body)
 	}
+	return refusal.Header().Get("Retry-After")
 }
 
 func (f *fixture) expectSegment(url string, number uint64, gap string) reply {

@@ -90,5 +90,5 @@ func (p *poll) refuseLostRequest() error {
 		return nil
 	}
 	p.service.ReleaseSlot(*viewer.(*token.Claims))
-	return p.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link", p.Stream)
+	return p.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link", p.Stream).WithRetryAfter(timeouts.SlowLinkRetryDelay)
 }

@@ -110,7 +110,9 @@ func TestBodyThatCannotBeInTimeEndsEarly(t *testing.T) {
 		if _, isComplete := f.receiveOnLink(f.startNetwork(), shapedJoinURL, 20*time.Second); isComplete || time.Since(startedAt) != timeouts.SegmentDuration {
 			t.Errorf("a body of 20s ended after %v, expected a reset after %v", time.Since(startedAt), timeouts.SegmentDuration)
 		}
-		f.expectSlowLink(replaceServer(shapedJoinURL, "b"))
+		if hint := f.expectSlowLink(replaceServer(shapedJoinURL, "b")); hint != "4" {
+			t.Errorf("Retry-After = %s, expected 4", hint)
+		}
 		time.Sleep(time.Second) // The link finishes its last packet.
 	})
 }

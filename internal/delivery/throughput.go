@@ -46,11 +46,15 @@ func (p *poll) refuseSlowLink(newest *segment.Segment) error {
 		p.CommitSlot()
 	}
 	p.slot.applyUpdate(func(refused *slot) { refused.estimate, refused.isRefused = selection.Estimate{}, true })
-	return p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline",
-		newest.Number, p.estimate.PredictTransferTime(len(newest.Body)).Round(time.Millisecond))
+	transferTime := p.estimate.PredictTransferTime(len(newest.Body))
+	problem := p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline", newest.Number, transferTime.Round(time.Millisecond))
+	if transferTime > timeouts.BodyDeadline {
+		return problem.WithRetryAfter(timeouts.SlowLinkRetryDelay)
+	}
+	return problem
 }
 
-func (p *poll) newSlowLinkProblem(format string, arguments ...any) error {
+func (p *poll) newSlowLinkProblem(format string, arguments ...any) *api.Problem {
 	p.service.metrics.refusals.WithLabelValues("slow_link").Inc()
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink, format, arguments...)
 }

@@ -210,3 +210,17 @@ func TestOnlyALinkWithHeadroomWaitsInTheQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALinkThatFitsNoSegmentGetsALongRetryHint(t *testing.T) {
+	for transferTime, expected := range map[time.Duration]string{3 * time.Second: "1", 7 * time.Second: "4"} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.saveSegment(testStream, testBitrateBps)
+			f.expectSegment(link, 2, "")
+			f.reportTransferTime(transferTime)
+			if actual := f.expectSlowLink(link); actual != expected {
+				t.Errorf("transfer time %v: Retry-After = %s, expected %s", transferTime, actual, expected)
+			}
+		})
+	}
+}

@@ -14,6 +14,9 @@ const (
 	MinEvacuationAge = MaxFirstProofAge + ProofInterval/2
 	// ProofRenewalTime is how long a server keeps its viewers after a clock step has aged all proofs.
 	ProofRenewalTime = ProofInterval + PathAllowance
+	// SlowLinkRetryDelay is the hint for a link that has carried too little of a body. That is reset after
+	// SegmentDuration, so such a link costs one attempt in each FreshnessBound.
+	SlowLinkRetryDelay = FreshnessBound - SegmentDuration
 	// RestartWait is how long an HLS join waits on an ended broadcast. A directory node sends a viewer
 	// there only if it knows of a newer broadcast, whose first segment is then in flight.
 	RestartWait = 2 * ProofInterval
