@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // admitViewer starts the replica if necessary, and attaches the session to a new slot.
@@ -45,6 +46,6 @@ func (s *Session) routeEntry(ctx context.Context) cluster.Member {
 	} else if s.isResume() && s.claims.Server != request.EntryServer {
 		request.ExcludedServer = s.claims.Server // The viewer may know of its failure before the directory.
 	}
-	target, _ := s.service.routeViewer(ctx, request)
+	target, _ := s.service.routeViewer(ctx, request, timeouts.PathAllowance)
 	return target
 }

@@ -49,9 +49,9 @@ type fixture struct {
 	routes      []placement.RouteRequest
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
-	// isWindowSilent makes ReadSegment block.
-	isWindowSilent atomic.Bool
-	isIsolated     atomic.Bool
+	// isWindowSilent makes ReadSegment block, and isRouterSilent RouteViewer.
+	isWindowSilent, isRouterSilent atomic.Bool
+	isIsolated                     atomic.Bool
 	// hasWaitingViewers is set by a refusal at the hop limit.
 	hasWaitingViewers atomic.Bool
 	// transferReport is sent with each request, unless it is nil.
@@ -136,7 +136,11 @@ func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64)
 	return f.streams[stream].segments[number-1], nil
 }
 
-func (f *fixture) RouteViewer(_ context.Context, request placement.RouteRequest) (cluster.Member, time.Duration, error) {
+func (f *fixture) RouteViewer(ctx context.Context, request placement.RouteRequest) (cluster.Member, time.Duration, error) {
+	if f.isRouterSilent.Load() {
+		<-ctx.Done()
+		return cluster.Member{}, 0, ctx.Err()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.routes = append(f.routes, request)

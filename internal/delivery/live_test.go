@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -263,5 +264,15 @@ func TestFirstSegmentAfterAJumpInNumbersIsNotSkipped(t *testing.T) {
 		}
 		f.mu.Unlock()
 		f.expectSegment(f.expectSegment(joined.next, 2002, "2-2001").next, 2003, "")
+	})
+}
+
+func TestSilentDirectoryLeavesTimeForARefusalAfterAWholeHold(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.isRouterSilent.Store(true)
+		f.servers["a"].options.Hub.HoldReplica(cluster.StreamLocation{Stream: "unproven", Epoch: 1, Live: true}, nil, time.Minute)
+		if elapsed := f.expectStatus("http://a/v1/streams/unproven/live?hops=1", http.StatusServiceUnavailable).elapsed; elapsed != 2300*time.Millisecond {
+			t.Errorf("the refusal took %v, expected 2.3s", elapsed)
+		}
 	})
 }

@@ -80,7 +80,9 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	var target cluster.Member
 	var retryAfter time.Duration
 	if mayRedirect || request.IsRefused {
-		target, retryAfter = service.routeViewer(ctx, request)
+		// After a whole hold, a lookup that times out must leave time for the response.
+		timeout := timeouts.PathAllowance/2 + min(max(time.Until(s.getHoldDeadline()), 0), timeouts.PathAllowance/2)
+		target, retryAfter = service.routeViewer(ctx, request, timeout)
 	}
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		if s.hasSlot && reason != causeStale {
@@ -107,8 +109,8 @@ func (s *Session) newRouteRequest() placement.RouteRequest {
 }
 
 // routeViewer returns the zero Member if the Router refuses, fails or names this server.
-func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest) (cluster.Member, time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
+func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest, timeout time.Duration) (cluster.Member, time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target, retryAfter, err := s.options.Router.RouteViewer(ctx, request)
 	if err != nil {
