@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -82,7 +81,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
-		setBacklog(listener, backlogPerProcessor*runtime.GOMAXPROCS(0))
+		setBacklog(listener, backlogPerProcessor*idle.GetProcessorLimit())
 	}
 	if s.workers, err = newWorkerQueue(); err != nil {
 		return err

@@ -1,8 +1,9 @@
 package httpserver
 
 import (
-	"runtime"
 	"sync"
+
+	"bitlark.example/bitlark/internal/idle"
 )
 
 // eventSet has the reasons for which a connection needs a worker.
@@ -95,7 +96,7 @@ type workerQueue struct {
 
 // newWorkerQueue returns a queue that the caller must close.
 func newWorkerQueue() (q *workerQueue, err error) {
-	q = &workerQueue{maxIdleCount: runtime.GOMAXPROCS(0)}
+	q = &workerQueue{maxIdleCount: idle.GetProcessorLimit()}
 	q.needed.L = &q.mu
 	q.poller, err = newPoller(q)
 	return q, err

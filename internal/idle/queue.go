@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -26,6 +27,7 @@ const Unlimited = math.MaxInt64
 // Class orders its own work: its task starts a bounded amount, and is submitted again if more remains.
 type Queue struct {
 	submitted chan struct{}
+	delayed   chan struct{} // Signals ScaleProcessors.
 	tasks     [classCount]chan func()
 	// handshakeTurnCount is the number of turns that ClassHandshake may still take.
 	handshakeTurnCount atomic.Int64
@@ -33,7 +35,10 @@ type Queue struct {
 
 // NewQueue returns a Queue whose tasks run while Run is active.
 func NewQueue() *Queue {
-	q := &Queue{submitted: make(chan struct{}, 1), tasks: [classCount]chan func(){make(chan func(), 1), make(chan func(), 1)}}
+	q := &Queue{
+		submitted: make(chan struct{}, 1), delayed: make(chan struct{}, 1),
+		tasks: [classCount]chan func(){make(chan func(), 1), make(chan func(), 1)},
+	}
 	q.LimitHandshakes(Unlimited)
 	return q
 }
@@ -66,15 +71,21 @@ func (q *Queue) Run(ctx context.Context) error {
 		return err
 	}
 	defer waiter.Close()
+	busySince := time.Now() // Tasks have waited without a pause since then.
 	for {
+		wasEmpty := len(q.submitted) == 0
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-q.submitted:
 		}
+		if wasEmpty {
+			busySince = time.Now()
+		}
 		if err := waiter.WaitForProcessor(); err != nil {
 			return fmt.Errorf("wait for an idle processor: %w", err)
 		}
+		q.RecordDelay(time.Since(busySince))
 		q.runTurn()
 	}
 }

@@ -132,7 +132,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
-	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain,
+	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors,
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
 		},

@@ -20,8 +20,6 @@ import (
 // limits the process: its cores, a quota or other programs. journal/cpu-admission.md explains the values.
 const (
 	probeInterval = 50 * time.Millisecond
-	// A delay below minCountedDelay is the normal jitter of a timer.
-	minCountedDelay = 10 * time.Millisecond
 	// windowLength is the number of probe intervals in the period of the load.
 	windowLength = int(timeouts.SegmentDuration / probeInterval)
 	windowMask   = 1<<windowLength - 1
@@ -87,6 +85,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 			return fmt.Errorf("send a CPU probe: %w", err)
 		}
 		delay = time.Since(dueAt)
+		m.queue.RecordDelay(delay)
 		m.recordProbe(delay)
 	}
 	return nil
@@ -95,7 +94,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 func (m *Monitor) recordProbe(delay time.Duration) {
 	// One stall, however long, is no saturation.
 	intervalCount := min(1+int(max(delay, 0)/probeInterval), minDelayedCount/2)
-	isLate, hasDeliveries := delay >= minCountedDelay, m.queue.HasTask(idle.ClassDelivery)
+	isLate, hasDeliveries := delay >= idle.MinQueueDelay, m.queue.HasTask(idle.ClassDelivery)
 	if m.delayedIntervals <<= intervalCount; isLate || hasDeliveries {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}

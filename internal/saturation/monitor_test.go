@@ -95,7 +95,7 @@ func TestHandshakesUseSpareCPUTimeWithoutCausingSaturation(t *testing.T) {
 			if probeIndex >= 0 {
 				handshakeCount += monitor.handshakeLimit
 			}
-			monitor.recordProbe(map[bool]time.Duration{true: minCountedDelay}[monitor.handshakeLimit > spareCount])
+			monitor.recordProbe(map[bool]time.Duration{true: idle.MinQueueDelay}[monitor.handshakeLimit > spareCount])
 		}
 		if mean := handshakeCount / probeCount; mean < max(spareCount/2, 1) || mean > max(2*spareCount, 1) || monitor.IsSaturated() != (spareCount == 0) {
 			t.Errorf("CPU time for %d handshakes in each interval admitted %d, with IsSaturated %t", spareCount, mean, monitor.IsSaturated())
