@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -90,7 +89,7 @@ func (l *Log) commitBatch(pending *batch) error {
 	}
 	defer l.releaseFile(file)
 
-	writtenBytes, err := l.writeBatch(file, pending)
+	writtenBytes, err := writeBatch(file, pending)
 	if err != nil {
 		// After a failed sync the kernel can mark the pages as clean, so a later sync of this file
 		// would prove nothing. The truncation frees the space and hides those pages from Open.
@@ -144,18 +143,13 @@ func (l *Log) acquireActiveFile(now time.Time) (*logFile, error) {
 }
 
 // writeBatch writes and syncs the records at the end of file, and returns their total size.
-func (l *Log) writeBatch(file *logFile, pending *batch) (int64, error) {
-	l.writeBuffer.Reset(io.NewOffsetWriter(file, file.size))
+func writeBatch(file *logFile, pending *batch) (int64, error) {
+	buffers := make([][]byte, 0, 2*len(pending.records))
 	offset := file.size
 	for index, added := range pending.records {
 		added.file, added.offset, added.startsBatch = file, offset, index == 0
 		offset += added.getRecordSize()
-		// A bufio.Writer keeps its first error, and Flush returns it.
-		_, _ = l.writeBuffer.Write(added.encodeHeader(file.id.marker))
-		_, _ = l.writeBuffer.Write(pending.bodies[index])
+		buffers = append(buffers, added.encodeHeader(file.id.marker), pending.bodies[index])
 	}
-	if err := l.writeBuffer.Flush(); err != nil {
-		return 0, err
-	}
-	return offset - file.size, file.Sync()
+	return offset - file.size, file.WriteDurably(buffers, file.size)
 }

@@ -40,7 +40,7 @@ func makeDiskWithFile(t testing.TB, name string, content []byte) *memfs.FS {
 	disk := memfs.New()
 	file, err := disk.CreateFile(filepath.Join(memoryDirectory, name))
 	assertError(t, err, nil)
-	_, err = file.WriteAt(content, 0)
+	err = file.WriteDurably([][]byte{content}, 0)
 	assertError(t, err, nil)
 	return disk
 }

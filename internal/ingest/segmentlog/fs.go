@@ -2,7 +2,7 @@ package segmentlog
 
 import "io"
 
-// FS is the file system below a Log. Its methods and those of its files are safe for concurrent use.
+// FS is the file system below a Log. Its methods and those of its files are safe for concurrent use, unless stated.
 type FS interface {
 	// CreateDirectory durably creates path and its parents. An existing directory is not an error.
 	CreateDirectory(path string) error
@@ -23,8 +23,10 @@ type FS interface {
 // File is an open file of an FS.
 type File interface {
 	io.ReaderAt
-	io.WriterAt
 	io.Closer
+	// WriteDurably writes buffers from offset, and then has the effect of Sync. It may reslice the elements
+	// of buffers, and must not run concurrently with itself or Close, nor be called again after an error.
+	WriteDurably(buffers [][]byte, offset int64) error
 	// Sync makes the content and the size durable. After an error, the content written since the
 	// last successful Sync is undefined, even if a later Sync succeeds.
 	Sync() error

@@ -1,7 +1,6 @@
 package segmentlog
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -18,7 +17,6 @@ import (
 const (
 	defaultMaxFileBytes = 256 << 20
 	defaultMaxFileAge   = 30 * time.Second
-	writeBufferBytes    = 64 << 10
 )
 
 // Options configures a Log. The zero value selects the defaults.
@@ -42,7 +40,6 @@ type Log struct {
 	removals  sync.WaitGroup // Started with mu held and closed false.
 
 	// Owned by the AppendEntries call that set committing.
-	writeBuffer  *bufio.Writer
 	lastSequence uint64
 
 	mu          sync.Mutex // Guards the fields below, and is never held during I/O.
@@ -88,13 +85,12 @@ func Open(directory string, options Options) (*Log, error) {
 		return nil, fmt.Errorf("lock segment log directory %s: %w", directory, err)
 	}
 	l := &Log{
-		directory:   directory,
-		options:     options,
-		lock:        lock,
-		metrics:     newMetrics(options.Metrics),
-		writeBuffer: bufio.NewWriterSize(nil, writeBufferBytes),
-		records:     make(map[Key]*record),
-		files:       make(map[*logFile]struct{}),
+		directory: directory,
+		options:   options,
+		lock:      lock,
+		metrics:   newMetrics(options.Metrics),
+		records:   make(map[Key]*record),
+		files:     make(map[*logFile]struct{}),
 	}
 	l.commitEnded = sync.NewCond(&l.mu)
 	if err := l.recoverFiles(); err != nil {

@@ -13,8 +13,6 @@ import (
 // osFS is the FS of the operating system.
 type osFS struct{}
 
-type osFile struct{ *os.File }
-
 func (o osFS) CreateDirectory(path string) error {
 	path = filepath.Clean(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -64,24 +62,8 @@ func (osFS) SyncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (osFS) CreateFile(path string) (File, error) { return openOSFile(path, os.O_CREATE|os.O_EXCL) }
+func (osFS) CreateFile(path string) (File, error) { return openOSFile(path, true) }
 
-func (osFS) OpenFile(path string) (File, error) { return openOSFile(path, 0) }
+func (osFS) OpenFile(path string) (File, error) { return openOSFile(path, false) }
 
 func (osFS) RemoveFile(path string) error { return os.Remove(path) }
-
-func openOSFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return osFile{file}, nil
-}
-
-func (f osFile) GetSize() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}

@@ -87,9 +87,10 @@ func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
 	return byteCount, err
 }
 
-// WriteAt writes the prefix of data that fits the capacity.
-func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
-	err = f.runOperation(OperationWrite, func() error {
+// WriteDurably writes the prefix of buffers that fits the capacity. The write and the sync are separate operations.
+func (f *file) WriteDurably(buffers [][]byte, offset int64) error {
+	data := bytes.Join(buffers, nil)
+	err := f.runOperation(OperationWrite, func() error {
 		size := int64(len(f.node.content))
 		freeBytes := max(f.fs.capacityBytes-f.fs.sumFileSizes(), 0)
 		end := offset + int64(len(data))
@@ -97,14 +98,17 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 			end = max(size+freeBytes, offset)
 		}
 		f.node.content = resizeContent(f.node.content, max(size, end))
-		byteCount = copy(f.node.content[offset:end], data)
+		byteCount := copy(f.node.content[offset:end], data)
 		f.node.dirtyRanges = append(f.node.dirtyRanges, byteRange{offset, end})
 		if byteCount < len(data) {
 			return syscall.ENOSPC
 		}
 		return nil
 	})
-	return byteCount, err
+	if err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // Sync behaves as Linux does on failure: the dirty bytes stay readable, and no later Sync writes them.

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package segmentlog
+
+import "errors"
+
+func (*osFile) evictPages(int64) {}
+
+// ring exists only on Linux.
+type ring struct{}
+
+func openRing() *ring { return nil }
+
+func (*ring) writeAndSync(int, [][]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
+
+func (*ring) Close() {}
