@@ -119,7 +119,7 @@ func TestOverflowOfASilentRegionIsSharedBySeveralRegions(t *testing.T) {
 	}
 }
 
-func TestFullRegionWithoutSummariesSendsNewViewersToOtherDirectories(t *testing.T) {
+func TestFullRegionWithoutSummariesSendsViewersToOtherDirectories(t *testing.T) {
 	const slotCount = 10
 	f := newFixtureWithCapacity(t, 1, slotCount*testBitrateBps, DefaultSettings())
 	f.addSummary("near", 0)
@@ -128,5 +128,6 @@ func TestFullRegionWithoutSummariesSendsNewViewersToOtherDirectories(t *testing.
 	f.summaries = nil
 	f.advanceTime(2 * time.Second) // The replicas still have recent proofs.
 	f.checkTarget(RouteRequest{}, "near-directory", "far-directory")
+	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: f.servers[0].id}, "near-directory", "far-directory")
 	f.checkTarget(RouteRequest{Forwarded: true}, "")
 }

@@ -96,13 +96,11 @@ func (l *lookup) chooseTarget() Decision {
 			return Decision{Target: target}
 		}
 	}
-	switch decision, _ = l.routeToNearestRegion(true); {
-	case decision.Target != "":
-	case l.Kind == ViewerDisplaced:
-		return l.routeDisplacedWithoutCapacity(hasSummary)
-	case mayAskElsewhere && l.policy.offersExpireAt.Load() != 0 && !l.isHeldForDisplacedViewers():
-		// Summaries that have stopped are no evidence that the other regions are full.
+	if decision, _ = l.routeToNearestRegion(true); decision.Target == "" && mayAskElsewhere && l.mayBeCutOff() {
 		decision.Target = l.drawNode(l.listFallbackDirectories())
+	}
+	if decision.Target == "" && l.Kind == ViewerDisplaced {
+		return l.routeDisplacedWithoutCapacity(hasSummary)
 	}
 	return decision
 }
