@@ -262,6 +262,13 @@ func (f *fixture) addRejectedUpload() *history.Exchange {
 	return e
 }
 
+// addFetchAtPausedNode adds an attempt of a fetch that times out from 7 to 10 s, at a node that is paused in [from, to].
+func (f *fixture) addFetchAtPausedNode(from, to float64) {
+	e := f.addExchange(history.KindFetch, "unanswered", 0, 3, 10)
+	e.Node, e.Error, e.StartedAt = "server-2", "timeout", convertSeconds(7)
+	f.addFault(history.ScopeServer, "server-2", from, to)
+}
+
 func moveExchange(e *history.Exchange, finishedAt float64) {
 	e.StartedAt, e.HeadersAt, e.FinishedAt = convertSeconds(finishedAt-0.05), convertSeconds(finishedAt), convertSeconds(finishedAt)
 }

@@ -2,6 +2,7 @@ package validate
 
 import (
 	"net/http"
+	"slices"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
@@ -24,7 +25,8 @@ func (v *validator) validateFetches() {
 			continue
 		}
 		v.checkCondition(!last.HasStatus(http.StatusNotFound, http.StatusGone), "saved/fetch-failed", last, "number %d is %v old", saved.number, age)
-		isExcused := v.hasOutage(first.Stream, first.StartedAt, last.FinishedAt) || v.hasShortage(last.Node, last.FinishedAt)
+		isExcused := v.hasOutage(first.Stream, first.StartedAt, last.FinishedAt) || v.hasShortage(last.Node, last.FinishedAt) ||
+			!slices.ContainsFunc(attempts, v.reachesRunningNode)
 		v.checkExcusable(last.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusGone), isExcused, "saved/fetch-unanswered", last,
 			"number %d, %v old: no answer in %d attempts and %v", saved.number, age, len(attempts), last.FinishedAt-first.StartedAt)
 		if !v.hasServerFault(first.StartedAt, last.FinishedAt) {
@@ -33,4 +35,9 @@ func (v *validator) validateFetches() {
 			}
 		}
 	}
+}
+
+// reachesRunningNode is false only if e has no response, and its node was stopped both at its start and at its end.
+func (v *validator) reachesRunningNode(e *history.Exchange) bool {
+	return e.Status != 0 || !v.isNodeDown(e.Node, e.StartedAt, e.StartedAt) || !v.isNodeDown(e.Node, e.FinishedAt, e.FinishedAt)
 }

@@ -19,6 +19,13 @@ func listPlantedViolations() []plantedViolation {
 		{"saved/fetch-failed", func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 301.9) }},
 		{"saved/fetch-failed", func(f *fixture) { f.fetches[3].Status = 410; f.addFault(history.ScopeCluster, "server-1", 0, 40) }},
 		{"saved/fetch-unanswered", func(f *fixture) { f.fetches[3].Status = 503; f.addFault(history.ScopeServer, "server-1", 0, 40) }},
+		{"saved/fetch-unanswered", func(f *fixture) {
+			f.addFetchAtPausedNode(5, 20)
+			f.addExchange(history.KindFetch, "unanswered", 307, 3, 7)
+		}},
+		{"saved/fetch-unanswered", func(f *fixture) { f.addFetchAtPausedNode(5, 20); f.Faults[0].Scope = history.ScopePartition }},
+		{"saved/fetch-unanswered", func(f *fixture) { f.addFetchAtPausedNode(7.1, 20) }},
+		{"saved/fetch-unanswered", func(f *fixture) { f.addFetchAtPausedNode(5, 9.9) }},
 		{"saved/expired-before-saved", func(f *fixture) { f.addExchange(history.KindFetch, "early", 410, 9, 3) }},
 		{"one-content/conflict", func(f *fixture) { f.deliveries[3].Digest = "digest-4" }},
 		{"one-content/conflict", func(f *fixture) { f.fetches[3].Digest = "digest-4" }},
@@ -276,6 +283,7 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 		},
 		"jump after an outage":                 func(f *fixture) { f.addNumberJump(); f.addFault(history.ScopeCluster, "server-1", 50, 51) },
 		"410 after the window":                 func(f *fixture) { f.addExchange(history.KindFetch, "late", 410, 1, 302.1) },
+		"fetch that asks only paused nodes":    func(f *fixture) { f.addFetchAtPausedNode(5, 20) },
 		"404 before the save":                  func(f *fixture) { f.addExchange(history.KindFetch, "early", 404, 9, 17.9) },
 		"410 after the last one":               func(f *fixture) { f.addExchange(history.KindLive, "viewer", 410, 0, 41) },
 		"recognized retry":                     func(f *fixture) { f.addUpload("retry", 200, 3, 41) },
