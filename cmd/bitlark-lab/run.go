@@ -45,6 +45,7 @@ type runCommand struct {
 	HostIndex         int      `group:"Several hosts" help:"Index of this host in --hosts."`
 	LoadHosts         int      `group:"Several hosts" help:"Run only load on this many leading hosts, and only nodes on the others. Default: both on every host."`
 	DirectoryHosts    bool     `group:"Several hosts" help:"Run each directory node alone on one of the last hosts."`
+	MetadataHosts     bool     `group:"Several hosts" help:"Run each etcd member alone on one of the last hosts, after those of the directory nodes."`
 	InterleaveRegions bool     `group:"Several hosts" help:"Assign the nodes to the hosts round-robin. Default: each host has about one region."`
 	Rejoin            bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
 	StartAt           int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
@@ -67,7 +68,8 @@ func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags, Access: c.Access,
 		ReadInterval: c.ReadInterval, InterleaveRegions: c.InterleaveRegions,
-		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts, DirectoryHosts: c.DirectoryHosts, Hosts: []string{drawLoopbackAddress()},
+		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts,
+		DirectoryHosts: c.DirectoryHosts, MetadataHosts: c.MetadataHosts, Hosts: []string{drawLoopbackAddress()},
 	}
 	options := runner.Options{
 		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,

@@ -93,6 +93,9 @@ func (p *Plan) placeNodes() error {
 		if role == cluster.RoleDirectory && p.DirectoryHosts {
 			host = p.countSharedHosts() + region*directoriesPerRegion + ordinal
 		}
+		if role == cluster.RoleMetadata && p.MetadataHosts {
+			host = len(p.Hosts) - p.countMetadataNodes() + ordinal
+		}
 		p.Nodes = append(p.Nodes, Node{
 			ID: cluster.NodeID(fmt.Sprintf("%s-%s-%d", role, regions[region].Name, ordinal)), Role: role,
 			Region: region, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],
@@ -102,11 +105,7 @@ func (p *Plan) placeNodes() error {
 	}
 
 	largestRegions := p.sortRegions(func(region int) int64 { return -int64(regions[region].ServerCount) })
-	metadataCount := smallMetadataCount
-	if len(regions) >= largeMetadataCount {
-		metadataCount = largeMetadataCount
-	}
-	for index := range metadataCount {
+	for index := range p.countMetadataNodes() {
 		region := largestRegions[index%len(regions)]
 		addNode(cluster.RoleMetadata, region, index, regions[region].ServerCount-1)
 	}
@@ -137,12 +136,23 @@ func selectEmptiestHost(nodeCounts []int, role cluster.Role) (selected int) {
 	return selected
 }
 
-// countSharedHosts returns the number of leading hosts that are not reserved for a directory node.
-func (p *Plan) countSharedHosts() int {
-	if p.DirectoryHosts {
-		return len(p.Hosts) - directoriesPerRegion*len(p.Scenario.Regions)
+func (p *Plan) countMetadataNodes() int {
+	if len(p.Scenario.Regions) >= largeMetadataCount {
+		return largeMetadataCount
 	}
-	return len(p.Hosts)
+	return smallMetadataCount
+}
+
+// countSharedHosts returns the number of leading hosts that are not reserved for a directory or metadata node.
+func (p *Plan) countSharedHosts() int {
+	hostCount := len(p.Hosts)
+	if p.DirectoryHosts {
+		hostCount -= directoriesPerRegion * len(p.Scenario.Regions)
+	}
+	if p.MetadataHosts {
+		hostCount -= p.countMetadataNodes()
+	}
+	return hostCount
 }
 
 // sortRegions returns the region indexes, ascending by getKey.

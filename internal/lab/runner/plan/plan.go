@@ -40,9 +40,12 @@ type Spec struct {
 	LoadHostCount int
 	// DirectoryHosts gives each directory node one of the last hosts, which runs nothing else. It
 	// keeps the packets of all joins from competing with other traffic. It is off because it takes
-	// up to 42 hosts. Turn it on above about 100 hosts if joins enter at
-	// directory nodes. See journal/scale-runs.md.
+	// up to 42 hosts. Turn it on above about 100 hosts if their packet rate is
+	// limited. See journal/scale-runs.md.
 	DirectoryHosts bool
+	// MetadataHosts does the same for each metadata node, whose packet rate grows with the fleet. It is
+	// off because it takes up to 5 hosts. Turn it on above about 500 nodes. See journal/scale-runs.md.
+	MetadataHosts bool
 	// InterleaveRegions spreads the nodes of each region over as many hosts as possible, so that all
 	// hosts share the load of a regional raid or an evacuation. It is off because traffic inside a
 	// region then always crosses the real network, and a lost host takes less of one region. Turn it
@@ -98,7 +101,7 @@ func New(spec Spec) (*Plan, error) {
 		return nil, err
 	}
 	if p.countSharedHosts() <= spec.LoadHostCount {
-		return nil, fmt.Errorf("directory-hosts takes %d of %d hosts and leaves none for the servers", len(p.Hosts)-p.countSharedHosts(), len(p.Hosts))
+		return nil, fmt.Errorf("directory-hosts and metadata-hosts take %d of %d hosts and leave none for the servers", len(p.Hosts)-p.countSharedHosts(), len(p.Hosts))
 	}
 	if err := p.checkScaledUnits(); err != nil {
 		return nil, err

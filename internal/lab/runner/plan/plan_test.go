@@ -59,14 +59,14 @@ func TestFullScaleLayoutSpreadsNodesOverDistinctLowPorts(t *testing.T) {
 	}
 }
 
-func TestDirectoryHostsRunNothingElse(t *testing.T) {
+func TestDirectoryAndMetadataHostsRunNothingElse(t *testing.T) {
 	spec := readSpec(t, "full-scale.yaml", 0.1, 40)
-	spec.DirectoryHosts = true
+	spec.DirectoryHosts, spec.MetadataHosts = true, true
 	p := buildPlan(t, spec)
-	for _, directory := range p.ListNodes(func(node Node) bool { return node.Role == cluster.RoleDirectory }) {
-		nodes := p.ListNodes(func(node Node) bool { return node.Host == directory.Host })
-		if workers := p.ListWorkers(directory.Host); len(nodes) != 1 || len(workers) != 0 {
-			t.Errorf("host of %s has %d nodes and %d workers, expected 1 and 0", directory.ID, len(nodes), len(workers))
+	for _, dedicated := range p.ListNodes(func(node Node) bool { return node.Role != cluster.RoleServer }) {
+		nodes := p.ListNodes(func(node Node) bool { return node.Host == dedicated.Host })
+		if workers := p.ListWorkers(dedicated.Host); len(nodes) != 1 || len(workers) != 0 {
+			t.Errorf("host of %s has %d nodes and %d workers, expected 1 and 0", dedicated.ID, len(nodes), len(workers))
 		}
 	}
 }
