@@ -24,8 +24,8 @@ type FS interface {
 type File interface {
 	io.ReaderAt
 	io.Closer
-	// WriteDurably writes buffers from offset, and then has the effect of Sync. It may reslice the elements
-	// of buffers, and must not run concurrently with itself or Close, nor be called again after an error.
+	// WriteDurably writes buffers from offset, and then has the effect of Sync. It needs at least one buffer,
+	// and must not run concurrently with itself or Close, nor be called again after an error.
 	WriteDurably(buffers [][]byte, offset int64) error
 	// Sync makes the content and the size durable. After an error, the content written since the
 	// last successful Sync is undefined, even if a later Sync succeeds.

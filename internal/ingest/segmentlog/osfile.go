@@ -1,15 +1,18 @@
 package segmentlog
 
 import (
+	"bufio"
+	"errors"
 	"io"
 	"os"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxBufferCount is IOV_MAX.
-	maxBufferCount = 1024
+	// One vectored write has at most maxBufferCount buffers (IOV_MAX). From maxVectorBytes it would
+	// allocate huge pages, which are slow on virtual machines (journal/background-cost.md).
+	maxBufferCount   = 1024
+	maxVectorBytes   = 2 << 20
+	writeBufferBytes = 64 << 10
 	// cachedTailBytes at the end of a file stay in the page cache, so an append never has to read.
 	cachedTailBytes = 2 << 20
 )
@@ -40,17 +43,10 @@ func openOSFile(path string, isNew bool) (File, error) {
 // WriteDurably also evicts the file from the page cache. The window is rarely read, and would otherwise
 // fill the free memory (journal/ingest-throughput.md).
 func (f *osFile) WriteDurably(buffers [][]byte, offset int64) error {
-	for len(buffers) > 0 {
-		byteCount, err := f.writeAndSync(buffers[:min(len(buffers), maxBufferCount)], offset)
-		if err != nil {
-			return err
-		}
-		remaining := skipBytes(buffers, byteCount)
-		if byteCount == 0 && len(remaining) == len(buffers) {
-			return io.ErrShortWrite
-		}
-		buffers, offset = remaining, offset+int64(byteCount)
+	if err := f.writeAndSync(buffers, offset); err != nil {
+		return err
 	}
+	offset += int64(countBytes(buffers))
 	if offset-f.evictedBytes >= 2*cachedTailBytes {
 		f.evictedBytes = offset - cachedTailBytes
 		f.evictPages(f.evictedBytes)
@@ -58,26 +54,27 @@ func (f *osFile) WriteDurably(buffers [][]byte, offset int64) error {
 	return nil
 }
 
-// writeAndSync may write only a prefix of buffers. If it writes all, the whole file is durable.
-func (f *osFile) writeAndSync(buffers [][]byte, offset int64) (byteCount int, err error) {
-	if f.ring != nil {
-		return f.ring.writeAndSync(int(f.Fd()), buffers, offset)
+func (f *osFile) writeAndSync(buffers [][]byte, offset int64) error {
+	if f.ring != nil && len(buffers) <= maxBufferCount && countBytes(buffers) < maxVectorBytes {
+		if err := f.ring.writeAndSync(int(f.Fd()), buffers, offset); !errors.Is(err, io.ErrShortWrite) {
+			return err
+		}
 	}
-	if byteCount, err = unix.Pwritev(int(f.Fd()), buffers, offset); err != nil {
-		return 0, os.NewSyscallError("pwritev", err)
+	writer := bufio.NewWriterSize(io.NewOffsetWriter(f, offset), min(countBytes(buffers), writeBufferBytes))
+	for _, buffer := range buffers {
+		_, _ = writer.Write(buffer) // A bufio.Writer keeps its first error, and Flush returns it.
 	}
-	return byteCount, f.Sync()
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
-// skipBytes removes the first byteCount bytes of buffers, and the empty buffers that follow them.
-func skipBytes(buffers [][]byte, byteCount int) [][]byte {
-	for ; len(buffers) > 0 && len(buffers[0]) <= byteCount; buffers = buffers[1:] {
-		byteCount -= len(buffers[0])
+func countBytes(buffers [][]byte) (byteCount int) {
+	for _, buffer := range buffers {
+		byteCount += len(buffer)
 	}
-	if byteCount > 0 {
-		buffers[0] = buffers[0][byteCount:]
-	}
-	return buffers
+	return byteCount
 }
 
 func (f *osFile) GetSize() (int64, error) {

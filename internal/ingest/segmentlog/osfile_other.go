@@ -11,6 +11,6 @@ type ring struct{}
 
 func openRing() *ring { return nil }
 
-func (*ring) writeAndSync(int, [][]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
+func (*ring) writeAndSync(int, [][]byte, int64) error { return errors.ErrUnsupported }
 
 func (*ring) Close() {}

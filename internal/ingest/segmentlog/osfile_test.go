@@ -43,6 +43,10 @@ func TestWriteDurablyAcceptsMoreBuffersThanOneSystemCall(t *testing.T) {
 				buffers[index] = bytes.Repeat([]byte{byte(index)}, index%4*1000)
 				expected = append(expected, buffers[index]...)
 			}
+			if bufferCount == 2 { // A blocking write between two others.
+				buffers = append(buffers, bytes.Repeat([]byte{1}, maxVectorBytes))
+				expected = append(expected, buffers[2]...)
+			}
 			if err := file.WriteDurably(buffers, offset); err != nil {
 				t.Fatalf("write %d buffers: %v", bufferCount, err)
 			}

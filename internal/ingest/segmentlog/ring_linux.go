@@ -3,6 +3,7 @@ package segmentlog
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -89,13 +90,12 @@ func openRing() *ring {
 
 func getField[T any](memory []byte, offset uint32) *T { return (*T)(unsafe.Pointer(&memory[offset])) }
 
-// writeAndSync is pwritev and, if that is complete, fdatasync. After an error, r must not be used again.
-func (r *ring) writeAndSync(descriptor int, buffers [][]byte, offset int64) (byteCount int, err error) {
+// writeAndSync is pwritev and fdatasync. After an error other than io.ErrShortWrite, r must not be used again.
+func (r *ring) writeAndSync(descriptor int, buffers [][]byte, offset int64) error {
 	r.vectors = make([]unix.Iovec, len(buffers))
 	for index, buffer := range buffers {
 		r.vectors[index].Base = unsafe.SliceData(buffer)
 		r.vectors[index].SetLen(len(buffer))
-		byteCount += len(buffer)
 	}
 	results, err := r.runRequests([...]ringRequest{
 		{
@@ -105,16 +105,18 @@ func (r *ring) writeAndSync(descriptor int, buffers [][]byte, offset int64) (byt
 		{id: 1, operation: ringOperationFsync, descriptor: int32(descriptor), operationFlags: ringFsyncDataOnly},
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	r.vectors = nil
 	switch {
 	case results[0] < 0:
-		return 0, os.NewSyscallError("pwritev", syscall.Errno(-results[0]))
-	case results[1] < 0 && int(results[0]) == byteCount:
-		return 0, os.NewSyscallError("fdatasync", syscall.Errno(-results[1]))
+		return os.NewSyscallError("pwritev", syscall.Errno(-results[0]))
+	case int(results[0]) < countBytes(buffers) && (results[1] == 0 || results[1] == -int32(unix.ECANCELED)):
+		return io.ErrShortWrite
+	case results[1] < 0:
+		return os.NewSyscallError("fdatasync", syscall.Errno(-results[1]))
 	}
-	return int(results[0]), nil
+	return nil
 }
 
 // runRequests returns the results by ID, once all requests have completed.
