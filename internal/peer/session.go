@@ -11,6 +11,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -161,8 +162,8 @@ func (s *session) readFrames(connection net.Conn) {
 
 func (s *session) writeFrames(connection net.Conn) error {
 	writer := bufio.NewWriterSize(connection, bufferBytes)
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(getHeartbeatDelay())
+	defer timer.Stop()
 	var lastWriteAt time.Time
 	for {
 		var frames []frame
@@ -172,7 +173,8 @@ func (s *session) writeFrames(connection net.Conn) error {
 		case <-s.queued:
 			frames = s.takeQueue()
 			s.recordTime(&s.lastMessageAt)
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(getHeartbeatDelay())
 			if err := s.checkActivity(); err != nil {
 				return err
 			}
@@ -193,6 +195,12 @@ func (s *session) writeFrames(connection net.Conn) error {
 			return err
 		}
 	}
+}
+
+// getHeartbeatDelay returns at most heartbeatInterval. All sessions of a process share a few instants, and so their wake-ups.
+func getHeartbeatDelay() time.Duration {
+	const step = heartbeatInterval / 8
+	return heartbeatInterval - step + timing.GetTimeUntilTick(step)
 }
 
 func (s *session) recordTime(timestamp *atomic.Int64) {
