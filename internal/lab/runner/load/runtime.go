@@ -12,9 +12,9 @@ import (
 const (
 	// lagProbeInterval is how often a worker measures the delay of its own timers.
 	lagProbeInterval = 20 * time.Millisecond
-	// A timer that is later than maxSingleProcessorLag gives the worker a second processor for processorHoldTime.
-	maxSingleProcessorLag = 10 * time.Millisecond
-	processorHoldTime     = time.Second
+	// Each probe that is later than maxProbeLag adds a processor, until none has been for processorHoldTime.
+	maxProbeLag       = 10 * time.Millisecond
+	processorHoldTime = time.Second
 )
 
 // tuneRuntime controls the memory and the processors of Go's runtime until the load ends.
@@ -47,15 +47,13 @@ func (w *worker) probeLag(ctx context.Context) {
 	processorLimit, laggedAt := runtime.GOMAXPROCS(0), w.clock.GetElapsed()
 	for at := laggedAt; at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
 		w.meter.recordLag(at)
-		if now := w.clock.GetElapsed(); now-at > maxSingleProcessorLag {
-			laggedAt = now
-		}
-		switch {
+		switch now := w.clock.GetElapsed(); {
 		case w.hasRaidJoins(at):
 			runtime.GOMAXPROCS(processorLimit)
-		case at < max(laggedAt+processorHoldTime, w.plan.Timeline.ViewerRampEnd):
-			runtime.GOMAXPROCS(min(processorLimit, 2))
-		default:
+		case now-at > maxProbeLag:
+			laggedAt = now
+			runtime.GOMAXPROCS(min(processorLimit, runtime.GOMAXPROCS(0)+1))
+		case now-laggedAt > processorHoldTime:
 			runtime.GOMAXPROCS(1)
 		}
 	}
