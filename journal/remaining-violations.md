@@ -44,6 +44,7 @@ slow start on a path of 300 ms has then carried 7% of a segment.
 | Resets | 683 | 1,084 |
 
 The last row was a cost that I had not expected: each attempt has up to three handshakes. The hint for such a link is now 4 s instead of 1 s.
+At `5791cf0` the two seeds had 722 resets, and 3 late stock viewers instead of 8.
 
 ## A restore before any server runs (`880eb51`)
 
@@ -56,10 +57,15 @@ holders still gets a new number: the alternative is that no stream may start unt
 Seed 2011 had seven and then one `api/headers-late`, a few seconds after a restart of all nodes. Those requests waited 2.1 s for a replica. A lookup of 0.4 s then timed out exactly at the limit,
 and the recorder's timers were up to 0.7 and 0.2 s late. The lookup after a whole hold now has 0.2 s.
 
+## A takedown that etcd loses while all servers are stopped
+
+In seed 2035 five segments were served 290 s after their takedown, after a restart of all nodes with an empty etcd. The segment log still had the deleted entries. The manual described
+this limit, and no seed of the plan reaches it. Servers now keep their takedowns on disk.
+
 ## What no server can prevent
 
 None of the twelve late stock viewers of the last two rounds had been redirected to a node that was known to be silent. Eleven chose a paused node from their own lists. One was redirected
-10 ms before its target was killed. With the early reset, one timeout of 4 s no longer made a viewer late in seeds 2002 and 2003, but eight were late after longer waits.
+10 ms before its target was killed. With the early reset, one timeout of 4 s rarely makes a viewer late, but longer waits still do.
 
 - **A reset counts only if the next request gets 503, and an unmeasured link gets a body.** A viewer got headers at 11.71 s for a body that needs 40 s. The next segment was saved at 12.53, so
   its outcome was due at 18.53. After any failure this client asks two paused directory nodes for 8.4 s. Even after a reset at 11.71, no running node hears from it before 20.1.

@@ -75,6 +75,8 @@ type Options struct {
 	// IsSaturated reports whether this server lacks CPU time.
 	IsSaturated func() bool
 	Suspensions *suspension.Detector
+	// Takedowns are those that the previous process has applied, by stream, or nil.
+	Takedowns map[string]metadata.Takedown
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams     []ownership.HeldStream
 	MaxSegmentBytes int
@@ -135,6 +137,9 @@ func New(options Options) (*Service, error) {
 		return nil, fmt.Errorf("restore the window: %w", err)
 	}
 	s.node = node
+	for stream, takedown := range options.Takedowns {
+		s.takedowns.Store(stream, takedown)
+	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
 	s.saves = peer.NewMessenger(options.Network, "ingest-save", receiver{s, false})

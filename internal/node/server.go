@@ -95,12 +95,17 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err != nil {
 		return nil, err
 	}
+	takedownsPath := filepath.Join(settings.DataDir, takedownsFileName)
+	takedowns, err := readState[knownTakedowns](takedownsPath)
+	if err != nil {
+		return nil, err
+	}
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspensions,
-		HeldStreams: heldStreams, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
+		HeldStreams: heldStreams, Takedowns: takedowns, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -139,7 +144,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
-	handler := s.enforceTakedowns(mux)
+	handler := s.enforceTakedowns(mux, takedownsPath, takedowns)
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
 	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })

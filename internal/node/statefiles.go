@@ -22,6 +22,7 @@ import (
 const (
 	positionFileName    = "etcd-position.json"
 	heldStreamsFileName = "held-streams.json"
+	takedownsFileName   = "takedowns.json"
 	stateSaveInterval   = 500 * time.Millisecond
 )
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -125,6 +126,11 @@ func TestTakedownEndsEveryKindOfPlayback(t *testing.T) {
 }
 
 func TestTakedownOutlastsALossOfEtcdData(t *testing.T) {
+	t.Run("running servers", func(t *testing.T) { checkTakedownAfterEtcdLoss(t, false) })
+	t.Run("restarted servers", func(t *testing.T) { checkTakedownAfterEtcdLoss(t, true) })
+}
+
+func checkTakedownAfterEtcdLoss(t *testing.T, restartsServers bool) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key, backupPath := c.CreateKey("show"), filepath.Join(t.TempDir(), "backup.json")
@@ -143,9 +149,24 @@ func TestTakedownOutlastsALossOfEtcdData(t *testing.T) {
 	// This entry keeps the log files that also have the deleted segments.
 	waitForUploadStatus(t, c, http.StatusCreated, "reinstated", reinstatedKey, "second", 0)
 
-	c.KillNode(etcdID)
+	stoppedIDs := []string{etcdID}
+	if restartsServers {
+		for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
+			testwait.WaitUntil(t, progressTimeout, func() error {
+				if content, err := os.ReadFile(filepath.Join(server.DataDir, "takedowns.json")); !strings.Contains(string(content), "show") {
+					return fmt.Errorf("server %s has not stored the takedown: %w", server.ID, err)
+				}
+				return nil
+			})
+			stoppedIDs = append(stoppedIDs, server.ID)
+		}
+	}
+	for _, id := range stoppedIDs {
+		c.KillNode(id)
+	}
 	c.ReplaceDisk(etcdID, snapshot)
-	c.RestartNodes(etcdID)
+	c.RestartNodes(stoppedIDs...)
+	checkSegmentStatus(t, c, "show", 2, http.StatusGone)
 	restoreFencedEtcd(t, c, backupPath)
 	waitForUploadStatus(t, c, http.StatusCreated, "reinstated", reinstatedKey, "second", 1)
 	waitForUploadStatus(t, c, http.StatusUnauthorized, "show", key, "second", 0)
