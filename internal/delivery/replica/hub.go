@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/peer"
@@ -79,6 +80,8 @@ type Hub struct {
 	copyBps   atomic.Int64
 	warmer    gatewayWarmer
 
+	probeLimiter *rate.Limiter
+
 	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
 	tasks       sync.WaitGroup
 	lifetime    context.Context // Ends when Run stops.
@@ -96,6 +99,7 @@ func New(options Options) *Hub {
 		metrics: newMetrics(options.Metrics),
 		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewDetector(nil))},
 	}
+	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
 	h.segmentMessenger = peer.NewMessenger(options.Network, segmentProtocol, segmentHandler{h})

@@ -72,18 +72,20 @@ func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 }
 
 // sendControl sends control after all earlier ones: at once if urgent, else within batchDelay.
-func (l *link) sendControl(control *replicapb.Control, urgent bool) {
+func (l *link) sendControl(control *replicapb.Control, urgent bool) (startsMessage bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	startsMessage = len(l.controls) == 0
 	l.controls = append(l.controls, control)
 	switch {
 	case urgent || len(l.controls) >= maxBatchControls:
 		l.flushControls()
 	case l.flushTimer == nil:
 		l.flushTimer = time.AfterFunc(batchDelay, l.handleFlushTimer)
-	case len(l.controls) == 1:
+	case startsMessage:
 		l.flushTimer.Reset(batchDelay)
 	}
+	return startsMessage
 }
 
 // sendClockReading renews the peer's anchor after a jump of this server's clock.

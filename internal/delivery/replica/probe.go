@@ -22,6 +22,9 @@ const (
 	probeAgePerHop = 500 * time.Millisecond
 	maxProbeAge    = 3 * time.Second
 	probeInterval  = 500 * time.Millisecond
+	// maxProbeRate is the number of messages a second, and their burst, that all repeated probes of a server share. A failed
+	// server causes fewer. On a congested network every source is suspect, and probes would prolong that.
+	maxProbeRate = 200
 	// fresherMargin exceeds the difference between two healthy replicas.
 	fresherMargin = time.Second
 	// confirmationDelay lets the source forward the proof that the probe found, after a takeover.
@@ -79,22 +82,24 @@ func (r *Replica) checkAlternatives(now time.Time) {
 		r.replaceSource(cmp.Or(u.current.candidate, u.responsive.candidate), reasonSilent, now)
 	case u.fresher.isOlderThan(confirmationDelay, now):
 		r.replaceSource(u.fresher.candidate, reasonOutdated, now)
-	case now.Sub(u.probedAt) >= probeInterval:
+	case now.Sub(u.probedAt) >= max(probeInterval, u.probeDelay):
 		u.probedAt = now
 		if isOutdated {
 			r.refreshLocation(now)
 		}
-		r.sendProbes()
+		u.probeDelay = r.hub.probeLimiter.ReserveN(now, r.sendProbes()).DelayFrom(now)
 	}
 }
 
-func (r *Replica) sendProbes() {
+// sendProbes does not count a probe that shares the message of another control.
+func (r *Replica) sendProbes() (messageCount int) {
 	for _, probed := range r.listCandidates() {
-		if probed.server != r.upstream.source {
-			r.hub.getLink(probed.server).sendControl(&replicapb.Control{
-				Stream: r.stream, Kind: &replicapb.Control_Probe{}, Relay: r.encodeRelay(probed)}, len(r.segments) == 0)
+		control := &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Probe{}, Relay: r.encodeRelay(probed)}
+		if probed.server != r.upstream.source && r.hub.getLink(probed.server).sendControl(control, len(r.segments) == 0) {
+			messageCount++
 		}
 	}
+	return messageCount
 }
 
 // handleProbe answers if this server could be a source of the server from. A gateway can without a replica.

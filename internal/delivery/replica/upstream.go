@@ -60,7 +60,8 @@ type upstream struct {
 	failedAt     map[cluster.NodeID]time.Time
 	timeoutCount int
 
-	probedAt time.Time
+	probedAt   time.Time
+	probeDelay time.Duration // Hub.probeLimiter allows the next probe this long after probedAt.
 	// responsive has answered a probe while the source was silent. So has current, which can also give a
 	// starting replica its first segment at once. fresher has a newer proof than the replica.
 	responsive, current, fresher alternative
