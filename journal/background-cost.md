@@ -2,7 +2,8 @@
 
 ## Problem
 
-Ingest, replication, proofs and reports had 21% of a lab server's [profile](delivery-cost.md#what-remains), and the goal was half. **It was missed:** the changes below save a server 2%.
+Ingest, replication, proofs and reports had 21% of a lab server's [profile](delivery-cost.md#what-remains), and the goal was half. A first attempt saved a server 2%.
+[One processor and io_uring](#threads-not-work) then saved it a quarter.
 
 With 300 streams of 1,500-byte segments on 6 servers and only 100 viewers, a server uses 0.14 cores, against 0.40 with 13,000 viewers. It makes 2,500 context switches a second for 50 saved segments:
 
@@ -13,7 +14,7 @@ With 300 streams of 1,500-byte segments on 6 servers and only 100 viewers, a ser
 | Threads that park | 510 |
 | `fdatasync`: data, inode and flush | 180 |
 
-## Kept
+## First attempt
 
 That load, with the three builds running at once on 8 cores, three times. CPU time is in ms a second for each process.
 
@@ -25,7 +26,7 @@ That load, with the three builds running at once on 8 cores, three times. CPU ti
 
 I had expected the ticks to save a server 300 switches a second. They saved none. The phase is each process's own, because a common one would wake a whole fleet together.
 
-## Not kept
+### Not kept
 
 `raid-click` at scale 0.002 without TLS, with the three settings running at once on 8 cores, three times:
 
@@ -46,6 +47,59 @@ first handshakes would wait for it.
 | Batching the messages to observers, three of a save's five | Not built. They must leave before the write |
 | Fewer etcd heartbeats | Not built. They set the [election timeout](etcd-access.md#shortening-the-election) |
 
+## Roofline
+
+For all servers together and small segments. System calls, wake-ups and packets are counted in the code. Allocations are from one exact heap profile. TCP adds a bare acknowledgement to most of these packets.
+
+| Least; now | System calls, without waits | Thread wake-ups | Allocations | Packets with data |
+|---|---|---|---|---|
+| A save: the upload, two durable writes, the append, its acknowledgement and four observers | 16; about 26 | 10, and the disk's; those and 2 kernel workers. Before io_uring, about 45 more of Go's monitor thread | 2 bodies; about 230 | 8; 8 |
+| A copy | 2; 3 | 1; 1. With several processors, up to 2 more | 1 body; 15 | 1; 1 |
+| A proof, for each hop | 2; 3 | 1; 2, with the timer of its batch | 0; about 20 | 1; 1, shared by the streams of one pair |
+
+The extra system call of each message is the read that finds the socket empty. A wake-up costs about as much as all the code that handles a message.
+
+## Threads, not work
+
+A loaded server spent 25% in Go's scheduler and 6.5% in its monitor thread. With an idle processor, each goroutine that becomes runnable wakes a thread, which spins and parks.
+Removing hand-offs one at a time would have changed every package. With one processor they are all free.
+
+| Change | How |
+|---|---|
+| One processor while that is enough (056f2fc) | The [earlier version](delivery-cost.md#fewer-processors-at-a-light-load) kept the count that the peak of 2 s had needed, and saved 5%. This one has two states, one and all. It leaves the first after a wait of 10 ms, and returns within 200 ms, so a false alarm is cheap |
+| The log's write and sync through io_uring (75c9bdd) | With one processor, the monitor thread made 55% of the context switches and took 10% of the time, mostly to take the processor from each `fdatasync`. It now takes 3 to 4%. The kernel's workers are threads of the process, so their time is counted |
+
+`raid-click` at scale 0.005, cut to 24 s. The builds ran at once, on 8 cores each, three times. The first TLS run had a quarter of its CPU time stolen. These builds still counted a wait in CPU time, as described below.
+
+| | Plain: µs a delivery | Raid join p99, ms | TLS: µs a delivery | Raid join p99, ms |
+|---|---|---|---|---|
+| Before | 217, 248, 230 | 220, 217, 216 | 291, 273, 262 | 277, 247, 242 |
+| One processor | 179, 196, 182 | 218, 216, 214 | 242, 207, 204 | 292, 243, 235 |
+| And io_uring | 157, 176, 166 | 217, 227, 217 | 229, 200, 197 | 347, 244, 239 |
+
+Both gains are a fixed amount, about 0.07 cores together. They matter where servers share cores or have few viewers, and add no capacity to a server that is busy with full-size segments.
+
+Each peer session also had its own heartbeat timer, and a server among 600 has over 400 sessions. They now share eight instants in 4 s (3488776).
+400 idle sessions in one process took 16.8, 16.2 and 16.4 ms a second, and now take 3.2, 3.3 and 3.4.
+
+### Wrong guesses
+
+- **A wait should count only if the process itself used the CPU,** because more threads would only compete with other programs. The run with stolen time above suggests the opposite: one thread stops whenever its core does.
+  A load generator with that threshold of CPU use and no other signal also stayed on one processor while it was 2.5 s behind. Waits now count in real time, which gives up part of the gain on a busy host.
+- **io_uring is slow for large writes.** `BenchmarkAppend` at 500 segments a second fell from 668-750 to 220-342 MB/s. Evicting pages on the worker's core did not cure that, and neither did a blocking `pwritev`.
+  Two thirds of the time went to zeroing pages. We infer that a vectored write of 2 MiB or more allocates huge pages, which this kind of virtual machine returns to its host when they are free.
+  Such batches are now written one body at a time, as before (587a09c): 713-746 against 721-746 MB/s in four runs each.
+
+### Not built
+
+| Option | Estimate |
+|---|---|
+| The same rule for directory nodes and etcd | A quarter of their time, by one run with `GOMAXPROCS=1`. A large fleet has few of them |
+| Linux AIO instead of io_uring | Containers allow it, but its buffered writes block the caller. In a raw call, a stalled disk would stop the garbage collector and so the process |
+| Proofs once a second | A twentieth of a server's data packets at full scale. Every timeout of a source would double |
+| Not forwarding the proof of an append's acknowledgement | A hundredth of those packets |
+
 ## What remains
 
-In a loaded server: the log's write and sync 5%, uploads through `net/http` 5%, sending, reading and handling peer messages 9%, ticks and reports 3%.
+One profile of a loaded lab server without TLS: viewers' requests 26%, the link emulator's delayed writes 18%, Go's scheduler 14% and its monitor thread 4%, peer messages 10%,
+the log with the kernel's workers 10%, uploads 5% (of which `net/http` 2%), ticks and reports 4%.

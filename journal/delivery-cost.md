@@ -4,7 +4,7 @@
 
 Large runs collapsed once their hosts were saturated. At 1924d69 a delivery of a small segment cost a server 302 µs, where a minimal
 `net/http` long poll cost 131 and bare writes 43. Without pacing it cost 191, so the scheduler's wake-ups alone took 111.
-The goals are half the CPU time, and 30 KiB for a TLS viewer. **Memory reaches its goal and CPU time does not.** [Performance](../docs/performance.md#one-node) has the current figures.
+The goals are half the CPU time, and 30 KiB for a TLS viewer. The changes here reach the first only together with [fewer threads](background-cost.md#threads-not-work). [Performance](../docs/performance.md#one-node) has the current figures.
 
 All figures are measured on virtual machines. Their speeds differ by a factor of two or more, and one machine's cost of a packet changed by a factor of three within ten minutes.
 Compare figures only within a column.
@@ -120,6 +120,7 @@ keeps those that the peak needed. bbcd212 removes it.
 | `peer-raid` on two servers, real TCP and full-size segments, two seeds: join p90; p99 | 233, 235; 243, 252 | 238, 236; 270, 251 |
 
 It keeps only 5%, probably because the peaks of 50 ms need a second processor. It adds no capacity to a busy server, and a join may pay for it.
+A [later rule](background-cost.md#threads-not-work) keeps most of the gain.
 
 ### Not built
 
@@ -141,7 +142,7 @@ It keeps only 5%, probably because the peaks of 50 ms need a second processor. I
 | The link emulator's delayed writes | 15 | 18 |
 | Garbage collection | 5 | 3 |
 
-Half of 1924d69 would need the whole first row to vanish.
+I concluded that half of 1924d69 would need the whole first row to vanish. The third row was the one to remove.
 
 In `small-2500-200` the p99 from upload to last byte is 1,216 ms, against 794 at 1924d69. I have not traced that.
 

@@ -129,3 +129,18 @@ viewers. The cost is that a source that fails while saturated is replaced after 
 **Larger batches gained nothing.** Sending routine proofs on a 100 ms grid instead of within 10 ms gave 1,462 against 1,480 µs of server CPU
 for each delivery, with 1,090 replicas and 4,000 viewers (one run each), and would add up to 100 ms of proof age at each hop. In a profile of the paused raid, with scaled segments,
 the replicas' message handlers and ticks together took 3% of the servers' CPU time.
+
+## Probes on a congested network
+
+A run with 600 servers collapsed once its hosts' tunnels queued packets for seconds, with CPU time to spare. The rules above then do not apply: every proof is old, and
+each of a server's 200 subscriptions probes its candidates twice a second. In a large fleet each candidate is another peer, so no probes share a message.
+That was found by reading the code. Its share of that collapse was not measured.
+
+Repeated probes now share a budget of 200 messages a second (b574afa). In virtual time, a server with 200 subscriptions and 800 silent peers sent 26,774 control messages in 20 s, and
+now sends about 7,550. Healthy proofs would be 8,000.
+
+| Other option | Why not |
+|---|---|
+| One unanswered probe for each candidate | A candidate without a replica never answers |
+| An interval that grows with the time of the suspicion | It delays the one replica whose alternative appears late, on an idle network too |
+| No probes while most sources are suspect | In a small cluster, one failed server is most sources |
