@@ -12,7 +12,6 @@ require (
 	github.com/chromedp/chromedp v0.24.0
 	github.com/gaissmai/bart v0.32.2
 	github.com/jsimonetti/rtnetlink/v2 v2.3.0
-	github.com/microsoft/go-crypto-openssl v0.5.0
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/procfs v0.22.0
 	github.com/zeebo/xxh3 v1.1.0

@@ -3,14 +3,12 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 
 	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/libcrypto"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
 )
@@ -39,20 +37,14 @@ func runNode[Settings any](ctx context.Context, run func(context.Context, Settin
 
 // ServerCommand runs a server.
 type ServerCommand struct {
-	Settings  config.Server `embed:""`
-	Process   processFlags  `embed:""`
-	Libcrypto string        `help:"OpenSSL library for the AES-GCM of TLS, such as libcrypto.so.3. It needs a build with -tags openssl."`
+	Settings config.Server `embed:""`
+	Process  processFlags  `embed:""`
 }
 
 // Run serves until ctx ends, or until the drain that SIGTERM starts has finished.
 func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, parsed *kong.Context) error {
 	if err := c.Settings.CheckSettings(); err != nil {
 		return err
-	}
-	if c.Libcrypto != "" {
-		if err := libcrypto.ReplaceCipher(c.Libcrypto); err != nil {
-			return fmt.Errorf("--libcrypto: %w", err)
-		}
 	}
 	if c.Process.Check {
 		return checkServer(parsed, c.Settings)
