@@ -54,7 +54,7 @@ func (s *server) newConnection(socket net.Conn) *connection {
 	if s.TLSConfig != nil {
 		c.Conn = newTLSConn(c)
 	} else {
-		c.Conn = newPlainConn(socket, s.files)
+		c.Conn = newPlainConn(socket, s.pipes)
 	}
 	// httputil.ReverseProxy aborts a broken response only if the context names a server.
 	ctx := context.WithValue(context.Background(), http.ServerContextKey, &s.standard.Server)
@@ -157,7 +157,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-// ReadFrom keeps sendfile available to responses.
+// ReadFrom keeps splice available to responses.
 func (c *connection) ReadFrom(source io.Reader) (int64, error) {
 	if readerFrom, isReaderFrom := c.Conn.(io.ReaderFrom); isReaderFrom {
 		return readerFrom.ReadFrom(source)

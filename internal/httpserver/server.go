@@ -59,7 +59,7 @@ type server struct {
 	handshakes *handshakeQueue
 	workers    *workerQueue
 	standard   *standardServer
-	files      *fileCache
+	pipes      *pipeCache
 	open       sync.WaitGroup // Counts the connections.
 	warningLog rate.Sometimes
 }
@@ -72,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	s := &server{
 		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
-		files: newFileCache(), warningLog: rate.Sometimes{Interval: warningInterval},
+		pipes: newPipeCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {
 		if s.Connections, err = NewConnectionTable(0); err != nil {

@@ -5,7 +5,7 @@ import (
 	"io"
 )
 
-// minSharedSize is the body size from which a memory file is worth its huge page.
+// minSharedSize is the body size from which a copy in the kernel is worth one of the few pipes.
 const minSharedSize = 512 << 10
 
 // sharedReader tells a connection that the bytes never change, so it may keep a copy.

@@ -95,22 +95,20 @@ func (c *Conn) writeBytes(data []byte, flags uintptr) (int, error) {
 	return size, c.describeError("write", err, errno)
 }
 
-// SendFile sends the bytes of file from start to end. It leaves the file's offset alone, so
-// connections can share file.
-func (c *Conn) SendFile(file *os.File, start, end int64) (int64, error) {
+// WriteRange writes the bytes of a source from start to end. send must not block: it writes some bytes
+// from offset to socket, or fails, or both.
+func (c *Conn) WriteRange(start, end int, send func(socket uintptr, offset int) (int, syscall.Errno)) (int, error) {
 	offset := start
 	var errno syscall.Errno
-	err := c.raw.Write(func(descriptor uintptr) (isDone bool) {
-		for errno = 0; offset < end && (errno == 0 || errno == syscall.EINTR); {
-			var size uintptr
-			size, _, errno = syscall.RawSyscall6(syscall.SYS_SENDFILE, descriptor, file.Fd(), uintptr(unsafe.Pointer(&offset)), uintptr(end-offset), 0, 0)
-			if size == 0 {
-				errno = syscall.ENODATA
-			}
+	err := c.raw.Write(func(socket uintptr) (isDone bool) {
+		for errno = 0; offset < end && errno == 0; {
+			var size int
+			size, errno = send(socket, offset)
+			offset += size
 		}
 		return errno != syscall.EAGAIN
 	})
-	return offset - start, c.describeError("sendfile", err, errno)
+	return offset - start, c.describeError("write", err, errno)
 }
 
 // describeError returns the error that *net.TCPConn would. pollErr is nil or a *net.OpError.
