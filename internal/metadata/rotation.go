@@ -39,9 +39,12 @@ func (r keyReplacement) listOperations() []clientv3.Op {
 // RotateKey returns a new key for stream and revokes the earlier one. etcd holds only its digest.
 func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
 	key := rand.Text()
-	if err := c.writeKeyDigest(ctx, keyReplacement{stream: stream, digest: computeKeyDigest(key)}); err != nil {
+	digest, readID := computeKeyDigest(key), c.keys.beginRead(stream)
+	if err := c.writeKeyDigest(ctx, keyReplacement{stream: stream, digest: digest}); err != nil {
+		c.keys.finishRead(stream, readID, nil)
 		return "", fmt.Errorf("rotate key of stream %q: %w", stream, err)
 	}
+	c.keys.finishRead(stream, readID, digest) // The first upload probably comes to this node too.
 	return key, nil
 }
 
