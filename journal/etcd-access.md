@@ -222,3 +222,51 @@ Alternating, on 8 cores:
 
 So the gain is probably the benchmark's, and none is established for the product, although the last row's two items had 6% and 18% of the nodes' profile. Later runs took 4.2, 2.0 and 2.0 s.
 The 321 nodes need about 16 s of CPU time together, or 50 ms each. etcd's 3 to 6 s are what a real fleet would wait for, divided by the member's cores.
+
+## A slow etcd fed itself
+
+At scale 0.5, 1,500 starts a second fell to about 100 after 15,000 to 22,000 broadcasts, before the first viewer ([scale-runs.md](scale-runs.md)). A start costs etcd
+two writes, three or four reads and one event for each directory node, and none of that grows with the streams. What grew was the work that slowness caused:
+
+| Loop | Evidence | Change |
+|---|---|---|
+| A request that is 400 ms late goes to up to four more members. The limit of 5 a second is per node, so it never binds in a large fleet | 105,000 to 139,000 log entries for at most 60,000 needed writes, in the benchmark below | The delay is twice the recent latency, and the limit is 1 a second |
+| A hedge that wins moves the node's watches. A quiet one resumes up to a minute back, and etcd decodes every write since then under its store lock | `syncWatchers` took 7 s of 68 on two members, which had up to 1,000 slow watchers and applied nothing for 2 s at a time | One read shows that the prefix is unchanged, and the watch resumes at the current revision |
+| A hedged or retried key request finds its own first key and replaces it. That revocation goes to every node, and keeps all key reads in flight out of the cache | From the code; a million sent messages in the benchmark | A request recognizes its own digest. A directory node writes one revocation for 32 keys, at a rate that falls with the fleet's size. It voids only the reads of those streams |
+| A start that takes 500 ms asks for the owner every 100 ms. Each question waits for etcd, so it is hedged to five directory nodes, and then reads etcd itself. A viewer of a stream that is not live does the same | 11% of the servers' CPU time in a saturated lab run | Ingest asks only for what the directory node has in memory. A viewer's confirmation is a second call, with a hedge after 500 ms and no read of etcd |
+| Nothing bounds the requests in flight | | Queues with a limit in flight, which take the newest request first and drop those of callers that have left |
+| Lab only: over a Unix socket etcd opens a connection for each lease renewal that it forwards to its leader, which costs an emulated round trip | `connect` had 9% of etcd's profile | The lab's proxy reuses connections, as etcd does over TCP |
+
+The embedded member also commits the writes of all its clients in groups. etcd evaluates every comparison of a transaction before its first write, so a request that compares a key
+that the group writes waits for the next group. A proxy in each region would do the same for an external etcd, but would be one more failure in each takeover.
+
+My first reproduction was the lab with 103 processes on 8 cores. It saturated those cores at once, and showed only the fourth loop. `BenchmarkBroadcastStarts` runs 249 nodes in one process instead,
+against one member on the same 8 cores, and offers 30,000 starts within 2 s. That is about six times what those cores complete. The first row alternated with the next four, which ran side by side.
+
+| Build | Started within 60 s | Time, s | etcd's CPU, s | Log entries, thousands |
+|---|---|---|---|---|
+| 7d0e157 | 11,735; 17,266; 30,000 | 62, 60, 53 | 177, 178, 148 | 120, 139, 113 |
+| **5fffafe** | All | 14.3, 11.4, 11.1 | 24.8, 21.0, 20.3 | 1.8, 1.6, 1.6 |
+| Without the group commit | All | 14.5, 11.6, 11.1 | 28.1, 22.7, 21.3 | 16.9, 15.7, 16.1 |
+| Without the skip of unchanged revisions | All | 12.3, 11.7, 12.0 | 23.2, 22.1, 22.6 | 1.5, 1.4, 1.4 |
+| With the earlier hedges | All | 15.3, 12.7, 13.6 | 31.4, 25.9, 27.3 | 1.8, 1.5, 1.6 |
+
+So none of those three prevents the collapse by itself here, although I had expected most from the watches. The benchmark has no Raft peers, no disk and a short history, which is where the first two should count.
+They were not separated on real hosts. There, ad42081 started 60,000 broadcasts on 1,247 nodes at 1,500 a second without a retry, in one run.
+Recovery from a million viewers of streams that are not live was not run again.
+
+Left as they are:
+
+| Cost | Why |
+|---|---|
+| A directory node finishes forwarding an upload whose client has left | Canceling closes the internal connection, and the retry needs the same start |
+| Each announced raid and takedown goes to every server | At a few a second that is 10,000 messages a second, calculated |
+| A watch of a prefix that has changed still resumes at its old revision | It must not miss a revocation, and after a partition all such watches share one scan |
+
+## Takeovers on separate hosts
+
+In that run a region of 96 servers was cut off. Its 9,395 takeovers ended 1.0 to 3.7 s after the cut, in bursts. Most went through the member in Frankfurt, and the leader was in San Jose.
+16 groups of 128 KiB in each commit time allow about the 4,000 a second that the logs show. A swap carried its record twice, once for each of the two keys that it might be under.
+It now carries it once, and 32 groups may be in flight (baeda64).
+
+`BenchmarkRegionLoss` cannot show this. On 8 cores its 321 nodes need 19 s of CPU time and etcd 5 s, so it mostly measures the nodes, which have their own machines in a fleet.

@@ -85,6 +85,24 @@ The workload of the first table ran on 10 hosts, with 12,000 viewers each. Both 
 Before, the hosts of the nearest region dropped packets from 5 s after the cut, with 7.3 of 8 cores busy at most, and for 15 s.
 So the tunnel gave way first, under a burst that the product had concentrated.
 
+## A full region that is cut off
+
+At scale 0.1, new joins in the cut region got 503 `no-capacity` from 1.6 to 8 s after the cut, against under 1 s at f3c8bc6. The logs showed that all of its servers were full. We infer the reason:
+they suspect all of their partners, and reserve the bandwidth to repair every window. The summaries expire after 1.5 s, but the node sent viewers to other regions' directory nodes only once the region
+was degraded, which takes 4 to 5 s. A displaced viewer that it refused in between set an admission hold for 3 s more.
+
+A node without summaries now does that whenever its own region has no room. With only two regions it still refuses, because the other has as probably failed.
+
+My first four workloads did not show it, because their windows were too short or the region too empty, and in a fifth the whole fleet was full. The sixth has 18 servers of 2 Gbit/s in six regions, 330 streams,
+and half of 1,700 viewers in the region that is cut after 100 s. Both builds ran at once on 8 cores, without TLS, with seeds 1 to 3:
+
+| During the cut | Before | After |
+|---|---|---|
+| Refused joins | 61, 164, 85 | 0, 4, 3 |
+| Join p99, s | 5.6, 10.5, 5.6 | 1.1, 1.6, 0.8 |
+
+The second run before the change was invalid, with a late load generator.
+
 ## What it costs
 
 Evacuated viewers stay in the other regions until they leave, some of them further away than the nearest. A partition of 2.75 to 4.5 s now moves some viewers that would have stayed. A region that survives all others takes itself for
