@@ -36,6 +36,34 @@ each send. With one huge page that cost is gone. I also believed in raw system c
 
 Removing the cork sent the end of the body as a packet of its own, so ee3c20c sends the headers with `MSG_MORE` instead.
 
+## At the real cadence
+
+At 7d0e157 a delivery took 520 µs against nginx's 385, on a Zen 3 virtual machine. Both made the same `sendfile`, so that was the floor, and the request, the scheduler and the replica came on top.
+A third of the time was interrupts between processors, about one for each packet of 64 KiB and for each acknowledgement. A tenth was the bookkeeping of 366 pipe buffers, one for each page:
+`sendfile` goes through a pipe, which hands a socket 16 buffers at a time.
+
+A pipe buffer can be larger than a page if it comes from a socket. So the body is written to a Unix socket in pieces of 32 KiB and spliced into a pipe, once. Each send duplicates that pipe
+with `tee`, and splices the duplicate into the viewer's socket. What the socket does not take goes to `/dev/null`, so a blocked viewer holds no pipe.
+
+Gbit/s per core, prototypes, median and range of four or eight alternating runs. Compare within a column.
+
+| Variant | `plain-cadence`, on af1ea3a | `plain-cadence`, on 75c9bdd | `plain-cadence-hls`, on 75c9bdd |
+|---|---|---|---|
+| `sendfile` from huge pages | 23.7 (22.4-24.7) | 24.4 (22.5-27.9) | 21.0 (17.3-23.3) |
+| The same with `GOMAXPROCS=1` | 25.9 (24.6-27.4) | 24.7 (21.9-26.7) | |
+| `MSG_ZEROCOPY` from an anonymous huge page | 24.8 (23.2-25.9) | | |
+| `tee`, and `splice` of 64 KiB at a time | | 24.1 (23.4-24.3) | 20.8 (20.1-21.9) |
+| **`tee`, and one `splice`** (3738967) | | **32.3 (25.6-36.0)** | **24.3 (19.3-25.2)** |
+| nginx 1.31 | 31.3 (26.7-33.6) | 30.1 (27.3-33.6) | 29.3 (27.9-31.0) |
+
+My guess was that fewer buffers would gain a tenth. They gain nothing by themselves: the gain needs sends of 512 KiB. Probably their packets leave closely enough to share interrupts, as
+[lookups](public-lookups.md) do. A viewer whose socket takes less at a time gains less, and each of its wake-ups costs three more system calls. With a send buffer of 256 KiB
+that is a tie: 3,000 profile samples (2,400-3,800) against 3,600 (3,200-3,600), in three runs on a busy Zen 5. Neither a network card nor a long round trip was measured.
+
+`MSG_ZEROCOPY` is copied anyway on veth and loopback. Its completions also raise `EPOLLERR`, and the prototype lost connections until its reads bypassed Go's poller after that.
+
+HLS stays behind, because each of its two requests arrives alone and finds cold caches. Their profile is flat: tokens 2.4%, `ServeMux` 2.5%, the playlist 3%, Go's scheduler 6%.
+
 ## Rejected without a run
 
 - `vmsplice` or `MSG_ZEROCOPY` from the Go heap. The kernel may refer to the pages after the collector has reused
@@ -45,5 +73,5 @@ Removing the cork sent the end of the body as a packet of its own, so ee3c20c se
 
 ## Cost
 
-A file is a second copy of the segment, rounded up to 2 MiB, so it is made only at the 12th send. That threshold is
-an estimate and was not swept. Files live 3 s and are limited to 128 huge pages; beyond that, bodies are copied.
+The pipes are a second copy of the segment, so they are filled only at the 12th send. That threshold is an estimate and was not swept.
+They live 3 s and are limited to 128; beyond that, or after any error, bodies are copied. The 32 KiB buffers are a detail of Linux: with smaller ones a body takes more pipes and stays correct.

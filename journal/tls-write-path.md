@@ -51,3 +51,37 @@ free. It needs the fewer system calls.
 
 One profile of `tls-cadence` at 34e3f67 has 48% in the kernel, 33% in AES-GCM and 9% in the two copies. Twice nginx would need about 30% less, which only wider AES could give.
 d33a9f2 shortened a batch to 15 records, because 16 with their tags exceed four offloaded packets of 64 KiB. That is calculated; its gain was not measured by itself.
+
+### Roofline
+
+µs for one delivery of 1.5 MB, from one profile of each server at 7d0e157 on a busy Zen 5 virtual machine.
+
+| Part | Bitlark | nginx |
+|---|---|---|
+| AES-GCM | 670 | 150 |
+| Interrupts between processors: 26 packets against one for each of 92 records | 430 | 1,180 |
+| Two copies in the process | 100 | 50 |
+| Everything else: TCP, its copy and zeroed pages, system calls, the request | 440 | 1,200 |
+
+Go's AES-GCM takes 330 µs at best there, and 500 on average beside other load. The ratio to nginx thus follows the machine: it rises with the cost of an interrupt, and falls where OpenSSL has AVX-512.
+
+### Options
+
+Gbit/s per core in `tls-cadence` on a Zen 3 virtual machine, median and range of four to six alternating runs. Compare within a row.
+
+| Idea | With | Without |
+|---|---|---|
+| `MSG_MORE` on each batch but the last | 8.4 (7.1-9.4) | 8.4 (7.3-9.1) |
+| Batches of 31 records | 8.7 (7.3-9.0) | 8.4 (7.3-9.1) |
+| OpenSSL's AES-GCM under `crypto/tls` (c94f8ac), with cgo | 6.8 (6.6-7.1) | 8.4 (7.8-8.5) |
+| The same without cgo; with `golang-fips/openssl` | 7.2 (6.5-7.6); 7.1 (6.4-7.9) | 8.4 (7.8-8.5) |
+| For nginx: `ssl_buffer_size` and `output_buffers` of **64 KiB** | 4.2 (4.0-4.4) | 3.9 (3.2-4.1) |
+| The same with 256 KiB; with 1.5 MB, which took 1.6 GB and fell 4 s behind in one run | 4.0 (3.8-4.2); 4.5 (3.6-4.7) | 3.9 (3.2-4.1) |
+
+c94f8ac writes no cryptography: it replaces only the cipher inside the suite of `crypto/tls`, through `go:linkname`. OpenSSL's wide code needs AVX-512, which Zen 3 lacks, and its
+Go bindings make a context and several foreign calls for each record. On a busy Zen 5 the server needed 7,900 profile samples (7,000-8,800) against 9,600 (8,000-10,100), in three runs, and nginx 12,400.
+I had calculated 30% less. That is not worth a dynamically linked executable that depends on unexported types, so f1ae7eb removes it.
+
+`GOEXPERIMENT=boringcrypto` seals no faster than Go (315 µs against 328 at best), and Go 1.28rc1 has no VAES either. Kernel TLS has it, and would also save the copies, but no available kernel had `CONFIG_TLS`.
+
+nginx saturates two cores in `tls-cadence` and then loses a tenth, which flattered earlier ratios on slow machines. Give it three with `--server-core-count`.
