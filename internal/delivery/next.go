@@ -112,7 +112,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	var successor *segment.Segment
 	if state.IsBehind && !p.isFirst {
 		if successor = p.findSuccessor(ctx, proven.Snapshot, after); successor != nil {
-			state.Successor = describeSegment(successor)
+			state.Successor, state.FollowsJump = describeSegment(successor), successor.Number > after+1
 		}
 	}
 	if !p.isFirst && p.grantedBytes == 0 {

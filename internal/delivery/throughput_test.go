@@ -224,3 +224,17 @@ func TestOnlyALinkThatFitsNoSegmentGetsALongRetryHint(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowViewerGetsNo204AcrossANumberJump(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.mu.Lock()
+		broadcast := f.streams[testStream]
+		jumped := *broadcast.segments[0]
+		jumped.Number, jumped.PreviousNumber, jumped.SavedAt = 2002, 1, time.Now().Add(-time.Second)
+		f.servers["a"].options.Hub.PublishSegment(broadcast.location, &jumped)
+		f.mu.Unlock()
+		f.reportTransferTime(4500 * time.Millisecond)
+		f.expectSlowLink(link)
+	})
+}

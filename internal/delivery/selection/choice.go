@@ -35,6 +35,8 @@ type State struct {
 	IsBehind          bool
 	Successor, Newest Candidate
 	Estimate          Estimate
+	// FollowsJump is true if the numbers jump before Successor. Segments of any age may have those in between.
+	FollowsJump bool
 	// QueueDelay is how long a body would wait for the server's link.
 	QueueDelay time.Duration
 	// ReplayedUntil is that of the viewer's previous Choice, or zero if it has waited for a save since.
@@ -138,7 +140,7 @@ func chooseByDeadline(state State) Choice {
 	if state.IsBehind {
 		deadline = state.Successor.getDeadline()
 	}
-	if state.IsFirst || newestTime > timeouts.BodyDeadline || !state.Now.Before(deadline) {
+	if state.IsFirst || state.FollowsJump || newestTime > timeouts.BodyDeadline || !state.Now.Before(deadline) {
 		return Choice{Action: Refuse}
 	}
 	return Choice{Action: Wait, Deadline: deadline}
