@@ -376,3 +376,20 @@ func TestHoldThatEndsJustAfterAClockStepWaitsForTheProof(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentFromJustBeforeAClockStepIsNotSkipped(t *testing.T) {
+	for earlierCount, expectedGap := range map[int]string{1: "", 2: "2-3"} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			for range earlierCount {
+				f.saveSegment(testStream, testBitrateBps)
+			}
+			f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+			time.Sleep(time.Second)
+			f.saveSegment(testStream, testBitrateBps)
+			if actual := f.expectStatus(link, http.StatusOK).Header().Get(api.HeaderGap); actual != expectedGap {
+				t.Errorf("gap after %d segments before the step = %q, expected %q", earlierCount, actual, expectedGap)
+			}
+		})
+	}
+}

@@ -216,7 +216,9 @@ func (r *Replica) removeFromHub(now time.Time) {
 func (r *Replica) publishSnapshot(isChanged bool) {
 	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
 	for index, retained := range r.segments {
-		next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
+		if next.Segments[index] = retained.Segment; !r.wasNewestAtResume(index) {
+			next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
+		}
 	}
 	if next.Ended {
 		next.EndProvenAt = r.getProofTime()
