@@ -55,7 +55,15 @@ holders still gets a new number: the alternative is that no stream may start unt
 ## A refusal after 2.5 s
 
 Seed 2011 had seven and then one `api/headers-late`, a few seconds after a restart of all nodes. Those requests waited 2.1 s for a replica. A lookup of 0.4 s then timed out exactly at the limit,
-and the recorder's timers were up to 0.7 and 0.2 s late. The lookup after a whole hold now has 0.2 s.
+and the recorder's timers were up to 0.7 and 0.2 s late. That lookup now has 0.2 s. It was not enough: the next round had nine such requests, probably because their handshakes had
+queued for up to 0.8 s. A join now waits only 1.5 s for a replica. A saturated server still holds it for 2.1 s, and so does a full egress queue.
+
+## Two findings of the next round
+
+- After both holders were lost, a slow viewer that lacked a 23 s old segment got a 204. The server knew only the first segment of the next broadcast, and let the viewer wait until that one's deadline.
+  Across a jump of the numbers it now sends or refuses.
+- A segment waited in a full queue while the clock stepped, then counted as 7 minutes old, and was skipped. A segment is no longer backdated once its successor is known to follow the step.
+  Earlier ones still are. A peer's clock could prove that there was no suspension; that was not built.
 
 ## A takedown that etcd loses while all servers are stopped
 

@@ -267,12 +267,12 @@ func TestFirstSegmentAfterAJumpInNumbersIsNotSkipped(t *testing.T) {
 	})
 }
 
-func TestSilentDirectoryLeavesTimeForARefusalAfterAWholeHold(t *testing.T) {
+func TestRefusalOfAJoinLeavesTimeForItsHandshake(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.isRouterSilent.Store(true)
 		f.servers["a"].options.Hub.HoldReplica(cluster.StreamLocation{Stream: "unproven", Epoch: 1, Live: true}, nil, time.Minute)
-		if elapsed := f.expectStatus("http://a/v1/streams/unproven/live?hops=1", http.StatusServiceUnavailable).elapsed; elapsed != 2300*time.Millisecond {
-			t.Errorf("the refusal took %v, expected 2.3s", elapsed)
+		if elapsed := f.expectStatus("http://a/v1/streams/unproven/live?hops=1", http.StatusServiceUnavailable).elapsed; elapsed != 1700*time.Millisecond {
+			t.Errorf("the refusal took %v, expected 1.7s", elapsed)
 		}
 	})
 }

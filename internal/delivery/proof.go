@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -59,10 +60,15 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 }
 
 // getReplicaDeadline returns when the wait for a current replica ends. A viewer whose server has failed may
-// have spent all but timeouts.ResumeAllowance on its timeout. The replica outlasts its refusal.
+// have spent all but timeouts.ResumeAllowance on its timeout, and any new one a part of timeouts.HeaderDeadline
+// on its handshake. The replica outlasts its refusal.
 func (s *Session) getReplicaDeadline() time.Time {
-	if s.isResume() && s.after > 0 && !s.FollowsStale && !s.service.options.IsSaturated() {
+	switch {
+	case s.service.options.IsSaturated():
+	case s.isResume() && s.after > 0 && !s.FollowsStale:
 		return s.receivedAt.Add(timeouts.ResumeAllowance - timeouts.PathAllowance)
+	case s.kind == placement.ViewerNew:
+		return s.receivedAt.Add(timeouts.HeaderDeadline - timeouts.ResumeAllowance)
 	}
 	return s.getHoldDeadline()
 }

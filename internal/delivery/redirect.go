@@ -80,8 +80,8 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	var target cluster.Member
 	var retryAfter time.Duration
 	if mayRedirect || request.IsRefused {
-		// After a whole hold, a lookup that times out must leave time for the response.
-		timeout := timeouts.PathAllowance/2 + min(max(time.Until(s.getHoldDeadline()), 0), timeouts.PathAllowance/2)
+		// After the whole wait for a replica, a lookup that times out must leave time for the response.
+		timeout := timeouts.PathAllowance/2 + min(max(time.Until(s.getReplicaDeadline()), 0), timeouts.PathAllowance/2)
 		target, retryAfter = service.routeViewer(ctx, request, timeout)
 	}
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
