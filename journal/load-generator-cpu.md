@@ -95,8 +95,49 @@ The first round had dismissed huge pages after one run.
 A raid's worker began with an empty heap, and each TLS join allocates about 100 KiB, so it was collected four times within the raid. Since 606602c a ballast
 raises the collector's goal, and the pages are touched beforehand. `GODEBUG=gctrace=1` then shows no collection in the raid. The effect on the tail was not measured by itself.
 
+## Third round
+
+`raid-click.yaml` cut to 24 s, at scale 0.002 with TLS and coalesced responses. Each change ran at the same time as its predecessor, on 4 cores each of a busy
+machine and with the same nodes. Each pair is one run.
+
+| Change | Worker µs for each delivery, before and after |
+|---|---|
+| A batched read is held instead of the next request (ec63a3d) | 168, 169; 199, 195; on 2 cores 136, 135 |
+| A certificate's chain is verified once (ca0e211) | 181, 178 |
+| Constant, touched memory (b9674c0) | 177, 169; 186, 181 |
+| One processor while timers are punctual (9400c37) | 178, 164; 180, 179 while other programs took the cores; plain at scale 0.0025: 129, 113; 122, 109 |
+| All four | 175, 143 |
+
+### Memory
+
+Touching memory before a run, as in the second round, probably did little. These machines report free 2 MB pages to the hypervisor, and new huge pages
+were faulted in at 220 to 290 MB/s, against 1,100 to 1,400 for small ones. On 68 hosts, one worker stalled for 1.3 and 2.2 s while its heap grew, and caused all 271
+violations of that run. A worker now has a memory limit instead of a `GOGC`, and fills it with garbage at its start. That also moves the page faults out of a short run's
+measured period, so part of its gain above would not show in a long run.
+
+A forced collection makes the runtime release the unused pages. So the heap is emptied before a raid by filling it.
+
+### Processors
+
+The first rule took more processors above 0.75 cores. With much stolen time the worker got only 0.6, stayed on one processor while 2.5 s behind, and the ramp collapsed.
+The signal must be delay, not CPU time. The second rule stopped at two processors. After a region's cut, workers on many hosts were then 150 to 500 ms behind with their handshakes.
+With all four, the longest delay of one local run fell from 454 to 264 ms.
+
+### Packets between hosts
+
+At the density of full scale, a host sends about 21,000 packets a second: 5,300 requests, 5,200 responses, 5,200 bare acknowledgements of servers, 3,100 of clients, and 4,900 between nodes.
+
+| Option | Result |
+|---|---|
+| Send the next request sooner, within the 40 ms of a delayed acknowledgement (ec63a3d) | **A wrong guess.** Clients still acknowledged 65% of the responses separately, and at once rather than by the timer. On loopback it is 3 to 4%, and through a local TUN device none. The cause was not found |
+| Delay a server's acknowledgement until its response | Impossible. Linux waits far less than the 2 s of a poll |
+| Multiplex viewers over one connection for each pair of processes | Not built. A pair has under three requests a second, and the servers would lose their real sockets |
+| Run each initial viewer of a large stream on its server's host (b8adeb8) | 982 instead of 3,192 packets a second among three namespaces with only large streams, in one run each. At full scale it would apply to 79% of the initial viewers. Reverted, because their deliveries no longer cross a network |
+
 ## What remains
 
-By `perf`, with two threads: socket writes 17%, which on loopback include the server's receive path; Go's scheduler 15%; reads 7%; parsing 7%; page faults 6%;
-the history's checks 6%; waking the readers 5%. No Go function has over 2%. One thread would probably reach half, but its run had the worst schedule lag, 276 ms, and the lab exists to
-measure tails. An event loop without a goroutine for each viewer would no longer run the public client.
+By `perf`, plain, with one thread: socket writes 21%, which on loopback include the server's receive path; Go's scheduler 15%; the history's checks 7%; reads 6%; new connections 5%;
+parsing 4%. An event loop without a goroutine for each viewer would no longer run the public client.
+
+The link emulator has 16% of a server's profile over TLS, of which 9 points are the socket calls that a server needs without it too. It was not reduced. Aligning the batches of all workers would
+save servers most wake-ups for requests, but real viewers do not arrive in step.
