@@ -103,6 +103,10 @@ and half of 1,700 viewers in the region that is cut after 100 s. Both builds ran
 
 The second run before the change was invalid, with a late load generator.
 
+At scale 0.5 (3738967, one run) no server of the cut region refused for capacity. But 1,350 joins were refused, most of them 6 to 10 s after the cut, by the two nearest regions' directory nodes and the smaller one's servers.
+That fits one admission hold. The nearest regions hold the other copies of the cut region's windows, so they probably have less room than their last summaries said. Giving them a smaller share of the
+evacuation is not tried.
+
 ## What it costs
 
 Evacuated viewers stay in the other regions until they leave, some of them further away than the nearest. A partition of 2.75 to 4.5 s now moves some viewers that would have stayed. A region that survives all others takes itself for
