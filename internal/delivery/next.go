@@ -74,10 +74,10 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 // deferResponse sends a 102 if the hold has ended on a server that lacks CPU time. That is the cheapest
 // response that keeps the viewer from reconnecting. It reports whether a 102 still extends the hold.
 func (p *poll) deferResponse(writer http.ResponseWriter, holdDeadline time.Time) bool {
-	now, deferralDelay := time.Now(), p.service.options.Scheduler.GetDeferralDelay()
-	if delay := now.Sub(holdDeadline); delay >= deferralDelay || delay >= 0 && p.service.options.IsSaturated() {
+	now := time.Now()
+	if delay := now.Sub(holdDeadline); delay >= egress.MaxTimeoutDelay || delay >= 0 && p.service.options.IsSaturated() {
 		writer.WriteHeader(http.StatusProcessing)
-		p.deferredUntil = now.Add(2*timeouts.HoldTime - min(deferralDelay, 0))
+		p.deferredUntil = now.Add(2 * timeouts.HoldTime)
 	}
 	return now.Before(p.deferredUntil)
 }

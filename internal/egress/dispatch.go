@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 // dispatchWaiters wakes one batch, and schedules the next. Like the functions that it calls, it requires s.mu.
 func (s *Scheduler) dispatchWaiters(now time.Duration) {
 	defer s.armTimer(now)
-	for len(s.deferrable) > 0 && now-s.deferrable[0].deadline >= s.GetDeferralDelay() {
+	for len(s.deferrable) > 0 && now-s.deferrable[0].deadline >= MaxTimeoutDelay {
 		s.wakeWaiter(s.deferrable[0].Value, errNoGrant)
 	}
 	for wokenCount := 1; !s.isWaitingForCPU() && (s.wakeTimedOut(now) || s.grantNext(now)); wokenCount++ {
@@ -29,15 +28,6 @@ func (s *Scheduler) dispatchWaiters(now time.Duration) {
 			return
 		}
 	}
-}
-
-// GetDeferralDelay returns how long after its deadline a wait with CanDefer ends without a grant. It is
-// negative in a throttled process, where reading a request and answering it can take that long.
-func (s *Scheduler) GetDeferralDelay() time.Duration {
-	if s.cpuQueue != nil && s.cpuQueue.IsThrottled() {
-		return -timeouts.HoldTime / 2
-	}
-	return MaxTimeoutDelay
 }
 
 func (s *Scheduler) isWaitingForCPU() bool {
@@ -113,9 +103,6 @@ func (s *Scheduler) armTimer(now time.Duration) {
 		return
 	}
 	next := timeout.Deadline
-	if len(s.deferrable) > 0 {
-		next = min(next, s.deferrable[0].deadline+s.GetDeferralDelay())
-	}
 	if s.isWaitingForCPU() {
 		next = now + batchInterval
 	} else if popAt, isPending := s.queue.GetNextPopTime(now); isPending {

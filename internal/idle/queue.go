@@ -31,7 +31,6 @@ type Queue struct {
 	tasks     [classCount]chan func()
 	// handshakeTurnCount is the number of turns that ClassHandshake may still take.
 	handshakeTurnCount atomic.Int64
-	isThrottled        atomic.Bool
 }
 
 // NewQueue returns a Queue whose tasks run while Run is active.
@@ -64,12 +63,6 @@ func (q *Queue) LimitHandshakes(turnCount int64) (wasExceeded bool) {
 	}
 	return wasExceeded
 }
-
-// SetThrottled records whether the process repeatedly gets no CPU time at all, as under an exhausted quota.
-func (q *Queue) SetThrottled(isThrottled bool) { q.isThrottled.Store(isThrottled) }
-
-// IsThrottled returns the last argument of SetThrottled.
-func (q *Queue) IsThrottled() bool { return q.isThrottled.Load() }
 
 // Run returns nil when ctx ends.
 func (q *Queue) Run(ctx context.Context) error {

@@ -40,7 +40,6 @@ type Monitor struct {
 
 	// Run owns the fields below. The intervals have one bit for each probe interval, the newest lowest.
 	delayedIntervals, limitedIntervals uint64
-	lastDelay                          time.Duration
 	handshakeLimit                     int64
 	warningLog                         rate.Sometimes
 }
@@ -99,13 +98,11 @@ func (m *Monitor) recordProbe(delay time.Duration) {
 	if m.delayedIntervals <<= intervalCount; isLate || hasDeliveries {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}
-	m.queue.SetThrottled(min(delay, m.lastDelay) >= probeInterval)
-	m.lastDelay = delay
 	isSaturated := bits.OnesCount64(m.delayedIntervals&windowMask) >= minDelayedCount
 	if m.isSaturated.Store(isSaturated); isSaturated {
 		m.warningLog.Do(func() { m.logger.Warn("process lacks CPU time", "queue_delay", delay) })
 	}
-	m.adjustHandshakeLimit(isLate || isSaturated && hasDeliveries, intervalCount)
+	m.adjustHandshakeLimit(isLate || isSaturated && hasDeliveries)
 	if m.limitedIntervals <<= intervalCount; m.queue.LimitHandshakes(m.handshakeLimit) {
 		m.limitedIntervals |= 1
 	}
@@ -116,11 +113,11 @@ func (m *Monitor) recordProbe(delay time.Duration) {
 }
 
 // adjustHandshakeLimit gives handshakes the CPU time that other work leaves, also on cores that are shared with
-// other processes. They can delay the probes for half of the time, which is less than saturation. One handshake for each
+// other processes. They can make half of the probes late, which is less than saturation. One handshake for each
 // probe remains, because its client may be a publisher or an operator.
-func (m *Monitor) adjustHandshakeLimit(hasQueue bool, intervalCount int) {
+func (m *Monitor) adjustHandshakeLimit(hasQueue bool) {
 	if hasQueue {
-		m.handshakeLimit = max(m.handshakeLimit>>intervalCount, 1)
+		m.handshakeLimit = max(m.handshakeLimit/2, 1)
 	} else {
 		m.handshakeLimit = min(m.handshakeLimit*2, maxHandshakeLimit)
 	}
