@@ -12,6 +12,8 @@ const (
 	handshakeRoundTrips = 4
 	// maxRefusalCount is the number of consecutive refusals after which a viewer leaves a node.
 	maxRefusalCount = 4
+	// A viewer that has never been served waits at least this part of the time since its first refusal.
+	refusalDelayDivisor = 3
 	// maxRedirectCount limits the redirects of one attempt.
 	maxRedirectCount = 10
 )
@@ -122,6 +124,10 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	refused, isFound := p.removeAttempt(id)
 	if !isFound {
 		return
+	}
+	// A refusal costs a node about as much CPU time as a segment, so waiting viewers could keep it saturated.
+	if p.firstRefusedAt = min(p.firstRefusedAt, now); isGeneral && p.server == *new(Node) {
+		retryAfter = max(retryAfter, min((now-p.firstRefusedAt)/refusalDelayDivisor, 2*queueCost))
 	}
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
 	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, p.forbidsRedirect && !isGeneral, false

@@ -97,7 +97,8 @@ type Policy[Node comparable] struct {
 	// earlier, so a planned move or the retry of a lost body has time for its handshake.
 	minOverdueAt    time.Duration
 	refusalCount    int
-	hasLostBody     bool // Since the last complete response.
+	firstRefusedAt  time.Duration // Of this session, or Never.
+	hasLostBody     bool          // Since the last complete response.
 	forbidsRedirect bool
 }
 
@@ -106,7 +107,7 @@ type Policy[Node comparable] struct {
 func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration, seed uint64) *Policy[Node] {
 	return &Policy[Node]{
 		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
-		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never,
+		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
 	}
 }
 
@@ -119,12 +120,9 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			return Step[Node]{TimedOutNode: current.node}
 		}
 		if now >= current.overdueAt {
-			switch p.avoidNode(&current); {
-			case current.state == stateServed || current.overdueAt <= p.minOverdueAt: // The server's silence leaves the budget for the resume.
-			case current.isQueued() && p.budget.balance < handshakeCost && p.state == stateSearching: // No other node answers.
-				p.budget.spendTime(now, p.computeQueueCost())
-			default:
-				p.budget.spendTime(now, handshakeCost)
+			// The silence of the viewer's server leaves the budget for the resume.
+			if p.avoidNode(&current); current.state != stateServed && current.overdueAt > p.minOverdueAt {
+				p.budget.spendTime(now, p.computeTimeoutCost(now, &current))
 			}
 			p.attempts[index].overdueAt = Never
 			return Step[Node]{TimedOutNode: current.node}
@@ -197,13 +195,23 @@ func (p *Policy[Node]) getStartTime() time.Duration {
 	return max(p.notBefore, p.budget.backoffEndsAt)
 }
 
-// computeQueueCost doubles the backoff of a resume that waits at two nodes. The whole audience
-// probably does, and a further attempt would give up a position in one of their queues.
-func (p *Policy[Node]) computeQueueCost() time.Duration {
-	if index := len(p.attempts) - 2; len(p.candidates.standbys) > 0 && index >= 0 && p.attempts[index].isQueued() && p.attempts[index+1].isQueued() {
-		return 2 * queueCost
+// computeTimeoutCost is high if the viewer has no budget and waits in queues only. A further attempt
+// would give up a position in one, or cost a handshake for a redirect to another.
+func (p *Policy[Node]) computeTimeoutCost(now time.Duration, overdue *attempt[Node]) time.Duration {
+	var other attempt[Node]
+	for _, candidate := range p.attempts {
+		if candidate.id != overdue.id && candidate.isQueued() {
+			other = candidate
+		}
 	}
-	return queueCost
+	canReturn := p.state != stateSearching && (other.redirectCount == 0 || slices.Contains(p.candidates.standbys, p.node))
+	switch {
+	case !overdue.isQueued() || p.budget.balance >= handshakeCost || canReturn:
+		return handshakeCost
+	case other.id == 0 || len(p.candidates.standbys) == 0:
+		return queueCost
+	}
+	return 2 * min(max(now-other.startedAt, queueCost), 2*queueCost) // The whole audience is probably resuming.
 }
 
 // addAttempt replaces one of two attempts that are not polls: the older, unless it has answered last.
