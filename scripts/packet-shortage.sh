@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs workloads/steady.yaml in a new network namespace, limits its packet rate, and prints the recovery times.
 # Usage: scripts/packet-shortage.sh BITLARK_LAB REPORT [FLAGS OF "run"]. Needs root, tc and jq.
+# The excess is dropped. With DEEP_QUEUE=1 it is first delayed by several seconds.
 set -euo pipefail
 # The limits are in percent of the packet rate before the shortage.
 readonly shortage_percent=${SHORTAGE_PERCENT:-46} later_percent=${LATER_PERCENT:-163} start_second=10 end_second=16
@@ -16,13 +17,20 @@ lab=$2 report=$3 progress=$(mktemp)
 shift 3
 trap 'rm -f "$progress"' EXIT
 ip link set lo up
+device=lo queue_size=700k
+if [[ -n ${DEEP_QUEUE:-} ]]; then # TCP does not retransmit what is still in its own device's queue.
+  device=deep queue_size=30m
+  ip link add $device up type ifb
+  tc qdisc add dev lo ingress
+  tc filter add dev lo ingress u32 match u32 0 0 action mirred egress redirect dev $device
+fi
 rm -f "$report"
 "$lab" run "${WORKLOAD:-$(dirname "$0")/../workloads/steady.yaml}" --report "$report" "$@" 2>&1 | tee "$progress" &
 
 count_packets() { ip -json -statistics link show lo | jq '.[0].stats64.tx.packets'; }
 sleep_until_second() { sleep "$(jq -n "[$origin + $1 - now, 0] | max")"; }
 limit_packets() {
-  tc qdisc replace dev lo root tbf rate "$((normal_rate * $1 * overhead_bytes / 100))bps" overhead $overhead_bytes limit 700k burst 12m
+  tc qdisc replace dev $device root tbf rate "$((normal_rate * $1 * overhead_bytes / 100))bps" overhead $overhead_bytes limit $queue_size burst 12m
 }
 
 until start_time=$(grep -oP 'measured period of .* starts at \K[0-9:]+' "$progress"); do

@@ -12,7 +12,7 @@ const (
 	handshakeRoundTrips = 4
 	// maxRefusalCount is the number of consecutive refusals after which a viewer leaves a node.
 	maxRefusalCount = 4
-	// A viewer that has never been served waits at least this part of the time since its first refusal.
+	// A refused viewer waits at least this part of the time since its first refusal.
 	refusalDelayDivisor = 3
 	// maxRedirectCount limits the redirects of one attempt.
 	maxRedirectCount = 10
@@ -30,7 +30,7 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 // RecordConnect notes the end of a TCP handshake, which measures the round trip. Of several, the last counts.
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
-		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
+		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silence.getTimeout())
 		dialing.stage, dialing.overdueAt = stageConnected, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
@@ -57,7 +57,7 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 	if delayed := p.findAttempt(id); delayed != nil {
 		p.RecordHandshake(now, id, true)
-		delayed.overdueAt, p.candidates.index = now+2*p.silenceTimeout, 0
+		delayed.overdueAt, p.candidates.index = now+2*p.silence.getTimeout(), 0
 	}
 }
 
@@ -84,6 +84,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 	if winner == nil {
 		return
 	}
+	p.silence.recordResponse(now - max(winner.startedAt, winner.answeredAt))
 	if winner.stage == stageConfirmed && winner.overdueAt == Never {
 		p.budget.restoreBalance(handshakeCost) // It pays for the failure of one region.
 	} else if !p.hasLostBody {
@@ -97,7 +98,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 // RecordProgress notes that bytes of a body have arrived, and cancels the other attempts.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
-		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silenceTimeout
+		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silence.getTimeout()
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
 		p.attempts = append(p.attempts[:0], *winner)
 	}
@@ -109,7 +110,7 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 	if !isFound {
 		return
 	}
-	p.server, p.attempts = completed.node, p.attempts[:0]
+	p.server, p.attempts, p.firstRefusedAt = completed.node, p.attempts[:0], Never
 	if p.notBefore = now; isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
 		p.notBefore = completed.startedAt + timeouts.ProofInterval // Limits the rate of polls that are not held.
 	}
@@ -125,9 +126,11 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if !isFound {
 		return
 	}
-	// A refusal costs a node about as much CPU time as a segment, so waiting viewers could keep it saturated.
-	if p.firstRefusedAt = min(p.firstRefusedAt, now); isGeneral && p.server == *new(Node) {
-		retryAfter = max(retryAfter, min((now-p.firstRefusedAt)/refusalDelayDivisor, 2*queueCost))
+	p.silence.recordResponse(now - max(refused.startedAt, refused.answeredAt))
+	// A refusal costs about as much CPU time as a segment, so waiting viewers could sustain an overload.
+	// A displaced viewer that lacks capacity keeps asking, because that keeps new viewers out.
+	if p.firstRefusedAt = min(p.firstRefusedAt, now); isGeneral && p.server == *new(Node) || !isGeneral && p.budget.hasBackedOff() {
+		retryAfter = max(retryAfter, min((now-p.firstRefusedAt)/refusalDelayDivisor, queueCost))
 	}
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
 	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, p.forbidsRedirect && !isGeneral, false
@@ -183,11 +186,11 @@ func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
 // accepts connections, so only the response shows that the node is running.
 func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
 	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
-		return now + p.silenceTimeout
+		return now + p.silence.getTimeout()
 	}
 	return max(now+p.getPathAllowance(), p.minOverdueAt)
 }
 
 func (p *Policy[Node]) getPathAllowance() time.Duration {
-	return max(p.silenceTimeout-timeouts.HeaderDeadline, timeouts.PathAllowance)
+	return max(p.silence.getTimeout()-timeouts.HeaderDeadline, timeouts.PathAllowance)
 }

@@ -82,9 +82,9 @@ type Step[Node comparable] struct {
 // Policy is the retry state of one viewer. The zero value of Node must not be a node. A Policy is
 // not safe for concurrent use. Its methods ignore an attempt that is not in flight.
 type Policy[Node comparable] struct {
-	silenceTimeout time.Duration
-	candidates     rotation[Node]
-	budget         budget
+	silence    adaptiveTimeout
+	candidates rotation[Node]
+	budget     budget
 
 	state state
 	// node is the last node that answered, or zero if it has failed since. server is the last that sent a 200 or 204.
@@ -97,7 +97,7 @@ type Policy[Node comparable] struct {
 	// earlier, so a planned move or the retry of a lost body has time for its handshake.
 	minOverdueAt    time.Duration
 	refusalCount    int
-	firstRefusedAt  time.Duration // Of this session, or Never.
+	firstRefusedAt  time.Duration // Since the last complete response, or Never.
 	hasLostBody     bool          // Since the last complete response.
 	forbidsRedirect bool
 }
@@ -106,7 +106,7 @@ type Policy[Node comparable] struct {
 // ListCandidates. silenceTimeout is timeouts.SilenceTimeout, or more on a very long path.
 func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration, seed uint64) *Policy[Node] {
 	return &Policy[Node]{
-		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
+		silence: adaptiveTimeout{base: silenceTimeout}, candidates: rotation[Node]{entries: candidates},
 		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
 	}
 }
@@ -178,7 +178,7 @@ func (p *Policy[Node]) CancelAttempts(now time.Duration) {
 // EndSession cancels the attempts after a final response, such as 404. The next one is a new join.
 func (p *Policy[Node]) EndSession(now time.Duration) {
 	lastID := p.lastID
-	*p = *NewPolicy(p.candidates.entries, p.silenceTimeout, p.budget.random.Uint64())
+	*p = *NewPolicy(p.candidates.entries, p.silence.base, p.budget.random.Uint64())
 	p.lastID, p.notBefore = lastID, now+timeouts.ResumeAllowance
 }
 
@@ -230,7 +230,7 @@ func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duratio
 	awaitedUntil := -Never
 	for _, other := range p.attempts {
 		if other.node == node && other.id != ignored {
-			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.silenceTimeout)
+			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.silence.getTimeout())
 		}
 	}
 	return awaitedUntil

@@ -423,3 +423,41 @@ func TestResumeKeepsTwoQueuePositionsUntilTheyFail(t *testing.T) {
 		t.Errorf("backoff without an attempt in flight = %v, expected at most 2s", p.GetWakeTime()-p.now)
 	}
 }
+
+func TestRepeatedLateResponsesPostponeTheResume(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	answerPoll := func(responseTime, expectedTimeout time.Duration) {
+		t.Helper()
+		p.now += responseTime
+		p.RecordHeaders(p.now, poll, Never)
+		p.RecordCompletion(p.now, poll, false)
+		if poll = p.expectAttempt("own", p.now); p.GetWakeTime()-p.now != expectedTimeout {
+			t.Fatalf("timeout after a response in %v = %v, expected %v", responseTime, p.GetWakeTime()-p.now, expectedTimeout)
+		}
+	}
+	for _, factor := range []time.Duration{1, 2, 4, 4} {
+		answerPoll(timeouts.SilenceTimeout+millisecond, factor*timeouts.SilenceTimeout)
+	}
+	for promptCount := 1; promptCount <= 16; promptCount++ {
+		answerPoll(timeouts.SegmentDuration, 4*timeouts.SilenceTimeout>>(promptCount/8))
+	}
+}
+
+func TestLastingRefusalsSlowAllButADisplacedViewerWithoutCapacity(t *testing.T) {
+	for _, testCase := range []struct {
+		isDisplaced, lacksCapacity bool
+		expected                   time.Duration
+	}{{false, false, queueCost}, {false, true, queueCost}, {true, false, queueCost}, {true, true, time.Second}} {
+		p := newJoiningPolicy(t, "a", "b")
+		if testCase.isDisplaced {
+			p.RecordCompletion(0, p.waitForAttempt().Attempt, false)
+		}
+		for p.now < 30*time.Second {
+			id := p.waitForAttempt().Attempt
+			p.RecordRefusal(p.now, id, time.Second, testCase.lacksCapacity)
+		}
+		if actual := p.GetWakeTime() - p.now; actual != testCase.expected {
+			t.Errorf("%+v: delay after 30s of refusals = %v", testCase, actual)
+		}
+	}
+}
