@@ -20,10 +20,17 @@ const (
 
 // RecordDial notes that the attempt needs a connection. The target of a redirect may be distant.
 func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
-	if dialing := p.findAttempt(id); dialing != nil {
-		if dialing.stage = max(dialing.stage, stageDialing); dialing.redirectCount == 0 {
-			dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
-		}
+	dialing := p.findAttempt(id)
+	if dialing == nil {
+		return
+	}
+	if dialing.stage = max(dialing.stage, stageDialing); dialing.redirectCount > 0 {
+		return
+	}
+	dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
+	// On a congested path, retransmissions multiply the packets of a handshake. An open connection shows its end for less.
+	if hasConnection := p.attempts[0].state == stateServed || p.node != *new(Node); hasConnection && dialing.state == stateSearching {
+		dialing.abortAt = max(now+p.silence.base/2, dialing.overdueAt+1)
 	}
 }
 
@@ -31,7 +38,7 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silence.getTimeout())
-		dialing.stage, dialing.overdueAt = stageConnected, max(dialing.startedAt+timeout, p.minOverdueAt)
+		dialing.stage, dialing.abortAt, dialing.overdueAt = stageConnected, Never, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
 
@@ -42,10 +49,11 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	if connected == nil {
 		return
 	}
+	if connected.stage == stageDialing {
+		connected.stage, connected.abortAt = stageStarted, Never // The transport has reused a connection.
+	}
 	if isConfirmed {
 		connected.stage = max(connected.stage, stageConfirmed)
-	} else if connected.stage == stageDialing {
-		connected.stage = stageStarted // The transport has reused a connection.
 	}
 	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
 		connected.answeredAt, p.node = now, connected.node
@@ -91,7 +99,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 		p.budget.restoreBalance(maxBudget)
 		p.candidates.index = 0
 	}
-	winner.stage, winner.bodyDeadline = stageReceiving, bodyDeadline
+	winner.stage, winner.abortAt = stageReceiving, bodyDeadline
 	p.RecordProgress(now, id)
 }
 
@@ -178,7 +186,7 @@ func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
-	started.stage, started.startedAt = stageStarted, now
+	started.stage, started.abortAt, started.startedAt = stageStarted, Never, now
 	started.overdueAt = p.getResponseDeadline(now, started)
 }
 

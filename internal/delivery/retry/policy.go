@@ -60,7 +60,7 @@ type attempt[Node comparable] struct {
 	startedAt     time.Duration // The start of the request to node.
 	answeredAt    time.Duration // The last byte from any node's process, or -Never.
 	overdueAt     time.Duration // Never once the attempt is overdue.
-	bodyDeadline  time.Duration
+	abortAt       time.Duration // The deadline of a body or a TCP handshake, or Never.
 }
 
 // isQueued reports whether the attempt waits for its node to accept a new connection.
@@ -75,7 +75,7 @@ type Step[Node comparable] struct {
 	IsPoll bool
 	// ForbidsRedirect is true if the request must have the hop count api.MaxHops.
 	ForbidsRedirect bool
-	// TimedOutNode has an attempt that has become overdue or has missed its body deadline.
+	// TimedOutNode has an attempt that has become overdue or has missed a deadline.
 	TimedOutNode Node
 }
 
@@ -115,7 +115,7 @@ func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration,
 // at GetWakeTime. Then cancel each attempt for which IsInFlight has become false.
 func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	for index, current := range p.attempts {
-		if now >= current.bodyDeadline {
+		if now >= current.abortAt {
 			p.RecordFailure(now, current.id)
 			return Step[Node]{TimedOutNode: current.node}
 		}
@@ -131,7 +131,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	if now < p.getStartTime() {
 		return Step[Node]{}
 	}
-	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, bodyDeadline: Never}
+	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, abortAt: Never}
 	if p.state = stateSearching; started.state == stateSearching {
 		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), p.server, func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
 		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
@@ -154,7 +154,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 func (p *Policy[Node]) GetWakeTime() time.Duration {
 	wakeAt := p.getStartTime()
 	for index := range p.attempts {
-		wakeAt = min(wakeAt, p.attempts[index].overdueAt, p.attempts[index].bodyDeadline)
+		wakeAt = min(wakeAt, p.attempts[index].overdueAt, p.attempts[index].abortAt)
 	}
 	return wakeAt
 }

@@ -461,3 +461,17 @@ func TestLastingRefusalsSlowAllButADisplacedViewerWithoutCapacity(t *testing.T) 
 		}
 	}
 }
+
+func TestUnansweredDialEndsWhileThePollIsOpen(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
+	far := p.waitForAttempt().Attempt
+	p.connectSilently(far)
+	entry := p.waitForAttempt().Attempt
+	p.RecordDial(p.now, entry)
+	for deadline := p.now + timeouts.SilenceTimeout/2; p.GetWakeTime() <= deadline; p.Advance(p.now) {
+		p.expectInFlight(poll, far, entry)
+		p.now = p.GetWakeTime()
+	}
+	p.expectInFlight(poll, far)
+}
