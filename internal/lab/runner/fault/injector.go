@@ -17,10 +17,6 @@ import (
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
-// resolutionLeadTime is how long before a fault its target is resolved. Every host thus sees the
-// cluster as it was before any host applied the fault.
-const resolutionLeadTime = 700 * time.Millisecond
-
 // Fleet controls the nodes of this host. An operation on a node that is not running has no effect,
 // and neither has StartNode on a running one.
 type Fleet interface {
@@ -92,10 +88,10 @@ func (i *Injector) recordFailure(err error) {
 
 func (i *Injector) runEvent(ctx context.Context, clock plan.Clock, index int) error {
 	event := i.Plan.Scenario.Events[index]
-	if !plan.HasNodeTarget(event) || !clock.SleepUntil(ctx, event.At-resolutionLeadTime) {
+	if !plan.HasNodeTarget(event) {
 		return nil
 	}
-	victims, err := i.resolveTarget(ctx, index)
+	victims, err := i.selectVictims(ctx, clock, index)
 	if err != nil {
 		return fmt.Errorf("resolve target: %w", err)
 	}

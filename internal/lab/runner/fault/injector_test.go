@@ -127,6 +127,24 @@ func TestEachFaultHitsItsTargetOnceAcrossHosts(t *testing.T) {
 	}
 }
 
+func TestAnswerAfterTheFaultSelectsNoVictim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := plantest.NewPlan(t, "at: 20s, type: kill, target: {role: ingest_owner, of: {rank: 1}}")
+		clock := p.NewClock()
+		injector := &Injector{Plan: p, GetStream: func(ctx context.Context, stream string) (client.StreamStatus, error) {
+			if clock.GetElapsed() < 19*time.Second {
+				return getFakeStream(ctx, stream)
+			}
+			clock.SleepUntil(ctx, 22*time.Second)
+			return client.StreamStatus{Owner: "server-chicago-1"}, ctx.Err()
+		}}
+		victims, err := injector.selectVictims(t.Context(), clock, 0)
+		if len(victims) != 1 || victims[0].ID != "server-ashburn-0" || clock.GetElapsed() > 20*time.Second {
+			t.Errorf("victims at %v = %v, %v; expected the former owner by 20s", clock.GetElapsed(), victims, err)
+		}
+	})
+}
+
 func TestGroupTargetsHitTheExpectedNodeCount(t *testing.T) {
 	for target, expected := range map[string]int{
 		"{region: 1}": 6, "{role: metadata}": 3, "{role: directory, region: 2}": 3,

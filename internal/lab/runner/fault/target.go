@@ -5,12 +5,44 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
+
+const (
+	// resolutionLeadTime is how long before a fault its target is resolved.
+	resolutionLeadTime = 700 * time.Millisecond
+	// fallbackLeadTime leaves time to ask a second directory node.
+	fallbackLeadTime = 5 * time.Second
+)
+
+// selectVictims resolves the target of an event shortly before it. One of several hosts uses no answer that arrives
+// after the fault's start, because another host may have applied the fault by then. It uses an earlier answer instead.
+func (i *Injector) selectVictims(ctx context.Context, clock plan.Clock, eventIndex int) (victims []plan.Node, err error) {
+	faultAt := i.Plan.Scenario.Events[eventIndex].At
+	if len(i.Plan.Hosts) == 1 {
+		if !clock.SleepUntil(ctx, faultAt-resolutionLeadTime) {
+			return nil, nil
+		}
+		return i.resolveTarget(ctx, eventIndex)
+	}
+	resolveWithin := func(from, until time.Duration) {
+		ctx, cancel := context.WithDeadline(ctx, clock.ConvertToTime(until))
+		defer cancel()
+		clock.SleepUntil(ctx, from)
+		// The run is invalid if the fault hits no node on any host.
+		if resolved, err := i.resolveTarget(ctx, eventIndex); err == nil {
+			victims = resolved
+		}
+	}
+	resolveWithin(faultAt-fallbackLeadTime, faultAt-resolutionLeadTime)
+	resolveWithin(faultAt-resolutionLeadTime, faultAt)
+	return victims, nil
+}
 
 // resolveTarget returns the victims of an event on all hosts. Hosts resolve it independently, and
 // agree because ties are broken by a hash of the seed, the event and the node.
