@@ -123,6 +123,9 @@ The first rule took more processors above 0.75 cores. With much stolen time the 
 The signal must be delay, not CPU time. The second rule stopped at two processors. After a region's cut, workers on many hosts were then 150 to 500 ms behind with their handshakes.
 With all four, the longest delay of one local run fell from 454 to 264 ms.
 
+At scale 0.5, nearly all hosts then reported a lag of 100 to 300 ms once a minute, at the same times. Equal heaps that start empty are collected in step. And `runtime.GOMAXPROCS` waits for the end of a collection, so the
+probe that called it measured its own wait. Heaps now start with a random fill, the second processor is taken before a collection, and another goroutine makes the call.
+
 ### Packets between hosts
 
 At the density of full scale, a host sends about 21,000 packets a second: 5,300 requests, 5,200 responses, 5,200 bare acknowledgements of servers, 3,100 of clients, and 4,900 between nodes.
@@ -132,7 +135,7 @@ At the density of full scale, a host sends about 21,000 packets a second: 5,300 
 | Send the next request sooner, within the 40 ms of a delayed acknowledgement (ec63a3d) | **A wrong guess.** Clients still acknowledged 65% of the responses separately, and at once rather than by the timer. On loopback it is 3 to 4%, and through a local TUN device none. The cause was not found |
 | Delay a server's acknowledgement until its response | Impossible. Linux waits far less than the 2 s of a poll |
 | Multiplex viewers over one connection for each pair of processes | Not built. A pair has under three requests a second, and the servers would lose their real sockets |
-| Run each initial viewer of a large stream on its server's host (b8adeb8) | 982 instead of 3,192 packets a second among three namespaces with only large streams, in one run each. At full scale it would apply to 79% of the initial viewers. Reverted, because their deliveries no longer cross a network |
+| Run each initial viewer of a large stream on its server's host (b8adeb8) | 982 instead of 3,192 packets a second among three namespaces with only large streams, in one run each. At full scale it would apply to 79% of the initial viewers. It is `--colocate-viewers`, and off because their deliveries then cross no network |
 
 ## What remains
 

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +19,7 @@ const (
 	baseMemoryBytes   = 32 << 20
 	// minLimitRatio is the lowest ratio of the memory limit to the live memory.
 	minLimitRatio = 3
+	chunksPerHeap = 32
 
 	metricLiveBytes  = "/gc/heap/live:bytes"
 	metricCycleCount = "/gc/cycles/total:gc-cycles"
@@ -30,18 +32,29 @@ func reserveMemory(clientCount int) {
 	debug.SetMemoryLimit(baseMemoryBytes + minLimitRatio*readMetric(metricLiveBytes) + int64(clientCount)*clientMemoryBytes)
 	debug.SetGCPercent(-1)
 	emptyHeap()
+	for range rand.N(chunksPerHeap / 2) { // Otherwise all workers would collect at the same times.
+		allocateGarbage()
+	}
 }
 
 // emptyHeap fills the heap until it is collected. After runtime.GC, the runtime would release the unused pages.
 func emptyHeap() {
-	const chunkCount = 32
 	for cycleCount := readMetric(metricCycleCount); readMetric(metricCycleCount) == cycleCount; {
-		garbage := make([]byte, debug.SetMemoryLimit(-1)/chunkCount)
-		requestHugePages(garbage)
-		for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
-			garbage[offset] = 1
-		}
+		allocateGarbage()
 	}
+}
+
+func allocateGarbage() {
+	garbage := make([]byte, debug.SetMemoryLimit(-1)/chunksPerHeap)
+	requestHugePages(garbage)
+	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
+		garbage[offset] = 1
+	}
+}
+
+// isCollectionNear is true from shortly before a garbage collection to its end.
+func isCollectionNear() bool {
+	return readMetric("/memory/classes/heap/objects:bytes") > readMetric("/gc/heap/goal:bytes")/10*9
 }
 
 // raiseMemoryLimit prevents continuous garbage collection if the clients outgrow the reserved memory, until ctx ends.

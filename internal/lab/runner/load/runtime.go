@@ -44,20 +44,33 @@ func (w *worker) emptyHeapBeforeRaids(ctx context.Context) {
 // probeLag shows an overloaded worker even while no arrival is scheduled. It keeps the worker on one processor
 // while that causes no lag, because each batch of deliveries wakes all threads. See journal/load-generator-cpu.md.
 func (w *worker) probeLag(ctx context.Context) {
-	processorLimit, laggedAt := runtime.GOMAXPROCS(0), w.clock.GetElapsed()
+	// runtime.GOMAXPROCS blocks during a garbage collection, so the probe does not call it.
+	requests := make(chan int)
+	defer close(requests)
+	w.clients.Go(func() {
+		for processorCount := range requests {
+			runtime.GOMAXPROCS(processorCount)
+		}
+	})
+	processorLimit, processorCount, laggedAt := runtime.GOMAXPROCS(0), 1, w.clock.GetElapsed()
 	for at := laggedAt; at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
 		w.meter.recordLag(at)
 		switch now := w.clock.GetElapsed(); {
 		case w.hasRaidJoins(at):
-			runtime.GOMAXPROCS(processorLimit)
+			processorCount = processorLimit
 		case now-at > maxProbeLag:
-			laggedAt = now
-			runtime.GOMAXPROCS(min(processorLimit, runtime.GOMAXPROCS(0)+1))
+			processorCount, laggedAt = processorCount+1, now
+		case isCollectionNear():
+			processorCount = max(processorCount, 2)
 		case now-laggedAt > processorHoldTime:
-			runtime.GOMAXPROCS(1)
+			processorCount = 1
+		}
+		select {
+		case requests <- min(processorCount, processorLimit):
+		default: // The next probe repeats the request.
 		}
 	}
-	runtime.GOMAXPROCS(processorLimit)
+	requests <- processorLimit
 }
 
 // hasRaidJoins reports whether viewers of this worker may join a raid within processorHoldTime of at.
