@@ -86,6 +86,10 @@ func (s *Scheduler) deliverGrant(now time.Duration, grant Grant[*Waiter]) {
 		s.wakeWaiter(w, ErrLinkBusy)
 		return
 	}
+	// On one processor, each step of a join would wait for the milliseconds that such a body takes.
+	if grant.Item.Class == ClassFirst && grant.Item.Bytes >= minChunkSize && s.cpuQueue != nil {
+		s.cpuQueue.RequestProcessors()
+	}
 	classMetrics.bytes.Add(float64(grant.Item.Bytes))
 	classMetrics.waitSeconds.Observe((now - w.enqueuedAt).Seconds())
 	s.wakeWaiter(w, nil)

@@ -28,9 +28,12 @@ func GetProcessorLimit() int { return processorLimit }
 // RecordDelay reports how long work has waited for a processor.
 func (q *Queue) RecordDelay(delay time.Duration) {
 	if delay >= MinQueueDelay {
-		notify.SendSignal(q.delayed)
+		q.RequestProcessors()
 	}
 }
+
+// RequestProcessors makes ScaleProcessors use all processors for at least sampleInterval.
+func (q *Queue) RequestProcessors() { notify.SendSignal(q.delayed) }
 
 // ScaleProcessors sets GOMAXPROCS to 1 while that is enough, until ctx ends. With a second processor, each
 // goroutine that becomes runnable wakes a thread, which rarely finds work (journal/background-cost.md).
