@@ -34,6 +34,8 @@ func (b *budget) spendTime(now, cost time.Duration) {
 	}
 }
 
+func (b *budget) endBackoff(now time.Duration) { b.backoffEndsAt = min(b.backoffEndsAt, now) }
+
 func (b *budget) restoreBalance(balance time.Duration) {
 	b.balance, b.backoffEndsAt = max(b.balance, balance), -Never
 }

@@ -57,7 +57,7 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	}
 	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
 		connected.answeredAt, p.node = now, connected.node
-		p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && other.stage < stageConfirmed })
+		p.cancelUnansweredAttempts(id)
 	}
 }
 
@@ -143,6 +143,8 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
 	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, p.forbidsRedirect && !isGeneral, false
 	if p.refusalCount++; refused.state == stateServed {
+		p.cancelUnansweredAttempts(id)
+		p.budget.endBackoff(now)
 		return
 	}
 	if refused.state == stateSearching || refused.stage >= stageConfirmed {
@@ -152,7 +154,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if (isPersistent && hasBudget) || (!isGeneral && (isPersistent || hasBudget)) {
 		p.state, p.refusalCount = stateSearching, 0
 	} else {
-		p.budget.backoffEndsAt = min(p.budget.backoffEndsAt, now) // The hint paces an open connection.
+		p.budget.endBackoff(now) // The hint paces an open connection.
 	}
 }
 
@@ -183,6 +185,11 @@ func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
 		failed.stage, p.hasLostBody = stageConfirmed, true
 		p.RecordFailure(now, id)
 	}
+}
+
+// cancelUnansweredAttempts cancels those that are newer than the attempt id, whose node has answered.
+func (p *Policy[Node]) cancelUnansweredAttempts(id AttemptID) {
+	p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && other.stage < stageConfirmed })
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {

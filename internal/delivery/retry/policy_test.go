@@ -475,3 +475,14 @@ func TestUnansweredDialEndsWhileThePollIsOpen(t *testing.T) {
 	}
 	p.expectInFlight(poll, far)
 }
+
+func TestLateRefusalKeepsTheViewerAtItsServer(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	for range 4 {
+		p.connectSilently(p.waitForAttempt().Attempt)
+	}
+	p.now = p.GetWakeTime()
+	p.Advance(p.now)
+	p.RecordRefusal(p.now, poll, time.Second, false)
+	p.expectInFlight(p.expectAttempt("own", p.now+time.Second))
+}
