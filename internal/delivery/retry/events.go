@@ -28,8 +28,9 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 		return
 	}
 	dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
-	// On a congested path, retransmissions multiply the packets of a handshake. An open connection shows its end for less.
-	if hasConnection := p.attempts[0].state == stateServed || p.node != *new(Node); hasConnection && dialing.state == stateSearching {
+	// On a congested path, retransmissions multiply the packets of a handshake. An open connection detects the recovery too.
+	hasConnection := p.node != *new(Node) || slices.ContainsFunc(p.attempts, func(other attempt[Node]) bool { return !other.isQueued() })
+	if hasConnection && dialing.state == stateSearching {
 		dialing.abortAt = max(now+p.silence.base/2, dialing.overdueAt+1)
 	}
 }
