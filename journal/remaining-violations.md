@@ -81,6 +81,31 @@ None of the twelve late stock viewers of the last two rounds had been redirected
   The client waited at five paused nodes until 486.35, and the first running one answered in 20 ms.
 - **A fetch is answered within the check's 15 s.** Its first five random nodes can all be paused. The promise itself has no such limit.
 
+## A broadcast that starts just before everything stops
+
+Open. In seed 2062 a broadcast's first upload was acknowledged 0.3 s before all nodes were killed and etcd lost its data. After the restore the stream was offline until its next upload, and a later
+retry of the first one got 409. No fetch failed. By the code, `held-streams.json` still had the record of the previous, ended broadcast. An earlier retry would have got a second number.
+
+| Option, none built | Cost |
+|---|---|
+| Write the file as soon as a record changes | It only narrows the interval |
+| Sync it before an epoch's first acknowledgement | One more sync in each start and takeover |
+| Put the record into the log entry of an epoch's first segment | No further sync, but a change of the log's format. This is probably the right one |
+
+## Runs
+
+Each has the options of that run of the plan, and 8 minutes; 7 at `7d0e157`, and 5 for run 7. Several findings needed a new seed, so more probably remain.
+
+| Commit | Violations, by seed and (run) | Kind |
+|---|---|---|
+| `7d0e157` | 2011 (1): 7; 2023 (3): 0; 2026 (6): 0 | Late headers |
+| `bc0c4e5` | 2002: 0; 2003: 8; 2007: 0; 2011 (1): 1 | Stopped nodes after a reset; late headers |
+| Just before `5791cf0` | 2033 (3): 0; 2034 (4): 0; 2035 (5): 5; 2037 (7): 0 | The takedown |
+| `5791cf0` | 2002: 2; 2003: 3; 2041 (1): 1; 2046 (6): 0 | Stopped nodes in 2003. The others are late headers, with timers over 0.4 s late; two probably followed a 102 |
+| `2e2977b` | 2035 (5): 2; 2051 (1): 0 | Late headers after a restart of all nodes |
+| `8e28e83` | 2004: 0; 2005: 0; 2056 (6): 0 | |
+| `d0b382d` | 2062 (2): 12; 2064 (4): 0; 2067 (7): 0 | The broadcast above |
+
 ## Left alone
 
 | Known violation | Why |
