@@ -79,6 +79,16 @@ Removing hand-offs one at a time would have changed every package. With one proc
 
 Both gains are a fixed amount, about 0.07 cores together. They matter where servers share cores or have few viewers, and add no capacity to a server that is busy with full-size segments.
 
+Full-size segments take milliseconds each, and on one processor every step of a join waits for them. In `peer-raid` on two servers, join p99 was 240 and 246 ms against 235 and 240, and with 200 joins in 1 s, 271 and 282 against 271 and 274.
+Seven more runs on busy hosts had 257 to 2,979 ms, with either build ahead. So a first body of 64 KiB now takes all processors too (49c7fa8). That commit ran beside a build without both changes, three times:
+
+| | Without | With |
+|---|---|---|
+| `peer-raid --servers 2 --server-mbps 2000 --viewers 120 --raid-viewers 100 --raid-duration 5s --raids 3`: join p99, ms | 230, 229, 231 | 229, 231, 228 |
+| `raid-click` over TLS at scale 0.01, cut to 24 s, on 16 cores each: raid join p99 | 247, 246, 245 | 246, 244, 252 |
+| Its upload p99 | 192, 192, 194 | 191, 194, 193 |
+| Its µs a delivery | 265, 290, 264 | 191, 208, 194 |
+
 Each peer session also had its own heartbeat timer, and a server among 600 has over 400 sessions. They now share eight instants in 4 s (3488776).
 400 idle sessions in one process took 16.8, 16.2 and 16.4 ms a second, and now take 3.2, 3.3 and 3.4.
 
