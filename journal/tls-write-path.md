@@ -82,6 +82,9 @@ c94f8ac writes no cryptography: it replaces only the cipher inside the suite of 
 Go bindings make a context and several foreign calls for each record. On a busy Zen 5 the server needed 7,900 profile samples (7,000-8,800) against 9,600 (8,000-10,100), in three runs, and nginx 12,400.
 I had calculated 30% less. That is not worth a dynamically linked executable that depends on unexported types, so f1ae7eb removes it.
 
+Sending batches of 31 records through [a pipe with large buffers](plain-write-path.md#at-the-real-cadence) cut the interrupts from 23% of the profile to 15%, and gained nothing:
+9,800 samples (9,300-10,100) against 8,700 (8,400-9,000), in three runs on that Zen 5.
+
 `GOEXPERIMENT=boringcrypto` seals no faster than Go (315 µs against 328 at best), and Go 1.28rc1 has no VAES either. Kernel TLS has it, and would also save the copies, but no available kernel had `CONFIG_TLS`.
 
 nginx saturates two cores in `tls-cadence` and then loses a tenth, which flattered earlier ratios on slow machines. Give it three with `--server-core-count`.
