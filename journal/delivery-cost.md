@@ -148,6 +148,8 @@ In `small-2500-200` the p99 from upload to last byte is 1,216 ms, against 794 at
 
 ## Earlier figures
 
+At dcd598f, on virtual machines of 8 vCPUs, the ratios to nginx differed by machine: 1.4 and 1.7 with TLS, and 1.0, 1.0 and 0.77 without. Public lookups reached 46,400, 27,600 and 35,000 a second.
+
 Time for one 1.5 MB segment in a closed loop, from throughput and profiles on a 32-vCPU machine before 1924d69:
 
 | Part | µs | Limit per core so far |

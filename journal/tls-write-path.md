@@ -65,7 +65,7 @@ d33a9f2 shortened a batch to 15 records, because 16 with their tags exceed four 
 
 Go's AES-GCM takes 330 µs at best there, and 500 on average beside other load. The ratio to nginx thus follows the machine: it rises with the cost of an interrupt, and falls where OpenSSL has AVX-512.
 
-### Options
+### Options at that cadence
 
 Gbit/s per core in `tls-cadence` on a Zen 3 virtual machine, median and range of four to six alternating runs. Compare within a row.
 
