@@ -81,3 +81,21 @@ at `16b8233`, and the nine slower hosts 328 to 406.
 
 - `raid-region-paused` misses its target in the simulator too. At scale 0.02 that gives 1,925 ms above the floor, as 16 hosts do, so the cause is the path:
   two timeouts, a full neighbor, and a second ocean. In the one trace read of its late viewers, a standby refused with `stale-replica`, and the next attempt came 5.8 s later.
+
+## What each change gained, at dcd598f
+
+Raid join p99 at scale 0.02 on one 32-core host, in ms. `f3c8bc6` is the product of `1924d69` under a lab with TLS, run with `--entry directories --initial-window 10` in alternation with the [current rows](../docs/performance.md#measured).
+It keeps 20 cores busy instead of 11, and its seed 1 lost CPU time to other tenants.
+
+| `raid` | `raid-click` | `raid-regional` | `raid-regional-click` |
+|---|---|---|---|
+| 370, 345, 329 | 706 (invalid), 516, 542 | 408, 327, 330 | 711, 449, 481 |
+
+Part of that difference is the cheaper lab. Under one lab and product (`98cffed`, alternating), `raid-click` gives:
+
+| Path | p50 | p99 |
+|---|---|---|
+| Directory nodes, initial window 10 | 315-332 | 518, 351, 345 |
+| Entry at servers | 251 | 273, 273, 276 |
+| And an initial window of 32 | 220 | 237, 246, 242 |
+| And [moves after the join](hosting-rule.md#serve-first-move-afterwards), which help only smaller raids | 220 | 240, 247, 241 |
