@@ -268,7 +268,7 @@ Left as they are:
 In that run a region of 96 servers was cut off. Its 9,395 takeovers ended 1.0 to 3.7 s after the cut, in bursts. Most went through the member in Frankfurt, and the leader was in San Jose.
 16 groups of 128 KiB in each commit time allow about the 4,000 a second that the logs show. A swap carried its record twice, once for each of the two keys that it might be under.
 It now carries it once, and 32 groups may be in flight (baeda64). At scale 0.5 with all viewers (3738967, one run), the 4,850 takeovers of that cut ended after 2.1 s.
-At full scale (b25510f, one run), 8,456 ended after 2.4 s. Both runs had a second wave from 4 to 8 s, of 84 and 226, probably of servers whose hosts the evacuation saturated.
+At full scale (b25510f, one run), 8,456 ended after 2.4 s. Both runs had a second wave from 4 to 8 s, of 69 and 233, probably of servers whose hosts the evacuation saturated.
 
 `BenchmarkRegionLoss` cannot show this. On 8 cores its 321 nodes need 19 s of CPU time and etcd 5 s, so it mostly measures the nodes, which have their own machines in a fleet.
 Alternating, 7d0e157 took 2.8, 2.9 and 2.6 s and b25510f 3.6, 2.7 and 2.8, so it shows no gain in time. etcd needed 4.6, 4.7 and 4.1 s against 4.2, 3.6 and 3.3.
