@@ -83,14 +83,14 @@ None of the twelve late stock viewers of the last two rounds had been redirected
 
 ## A broadcast that starts just before everything stops
 
-Open. In seed 2062 a broadcast's first upload was acknowledged 0.3 s before all nodes were killed and etcd lost its data. After the restore the stream was offline until its next upload, and a later
+In seed 2062 a broadcast's first upload was acknowledged 0.3 s before all nodes were killed and etcd lost its data. After the restore the stream was offline until its next upload, and a later
 retry of the first one got 409. No fetch failed. By the code, `held-streams.json` still had the record of the previous, ended broadcast. An earlier retry would have got a second number.
 
-| Option, none built | Cost |
+| Option | Cost |
 |---|---|
 | Write the file as soon as a record changes | It only narrows the interval |
-| Sync it before an epoch's first acknowledgement | One more sync in each start and takeover |
-| Put the record into the log entry of an epoch's first segment | No further sync, but a change of the log's format. This is probably the right one |
+| **Built:** each holder syncs it before it stores an epoch's first segment | One more file write in each start and takeover, which concurrent ones share |
+| Put the record into the log entry of an epoch's first segment | No further sync, but a change of the log's format |
 
 ## Runs
 

@@ -78,7 +78,10 @@ type Options struct {
 	// Takedowns are those that the previous process has applied, by stream, or nil.
 	Takedowns map[string]metadata.Takedown
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
-	HeldStreams     []ownership.HeldStream
+	HeldStreams []ownership.HeldStream
+	// SaveRecord, unless nil, precedes each write of a segment. It makes ListHeldStreams durable, unless the
+	// durable record of stream has reached epoch.
+	SaveRecord      func(stream string, epoch uint64)
 	MaxSegmentBytes int
 	UploadBudget    *requestbody.Budget
 	Uploads         *health.Tracker

@@ -4,11 +4,13 @@ package jsonfile
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 )
 
-// WriteValue replaces the file at path atomically with the JSON encoding of value.
+// WriteValue replaces the file at path atomically and durably with the JSON encoding of value.
 func WriteValue(path string, value any) error {
 	content, err := json.Marshal(value)
 	if err != nil {
@@ -17,5 +19,13 @@ func WriteValue(path string, value any) error {
 	if err := ioutil.WriteAndSyncFile(path+".tmp", content, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	if err := os.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	directory, err := fileutil.OpenDir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return fileutil.Fsync(directory)
 }

@@ -41,6 +41,8 @@ type server struct {
 	delivery *delivery.Service
 	playback *playback.Service
 	drain    *drainState
+
+	heldStreamsFile *stateFile[[]ownership.HeldStream]
 }
 
 // RunServer runs a server until ctx ends or the drain that environment.StopRequested starts is over.
@@ -66,7 +68,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 	if err != nil {
 		return err
 	}
-	s.addServices(newStateSaver(positionPath, s.metadata.GetPosition, s.Logger))
+	s.addServices(newStateFile(positionPath, s.metadata.GetPosition, s.Logger).saveChanges)
 	return s.runServices(ctx, handler, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
 }
 
@@ -105,12 +107,14 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspensions,
-		HeldStreams: heldStreams, Takedowns: takedowns, UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
+		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: takedowns,
+		UploadBudget: uploadBudget, Uploads: s.uploads, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.addServices(newStateSaver(heldStreamsPath, s.ingest.ListHeldStreams, s.Logger))
+	s.heldStreamsFile = newStateFile(heldStreamsPath, s.ingest.ListHeldStreams, s.Logger)
+	s.addServices(s.heldStreamsFile.saveChanges)
 	raids := raid.New(hub)
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,

@@ -9,10 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/jsonfile"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -39,25 +42,58 @@ func readState[State any](path string) (state State, err error) {
 	return state, nil
 }
 
-// newStateSaver returns a service that writes the state whenever it has changed, and a last time when
-// its context ends.
-func newStateSaver[State any](path string, getState func() State, logger *slog.Logger) func(context.Context) error {
-	return func(ctx context.Context) error {
-		var saved *State
-		failureLog := rate.Sometimes{Interval: time.Minute}
-		saveChange := func() {
-			if current := getState(); !reflect.DeepEqual(&current, saved) {
-				if err := jsonfile.WriteValue(path, current); err != nil {
-					failureLog.Do(func() { logger.Warn("state file not saved", "path", path, "error", err) })
-					return
-				}
-				saved = &current
+// stateFile keeps a copy of a changing state on disk.
+type stateFile[State any] struct {
+	path       string
+	getState   func() State
+	logger     *slog.Logger
+	failureLog rate.Sometimes
+
+	mu    sync.Mutex // Serializes the writes.
+	saved atomic.Pointer[State]
+}
+
+func newStateFile[State any](path string, getState func() State, logger *slog.Logger) *stateFile[State] {
+	return &stateFile[State]{path: path, getState: getState, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}}
+}
+
+// saveChanges writes the state whenever it has changed, and a last time when ctx ends.
+func (f *stateFile[State]) saveChanges(ctx context.Context) error {
+	isCurrent := func(saved State) bool { return reflect.DeepEqual(saved, f.getState()) }
+	defer f.saveUnless(isCurrent)
+	for ok := true; ok; ok = timing.WaitForTick(ctx, stateSaveInterval) {
+		f.saveUnless(isCurrent)
+	}
+	return nil
+}
+
+// saveUnless writes the state if isSufficient rejects the saved one. Concurrent calls share a write. A failure is only logged.
+func (f *stateFile[State]) saveUnless(isSufficient func(saved State) bool) {
+	rejected := f.saved.Load()
+	if rejected != nil && isSufficient(*rejected) {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if saved := f.saved.Load(); saved != rejected && isSufficient(*saved) {
+		return
+	}
+	current := f.getState()
+	if err := jsonfile.WriteValue(f.path, current); err != nil {
+		f.failureLog.Do(func() { f.logger.Warn("state file not saved", "path", f.path, "error", err) })
+		return
+	}
+	f.saved.Store(&current)
+}
+
+// saveRecord implements ingest.Options.SaveRecord.
+func (s *server) saveRecord(stream string, epoch uint64) {
+	s.heldStreamsFile.saveUnless(func(saved []ownership.HeldStream) bool {
+		for index := range saved {
+			if record := &saved[index].Record; record.Stream == stream {
+				return record.Epoch >= epoch
 			}
 		}
-		defer saveChange()
-		for ok := true; ok; ok = timing.WaitForTick(ctx, stateSaveInterval) {
-			saveChange()
-		}
-		return nil
-	}
+		return false
+	})
 }

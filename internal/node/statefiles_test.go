@@ -16,7 +16,7 @@ func TestFailedWriteOfPositionIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "missing", positionFileName)
 		expected := metadata.Position{Revision: 7}
-		peertest.StartService(t, newStateSaver(path, func() metadata.Position { return expected }, slog.New(slog.DiscardHandler)))
+		peertest.StartService(t, newStateFile(path, func() metadata.Position { return expected }, slog.New(slog.DiscardHandler)).saveChanges)
 		synctest.Wait()
 		if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil {
 			t.Fatal(err)

@@ -41,7 +41,7 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 	var known atomic.Pointer[knownTakedowns]
 	known.Store(&stored)
 	loaded := make(chan struct{})
-	s.addServices(newStateSaver(path, known.Load, s.Logger), func(ctx context.Context) error { s.followTakedowns(ctx, &known, loaded); return nil })
+	s.addServices(newStateFile(path, known.Load, s.Logger).saveChanges, func(ctx context.Context) error { s.followTakedowns(ctx, &known, loaded); return nil })
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !notify.IsClosed(loaded) { // Only a non-blocking receive avoids the channel's lock.
 			select {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -50,7 +51,7 @@ func startEtcdLoss(t *testing.T, state string) *etcdLoss {
 		t.Fatal(err)
 	}
 	c.running = startBroadcast(t, c.Cluster, "running", broadcastOptions{})
-	c.running.waitForMore(t, 2) // The holders have written their records to disk by then.
+	c.running.waitForMore(t, 2)
 	c.backupPath = filepath.Join(t.TempDir(), "backup.json")
 	c.RunCommand("etcd", "backup", c.backupPath)
 	return c
@@ -243,5 +244,24 @@ func TestOneOfThreeEtcdMembersLosesData(t *testing.T) {
 		lastNumber = publishTexts(t, c, "chess", key, "b")
 		checkWindow(t, c.DirectoryURLs[0], "chess", broadcast.listEvents())
 		_, _ = member.Process.Kill(), member.Wait() // It may have exited.
+	}
+}
+
+func TestBothHoldersStoreTheRecordBeforeTheFirstAcknowledgement(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2})
+	servers := c.ListIDs(cluster.RoleServer)
+	for index := range 5 {
+		stream := fmt.Sprint("stream-", index)
+		uploadURL := c.GetNode(servers[0]).URL + "/v1/streams/" + stream + "/broadcasts/first/segments/0"
+		if status, body, err := requestStatus(t.Context(), http.MethodPut, uploadURL, c.CreateKey(stream), []byte("x")); status != http.StatusCreated {
+			t.Fatalf("PUT %s = %d %.200q %v, expected 201", uploadURL, status, body, err)
+		}
+		for _, id := range servers {
+			records, err := os.ReadFile(filepath.Join(c.GetNode(id).DataDir, "held-streams.json"))
+			if err != nil || !strings.Contains(string(records), stream) {
+				t.Errorf("records on the disk of %s = %.80q, %v, expected one of %s", id, records, err, stream)
+			}
+		}
 	}
 }
