@@ -89,6 +89,9 @@ Seven more runs on busy hosts had 257 to 2,979 ms, with either build ahead. So a
 | Its upload p99 | 192, 192, 194 | 191, 194, 193 |
 | Its µs a delivery | 265, 290, 264 | 191, 208, 194 |
 
+At b25510f, one run of each whole raid at scale 0.005, on 6 cores of a busy host, had no violation. Their p99 was 234 (`raid`), 236 (`raid-click`), 231 (`raid-regional`) and 239 ms.
+The p99.9 of `raid` was 1,222 ms, against about 290 in the others. Its load generator was 419 ms late near the end of the raid; that was not traced further.
+
 Each peer session also had its own heartbeat timer, and a server among 600 has over 400 sessions. They now share eight instants in 4 s (3488776).
 400 idle sessions in one process took 16.8, 16.2 and 16.4 ms a second, and now take 3.2, 3.3 and 3.4.
 
