@@ -60,6 +60,9 @@ My guess was that fewer buffers would gain a tenth. They gain nothing by themsel
 [lookups](public-lookups.md) do. A viewer whose socket takes less at a time gains less, and each of its wake-ups costs three more system calls. With a send buffer of 256 KiB
 that is a tie: 3,000 profile samples (2,400-3,800) against 3,600 (3,200-3,600), in three runs on a busy Zen 5. Neither a network card nor a long round trip was measured.
 
+On that Zen 5, b25510f measured only 11.3 Gbit/s (11.0-24.7) against nginx's 23.8 (19.2-26.9), and in three more runs 14.5 (13.8-17.1) against 26.5 (17.6-30.0). Profiles of the latter showed unrelated
+processes on the server's cores, which the benchmark counts. The servers' own samples were 1,410 (1,383-1,457) against 2,013 (1,673-2,203).
+
 `MSG_ZEROCOPY` is copied anyway on veth and loopback. Its completions also raise `EPOLLERR`, and the prototype lost connections until its reads bypassed Go's poller after that.
 
 HLS stays behind, because each of its two requests arrives alone and finds cold caches. Their profile is flat: tokens 2.4%, `ServeMux` 2.5%, the playlist 3%, Go's scheduler 6%.
