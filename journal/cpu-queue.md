@@ -80,6 +80,6 @@ Broadcasters then save their backlogs at once, and the links are full for about 
 - After a restart on saturated cores, broadcasters compete with all viewers for handshakes, and some lose segments. They would need a listener of their own.
 - With all nodes on two cores, `restart-all` recovered in 32 s at 60 to 70% CPU (one run, scale 0.004), and not at all at 80 to 90%. There, the refusals of displaced viewers
   began about 30 s after the servers had started, which is a token's lifetime. One run had 93,000 refusals for capacity while no link was over a third reserved. A longer
-  acceptance of old tokens after a start is the first thing to try. A repair reservation at its limit of 70% would look similar, and was not ruled out.
+  acceptance of old tokens after a start is the first thing to try. A repair reservation at its limit of 70% would look similar, and was not ruled out. [mass-resume.md](mass-resume.md) continues.
 - One run with HLS viewers (scale 0.003, a late load generator) gave 15% of the deliveries and a raid join p99 of 462 ms. One viewer got a 404, which was not traced.
 - Several runs on 8 cores with a late load generator had violations, 326 in the last one (bc416a2), after the shortage's excuse had ended.

@@ -8,6 +8,7 @@ its client has left, and admitted viewers wait behind them all.
 `bitlark-lab bench handshake-burst` gives one core 1,000 viewers, and measures its capacity for joins in a closed loop. It then offers five times that for 5 s,
 and 40% for 10 s. A client gives up after 2 s. Recovery ends with the last join that fails or takes over 100 ms.
 The goals were 80% of the capacity completed, no viewer affected, and recovery within 2 s. The first and the last were missed until [SYNs were dropped](#dropping-syns).
+The order and the variable backlog below were later [replaced by one queue](mass-resume.md).
 
 ## Options
 
