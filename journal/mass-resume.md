@@ -56,6 +56,9 @@ the later moves from 2,028 to 77, and the skipped segments from 52,756 to 18,035
 
 ## Open
 
+- The final runs reached only 70 to 75% of the cores. 7d0e157 at 80% recovered there too, after 57 s. So they show the protection of uploads and displaced viewers, and not the end of a collapse.
+- On 32 cores, a third of the CPU time gives no more deliveries than before. The nodes of 1924d69 had given 6 to 8%, 3.4 connections, and a raid p99 of 1.6 to 5.7 s.
+- The raid after that shortage has a p99 of over 1 s with seed 2, also at 7d0e157. That was not traced.
 - A resume takes longer than the 10 s that a fault excuses. A handshake costs about three deliveries, and only the spare CPU time is available for it.
 - At scale 0.007, where we calculate 90 to 100% of the cores, the warm-up stayed at half of the viewers. Nine directory nodes get as large a share of the cores as nine servers.
 - Publishers still queue behind the viewers that came before them. They would need a port of their own.

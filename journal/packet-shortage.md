@@ -12,7 +12,7 @@ queue to an ingress device, because TCP does not retransmit a packet that is sti
 
 Measured at scale 0.002, with 60% of the normal packet rate for 6 s and 110% afterwards. Each row adds to those above, and is one run unless stated. Times are from the end of the 6 s, and the run ends after 64 s.
 
-| Version | Deliveries return after | Connections of 5,200 viewers |
+| Version | Half of the deliveries return after | Connections of 5,200 viewers |
 |---|---|---|
 | 7d0e157, three runs | Never | 116,000 |
 | [Longer waits in queues](mass-resume.md) (0c296fa) | Never; about 58 s with 130% | 42,000 |
@@ -29,3 +29,4 @@ is answered. The request on the old connection shows just as well when the path 
 - Deliveries are zero meanwhile, because proofs wait in the same queue and expire.
 - Each viewer's first three dials come within 0.4 s, before it has any sign of congestion. The 4 s bound for a resume after the failure of two regions needs them.
 - With a short queue, the backlog of uploads raises the deliveries to the limit again, and viewers that went to other regions are moved back.
+  Deliveries recovered in 7 s at 0c296fa, in 29 s at cd82c4c on a host that withheld CPU time, and not at all at 7d0e157 beside it: one run each. They now take 2 s.
