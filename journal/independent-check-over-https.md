@@ -217,3 +217,63 @@ At `0844d1a` the statuses and timeouts equaled those of `d88aed5` with TLS, and 
 | Behind nginx 1.31 with HTTP/1.1 to the server, a viewer got no byte for 12 s after a 102. nginx 1.22 and HAProxy passed it on. HTTP/1.0 clients got a 102 too | Since `27de05b` it needs HTTPS, HTTP/1.1 and no `X-Forwarded-For`. That nginx still hangs over HTTPS without the header, which [the manual](../docs/proxies.md) now requires |
 | After a pause of 1.1 s and a 102, an idle server held the poll until 7.0 s | The API now documents the longer hold |
 | A client that half-closes after its request gets a truncated window fetch, or a 503 for a poll | Open, and as at `d88aed5`. The server takes it for a disconnect. `1924d69` answered that fetch with 200 or 503 |
+
+## Results after the work on scale
+
+A third model, which wrote no product code, repeated the plan with the same scripts. The one-machine runs had two cores each of a shared machine. `b25510f` was replaced before its run on hosts.
+Each of the 61 checks applied in the last round. The faults on hosts began up to 1.5 s from their planned times.
+
+Measured. **No round is clean.** No run denied a saved segment, gave a number two contents, or had disorder or a wrong marker. The cells are violations, with the excused ones in parentheses.
+
+| Run | `5fffafe` | `b25510f` | `dfa5b9f` |
+|---|---|---|---|
+| Hosts | 2 (1,754) | | 0 (1,756), but see findings 14 and 18 |
+| 1 | 0 (178) | 0 (229) | 0 (187) |
+| 2 | 0 (822) | 0 (944) | 0 (940) |
+| 3 | 4 (671) | 3 (895) | 1 (907) |
+| 4 | 2 (1,129) | 1 (1,124) | 0 (1,145) |
+| 5 | 10 (1,952) | 0 (1,485) | 0 (1,551) |
+| 6 | 1 (433) | 0 (582) | 0 (427) |
+| 7 | 0 (0) | 0 (0) | 0 (0) |
+| 8 | 0 (0) | 0 (0) | 0 (0) |
+| 9 | 0 (68) | 0 (98) | 0 (79) |
+| Contract, of 1,741 comparisons | 0 | 0 | 0 |
+| Exchanges | 1,013,365 | 834,441 | 986,420 |
+| Latest timer of a recorder | 490 ms | 267 ms | 189 ms |
+| `target/stock-resume-late`, `fetch-refused`, `upload-latency`, `switch-refused` | 26, 2, 1, 1 | 23, 3, 0, 6 | 15, 3, 1, 0 |
+
+| # | Finding | Count in each column | Cause and outcome |
+|---|---|---|---|
+| 3 | After a reset, a stock viewer at 40 kbit/s asked a paused node | 5, 4, 1 | Open: known violation 5. Its refusal came 6.03 to 10.1 s after the save, and 6.6 s in the last round |
+| 14 | A fetch had no answer in the check's 15 s, while a region was paused | 0, 0, 1 excused | All five attempts went to paused nodes that the client had drawn. `15efb2e` excuses that, and preceded the run. Without it the last round has 2 violations; no other verdict of the 29 histories changes |
+| 15 | A slow viewer that lacked a segment of 23 s got a 204 after both holders were lost | 2, 0, 0 | The server took the first segment after a jump of the numbers for the viewer's next one, and waited. Fixed in `fd0c4be` |
+| 16 | Two fast viewers skipped the segment that was queued when their server's clock stepped forward | 2, not run, 0 | The step made it 7 minutes old. Fixed in `c1355a4` for one pending segment; two are known violation 20 |
+| 17 | Servers were silent for 2.6 to 2.95 s, nine times within 6 s of a restart of all nodes | 10, 0, 0 | Inferred: a queued handshake preceded a whole hold. Directory nodes needed 0.5 to 0.8 s for a redirect then. `8e28e83` shortens the hold of a join. Resumes remain in known violation 13, and the tenth case, a poll, is not traced |
+| 18 | After the power loss of two regions, nodes needed 6 to 16 s to start, and one host passed its health check only 6 s after that | 0, not run, 232 not counted | Open. A host counts as failing until it is healthy, so that fault lasted 32 s, against 13 s at `5fffafe`. If it ends when the last node has logged its start, 232 requests are `api/headers-late`, and no other check fails. Probably the handshake limit on one core for three nodes: known violation 13 |
+
+Seeds outside the plan [found two more bugs](remaining-violations.md), so the plan still understates what remains. One of them, 2062, ran once at `dfa5b9f` without a violation.
+That bug needs a kill within 0.5 s of a broadcast's start, so its test is better evidence of the fix.
+
+### Proposed corrections of the check
+
+| Proposal | Verdict |
+|---|---|
+| After a reset, pass over requests to stopped nodes (finding 3) | Rejected again. The promise says "only if the next request gets 503", and these faults excuse no lateness. That [no server can prevent it](remaining-violations.md#what-no-server-can-prevent) makes it a conflict of two clauses, not an error of the check |
+| After a redirect, subtract a stock viewer's time at stopped nodes (finding 13) | Rejected. The 6 s after a redirect have no exception |
+| Do not charge attempts at stopped nodes to a fetch's 15 s (finding 14) | Too wide: it would hide redirects to a paused holder. But the promise has no such limit, so `15efb2e` excuses a fetch that asked no running node at all. It has four planted violations, and a model that had not written it accepted it |
+
+### Review of the changes from `7d0e157` to `dfa5b9f`
+
+None was rejected. No fault test's limits, timing, workload or seed changed.
+
+| Change | Verdict |
+|---|---|
+| The tests of the handshake order, of its share of turns, of repair's reservation and of `sendfile` | Each went with its rule, and has a successor. The reservation keeps its 8% and 37% |
+| A join without a replica is refused after 1.7 s instead of 2.3 s | Part of finding 17. No test times the refusal after a whole hold any more |
+| `2fd8342` stores failures in columns, and omits evidence above a size | Every field that decides a verdict is kept, with times in whole milliseconds |
+| `ec63a3d` counts a held read as the next request's latency | The hold is real time, so no request arrives earlier. Joins are not held |
+| `ca0e211`, `b9674c0`, `cc5679b`: a chain is verified once, workers have constant memory, and etcd members reuse connections | Gains of the lab, not of the product. Each handshake still verifies the server's signature, and the history still checks every byte |
+| `767a07a` ends the snapshot 1.2 s before a fault | Stricter: fewer streams are excused as unknown |
+| `ce69aa4` ignores a host's failure to resolve a fault's target | A fault that hits no node still invalidates the run. One that selects several servers by a stream could hit only some |
+| `428a3bb` also prints raid joins without the most disturbed hosts | A diagnosis, and no result |
+| `c9ba1e8` adds `--colocate-viewers` | Most deliveries then cross no network. The report does not name the flag, so each figure needs a label |
