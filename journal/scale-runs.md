@@ -148,8 +148,72 @@ The rehearsals covered the density of a host, and 647 nodes on 14 hosts with 1,0
 3 s. A rehearsal with 30,000 broadcasts and no viewer would have cost about 10 core-hours. This repeats the error of the first full run: the average host was sized, and a role that does not grow with the fleet was the limit.
 I also did not read the progress during the run; stopping it after 30 s would have left enough for a second start.
 
+## Three million viewers
+
+Every attempt after that collapse, in order, one run each. "Short" has only the 5 s raid and the region's cut. "Starts" has all nodes and streams of its scale, and one viewer for each stream.
+
+| Commit | Workload, scale | Hosts x cores | Peak viewers a host | Result | Core-hours |
+|---|---|---|---|---|---|
+| 7d0e157 | Starts, 0.5, twice | 32 x 8 | 900 | The starts stalled at about 22,000 and 11,000, with four threads for etcd | 24 |
+| 7d0e157 | Short, 0.1 | 26 x 8 | 11,500 | 0 violations; raid p99 389 | 11 |
+| ad42081 | Starts with a cut, 1 | 68 x 8 | 900 | No retry in the ramp. 271 violations in the cut; invalid | 38 |
+| 75c9bdd | Short, 0.1 | 26 x 8 | 11,500 | 0; 291 | 11 |
+| 75c9bdd | 0.5 | 128 x 8 | 11,700 | **Collapsed** 30 s into the measured period; stopped | 78 |
+| 3738967 | 0.5, filtered | 150 x 6, 42 x 3, 5 x 5 | 10,000 | 1,705; 346 and 474 | 147 |
+| 49c7fa8 | Short with a paused owner, 0.08, filtered, `--colocate-viewers` | 24 x 6 | 10,000 | 23; 354 | 8 |
+| b25510f | **1**, filtered | 341 x 6 | 10,200 | 5,671; 358 and 442; invalid | 380 |
+| b25510f | 0.5, filtered, on the same hosts | 341 x 6 | 5,100 | 96; 270 and 264 | 200 |
+SMALL_ROW
+
+### The starts
+
+`GOMAXPROCS=2` was the wrong suspect. The stall came back with four threads and almost no viewers, for 13 core-hours. A slow etcd multiplied its own load, and the lab added a connection for each forwarded
+lease renewal: [etcd-access.md](etcd-access.md). The first of these rehearsals was wasted, because I released the hosts before I had checked that the etcd hosts' files had been copied.
+
+The samples of the 271 violations at ad42081 looked like silent servers in four regions. They were viewers of one load worker, which had stalled for 1.3 and 2.2 s without using CPU time. We inferred slow first use of
+memory; workers now touch their whole heap at the start, and reports list violations by host.
+
+### A host's packet rate depends on its number of peers
+
+The same density that was clean on 26 hosts collapsed on 128. The tunnel batches packets by peer, so it needs more system calls and outer packets for the same traffic. With 127 peers, slow hosts began to queue at
+about 24,000 packets a second each way, and none moved more than about 55,000. The tunnel dropped almost nothing, and its queues were seconds deep. Two hosts failed first, with 17,000 retransmits a second.
+The raid then took all others with them, and **deliveries fell to almost zero while each host still moved twice the packets of normal service**. That is a defect of the product too:
+[overload-recovery.md](overload-recovery.md) has what was changed. A rehearsal at full density is thus not enough. It needs the full number of peers.
+
+| Packets that a host sends each second, at scale 0.1 | |
+|---|---|
+| Requests; responses | 5,300; 5,200 |
+| Bare acknowledgements of requests; of responses | 5,200; 3,100 |
+| Between nodes, half of them bare acknowledgements | 4,900; at scale 0.5, 7,300 |
+
+| Option | Outcome |
+|---|---|
+| Discard the bare acknowledgements of public ports (`scripts/filter-lab-acks.sh`) | Used. A host with 9,000 viewers sends about 15,000 packets a second. The emulated links have their own model of TCP, so no emulated time changes. Each new connection costs one needless loss probe |
+| The same between nodes | Not tried. Their one-way transfers would stall at the window |
+| 300 bytes for a segment instead of 1,500; 6 cores a host; hosts of their own for etcd and the directory nodes | Used, together with the filter. None was measured by itself |
+| Keep each region's viewers and servers on its own hosts | Not built. It leaves about 20 peers, but by calculation the cut region's hosts would open 3,900 connections a second each |
+| Run the initial viewers on their servers' hosts (`--colocate-viewers`) | Built, and not used at scale: those viewers are no longer on a separate machine, and a region's cut ends their locality just when it is needed |
+
+With the first filter, one host resolved the target of the owner's pause 2.6 s late, and paused the new owner too. I inferred that a large admin response had waited for an acknowledgement. The script now raises both windows,
+and the lab selects no victim from a late answer.
+
+### The slowest hosts decide
+
+At 3738967, 86% of the violations were at the servers of two hosts. By busy and stolen time in the first 6 s, they ranked first and fourth of 150. So, against my earlier conclusion, the next run sorted the hosts by a probe:
+six processes that alternate system calls, cache misses and short sleeps for 6 s. On 24 hosts it had the two worst among its lowest three, but a correlation of only -0.33 with their later load.
+At full scale it ranged from 40,600 to 159,600 rounds. It missed the three hosts that then had 81% of the violations. Those were 4.2 to 5.0 cores busy or stolen before the cut, against a mean of 3.4.
+
+Half the load on the same hosts lowered the raids' p99 from 358 and 442 to 270 and 264, and the region's cut had no slow save, skip or late segment without an excuse. The same scale on half the hosts had given 346 and 474.
+So the tail follows the viewers for each host, and not the size of the fleet. We infer that full scale needs about twice these 2,046 cores on this test bed to meet 300 ms.
+
+I chose that second run over a repeat with `--colocate-viewers`, to get a large run without a violation. It still had 96 drops, whose samples are all at 24.5 s. 68 were at one host with 0.9 busy cores, and 59 of the viewers were on that host or one other.
+That fits a stalled link of the tunnel, but nothing recorded shows it.
+
+Both runs count 3 million dropped packets. Those match the datagrams that kept the tunnel's links open, 42 a second for each host, which no program read.
+
 ## Open
 
-- The rate of broadcast starts that etcd sustains across regions, with two and four threads; then scale 0.5 with a ramp below it.
-- Recovery from many viewers of streams that are not yet live while etcd is slow. A restart of a large fleet may reach the same state.
-- At scale 0.1, new joins in the region that is cut off get 503 `no-capacity` for 7 s, against 1 s at f3c8bc6 (seed 2). It was not traced.
+- A run at full scale without a violation. A host that lacks CPU time or packets during an evacuation still lets its admitted viewers time out.
+- The 96 drops at scale 0.5.
+- 233 of about 8,700 takeovers came 4 to 8 s after the cut at full scale.
+- The CPU time of a directory node and of etcd grows with the fleet, by half or more from scale 0.5 to 1. Their number is fixed.
