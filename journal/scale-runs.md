@@ -99,7 +99,8 @@ equal machines.
 
 ## Over HTTPS
 
-Every attempt with `full-scale-host-lost.yaml`. [Performance](../docs/performance.md#the-scale-workload) has the figures of the runs on 40 hosts.
+Every attempt with `full-scale-host-lost.yaml`. `f3c8bc6` is the product of `1924d69` under an older, costlier lab, with `--entry directories --initial-window 10`.
+Of the gain in join time, 92 ms is the lower floor; the rest is not divided between product and lab. A server took 0.34 cores and 157 MB at dcd598f, against 0.44 and 280.
 
 | Commit | Scale | Hosts x cores | Peak viewers a host | Violations | Raid join p99 | Core-hours |
 |---|---|---|---|---|---|---|
@@ -163,7 +164,7 @@ Every attempt after that collapse, in order, one run each. "Short" has only the 
 | 49c7fa8 | Short with a paused owner, 0.08, filtered, `--colocate-viewers` | 24 x 6 | 10,000 | 23; 354 | 8 |
 | b25510f | **1**, filtered | 341 x 6 | 10,200 | 5,671; 358 and 442; invalid | 380 |
 | b25510f | 0.5, filtered, on the same hosts | 341 x 6 | 5,100 | 96; 270 and 264 | 200 |
-SMALL_ROW
+| dfa5b9f | 0.1, seeds 1 to 3 on separate hosts | 3 x 40 x 6 | 7,500 | 0, 0, 0; 259 to 288, and 282 to 342 | 82 |
 
 ### The starts
 
@@ -178,7 +179,7 @@ memory; workers now touch their whole heap at the start, and reports list violat
 The same density that was clean on 26 hosts collapsed on 128. The tunnel batches packets by peer, so it needs more system calls and outer packets for the same traffic. With 127 peers, slow hosts began to queue at
 about 24,000 packets a second each way, and none moved more than about 55,000. The tunnel dropped almost nothing, and its queues were seconds deep. Two hosts failed first, with 17,000 retransmits a second.
 The raid then took all others with them, and **deliveries fell to almost zero while each host still moved twice the packets of normal service**. That is a defect of the product too:
-[overload-recovery.md](overload-recovery.md) has what was changed. A rehearsal at full density is thus not enough. It needs the full number of peers.
+[packet-shortage.md](packet-shortage.md) has what was changed. A rehearsal at full density is thus not enough. It needs the full number of peers.
 
 | Packets that a host sends each second, at scale 0.1 | |
 |---|---|
