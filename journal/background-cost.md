@@ -116,3 +116,14 @@ Each peer session also had its own heartbeat timer, and a server among 600 has o
 
 One profile of a loaded lab server without TLS: viewers' requests 26%, the link emulator's delayed writes 18%, Go's scheduler 14% and its monitor thread 4%, peer messages 10%,
 the log with the kernel's workers 10%, uploads 5% (of which `net/http` 2%), ticks and reports 4%.
+
+## The raid's tail at scale 0.02
+
+`raid-click` over TLS on 32 quiet cores, cut to 24 s, with seeds 1 to 3 alternating. Each commit ran under its own lab.
+
+| | Raid join p99, ms | Server µs a delivery | Busy cores |
+|---|---|---|---|
+| 7d0e157 | 241, 244, 243 | 294, 297, 290 | 12.1 to 12.6 |
+| dfa5b9f | 247, 260, 244 | 211, 199, 207 | 9.3 to 9.8 |
+
+The p50 and p99.9 are unchanged, but the p99 is 1 to 16 ms higher in each pair. Servers and load workers that start a raid on one processor are the suspects; they were not tested apart at this scale.

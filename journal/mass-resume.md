@@ -54,6 +54,18 @@ Staying on one processor under the quota gave 3.8 and 4.1%, against 9.9 and 14.8
 With a fifth of the CPU time, most polls end in `stale-replica` as the shortage ends. During that hint, the handshakes at distant standbys completed. Canceling them (8b2b7a2) lowered
 the later moves from 2,028 to 77, and the skipped segments from 52,756 to 18,035.
 
+## The limit of a restart
+
+Measured at dfa5b9f with all nodes on two cores, seeds 1 to 3 side by side. The machine's speed varied, so the scale does not fix the load. Scale 0.0055 had used 70 to 75% on a quiet one.
+
+| Scale | CPU use before the restart | Afterwards | Violations |
+|---|---|---|---|
+| 0.0046 | 45 to 60% | All viewers back after 30, 55 and 35 s, and then 75 to 95% busy | 8,264; 7,018; 6,992 |
+| 0.0055 | 80 to 100% | 32, 28 and 21% still joining after 85 s. All runs are invalid | 13,434; 14,528; 12,474 |
+| 0.0066 | 85 to 100% | 28, 26 and 48% still joining. Two runs are invalid | 26,154; 23,650; 28,658 |
+
+The workload's raid adds 15% of viewers meanwhile, so the last two rows need more CPU time than exists even without a restart. No run of this commit held a steady 80%.
+
 ## Open
 
 - The final runs reached only 70 to 75% of the cores. 7d0e157 at 80% recovered there too, after 57 s. So they show the protection of uploads and displaced viewers, and not the end of a collapse.
