@@ -135,7 +135,7 @@ At the density of full scale, a host sends about 21,000 packets a second: 5,300 
 | Send the next request sooner, within the 40 ms of a delayed acknowledgement (ec63a3d) | **A wrong guess.** Clients still acknowledged 65% of the responses separately, and at once rather than by the timer. On loopback it is 3 to 4%, and through a local TUN device none. The cause was not found |
 | Delay a server's acknowledgement until its response | Impossible. Linux waits far less than the 2 s of a poll |
 | Multiplex viewers over one connection for each pair of processes | Not built. A pair has under three requests a second, and the servers would lose their real sockets |
-| Run each initial viewer of a large stream on its server's host (b8adeb8) | 982 instead of 3,192 packets a second among three namespaces with only large streams, in one run each. At full scale it would apply to 79% of the initial viewers. It is `--colocate-viewers`, and off because their deliveries then cross no network |
+| Run each initial viewer of a large stream on its server's host (b8adeb8) | 982 instead of 3,192 packets a second among three namespaces with only large streams, in one run each. At full scale it would apply to 79% of the initial viewers. It was `--colocate-viewers` (c9ba1e8), and was removed because their deliveries then cross no network |
 
 ## What remains
 

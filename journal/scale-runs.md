@@ -193,7 +193,7 @@ The raid then took all others with them, and **deliveries fell to almost zero wh
 | The same between nodes | Not tried. Their one-way transfers would stall at the window |
 | 300 bytes for a segment instead of 1,500; 6 cores a host; hosts of their own for etcd and the directory nodes | Used, together with the filter. None was measured by itself |
 | Keep each region's viewers and servers on its own hosts | Not built. It leaves about 20 peers, but by calculation the cut region's hosts would open 3,900 connections a second each |
-| Run the initial viewers on their servers' hosts (`--colocate-viewers`) | Built, and not used at scale: those viewers are no longer on a separate machine, and a region's cut ends their locality just when it is needed |
+| Run the initial viewers on their servers' hosts (`--colocate-viewers`) | Built (c9ba1e8), not used at scale, and removed: those viewers are no longer on a separate machine, and a region's cut ends their locality just when it is needed |
 
 With the first filter, one host resolved the target of the owner's pause 2.6 s late, and paused the new owner too. I inferred that a large admin response had waited for an acknowledgement. The script now raises both windows,
 and the lab selects no victim from a late answer.

@@ -47,7 +47,6 @@ type runCommand struct {
 	DirectoryHosts    bool     `group:"Several hosts" help:"Run each directory node alone on one of the last hosts."`
 	MetadataHosts     bool     `group:"Several hosts" help:"Run each etcd member alone on one of the last hosts, after those of the directory nodes."`
 	InterleaveRegions bool     `group:"Several hosts" help:"Assign the nodes to the hosts round-robin. Default: each host has about one region."`
-	ColocateViewers   bool     `group:"Several hosts" help:"Run the initial viewers of large streams on the hosts of their servers, which saves packets between hosts."`
 	Rejoin            bool     `group:"Several hosts" help:"Restart this host's nodes during the run, on the data that they have left."`
 	StartAt           int64    `group:"Several hosts" and:"hosts" placeholder:"UNIX-TIME" help:"When the warm-up starts. Every node must be ready by then."`
 	Result            string   `group:"Several hosts" and:"hosts" xor:"output" type:"path" placeholder:"FILE" help:"This host's result, for the merge command."`
@@ -68,7 +67,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	spec := plan.Spec{
 		Scale: c.Scale, Seed: c.Seed, RandomFaultInterval: c.RandomFaults, Policy: c.Flags, Access: c.Access,
-		ReadInterval: c.ReadInterval, InterleaveRegions: c.InterleaveRegions, ColocateViewers: c.ColocateViewers,
+		ReadInterval: c.ReadInterval, InterleaveRegions: c.InterleaveRegions,
 		SegmentBytes: c.SegmentBytes, CoalesceResponses: c.CoalesceResponses, WarmUp: c.WarmUp, LoadHostCount: c.LoadHosts,
 		DirectoryHosts: c.DirectoryHosts, MetadataHosts: c.MetadataHosts, Hosts: []string{drawLoopbackAddress()},
 	}

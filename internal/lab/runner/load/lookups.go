@@ -33,9 +33,10 @@ func (w *worker) sendLookups(ctx context.Context, event workload.Event) {
 			transport := wire.NewTransport(w.newDialer(event.LookupRegion, linksim.ReferenceRateBps))
 			defer transport.Close()
 			directoryURL := w.directories.GetURLs(event.LookupRegion, connection)[0]
-			url := w.buildLookupURL(directoryURL, event.Stream, event.LookupRegion)
+			url := fmt.Sprintf("%s/v1/streams/%s/live?%s=%s", directoryURL,
+				w.scenario.Streams[event.Stream].Name, api.QueryRegion, w.scenario.Regions[event.LookupRegion].Name)
 			if w.clock.SleepUntil(ctx, plan.SpreadEvenly(connection, event.At-lookupConnectTime, event.At-lookupConnectionInterval)) {
-				_, _ = requestHeaders(ctx, transport, directoryURL+"/healthz", w.clock.ConvertToTime(event.At)) // The first lookup dials again.
+				_, _ = requestStatus(ctx, transport, directoryURL+"/healthz", w.clock.ConvertToTime(event.At)) // The first lookup dials again.
 			}
 			for index := connection; ; index += connectionCount {
 				at := event.At + time.Duration(float64(index)/event.Rate*float64(time.Second))
@@ -53,35 +54,26 @@ func (w *worker) sendLookups(ctx context.Context, event workload.Event) {
 	}
 }
 
-func (w *worker) buildLookupURL(directoryURL string, stream, region int) string {
-	return fmt.Sprintf("%s/v1/streams/%s/live?%s=%s", directoryURL, w.scenario.Streams[stream].Name, api.QueryRegion, w.scenario.Regions[region].Name)
-}
-
 func sendLookup(ctx context.Context, transport *wire.Transport, url string, deadline time.Time) error {
-	response, err := requestHeaders(ctx, transport, url, deadline)
-	if err == nil && response.status != http.StatusTemporaryRedirect && response.status != http.StatusServiceUnavailable {
-		return fmt.Errorf("lookup has status %d, expected 307 or 503", response.status)
+	status, err := requestStatus(ctx, transport, url, deadline)
+	if err == nil && status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
+		return fmt.Errorf("lookup has status %d, expected 307 or 503", status)
 	}
 	return err
 }
 
-type responseHeaders struct {
-	status   int
-	location string
-}
-
-func requestHeaders(ctx context.Context, transport *wire.Transport, url string, deadline time.Time) (responseHeaders, error) {
+func requestStatus(ctx context.Context, transport *wire.Transport, url string, deadline time.Time) (int, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return responseHeaders{}, err
+		return 0, err
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return responseHeaders{}, err
+		return 0, err
 	}
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
-	return responseHeaders{response.StatusCode, response.Header.Get("Location")}, err
+	return response.StatusCode, err
 }

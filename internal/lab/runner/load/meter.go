@@ -162,13 +162,6 @@ func (m *meter) recordConnection(at time.Duration) {
 	}
 }
 
-// recordHandovers counts viewers that were sent to other workers, or received if count is negative.
-func (m *meter) recordHandovers(count int64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.figures.HandoverBalance += count
-}
-
 func (m *meter) recordMissingEntryList() {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -35,7 +35,7 @@ func (w *worker) openRampConnections(ctx context.Context, viewerCount int) {
 				defer transport.Close()
 				if transport.Shared = w.rampConnections; w.clock.SleepUntil(ctx, at) {
 					// After a failure, a viewer dials again.
-					_, _ = requestHeaders(ctx, transport, node.GetURL(plan.PortPublic)+"/healthz", w.clock.ConvertToTime(at+lookupTimeout))
+					_, _ = requestStatus(ctx, transport, node.GetURL(plan.PortPublic)+"/healthz", w.clock.ConvertToTime(at+lookupTimeout))
 				}
 			})
 		}

@@ -54,8 +54,8 @@ type viewerSession struct {
 	displacingEvent int
 }
 
-// runViewer takes firstLocation, unless it is empty, as the redirect that answers the viewer's first request.
-func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer, firstLocation string) {
+func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
+	w.meter.recordLag(schedule.JoinAt)
 	stream := &w.scenario.Streams[schedule.Stream]
 	rateBps := int64(linksim.ReferenceRateBps)
 	if schedule.Slow {
@@ -75,9 +75,6 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer, firstL
 	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
 	defer record.Close()
 	session.connection, session.transport = connection, record.WrapTransport(connection)
-	if firstLocation != "" {
-		session.transport = &redirectReplay{base: session.transport, location: firstLocation}
-	}
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
 	isHLS := w.plan.Access.IsHLSViewer(schedule.Index)
 	if !isHLS {

@@ -53,7 +53,6 @@ type worker struct {
 	directories plan.DirectoryLists
 	// rampConnections carries the lookups of the initial viewers during their ramp, which halves its handshakes.
 	rampConnections *wire.SharedConnections
-	handoverLinks   handoverLinks
 	emulator        *linksim.Emulator
 	identity        *labtls.Identity // Nil for plain HTTP.
 	entryLists      []entryListCache // Indexed by region.
@@ -102,20 +101,13 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		recorderOptions.Log = file
 	}
 	w.recorder = history.NewRecorder(recorderOptions)
-	var viewers []workload.Viewer
-	w.shards, viewers = w.plan.AssignViewers(w.config.Index)
 
 	samplingContext, stopSampling := context.WithCancel(ctx)
 	var sampling errgroup.Group
 	sampling.Go(func() error { return telemetry.SendSamples(samplingContext, output, w.completeSample) })
-	if w.plan.ColocateViewers {
-		err = w.startHandovers(ctx)
-	}
-	if err == nil {
-		w.runClients(ctx, viewers)
-	}
+	w.runClients(ctx)
 	stopSampling()
-	if err := cmp.Or(err, sampling.Wait(), ctx.Err()); err != nil {
+	if err := cmp.Or(sampling.Wait(), ctx.Err()); err != nil {
 		return err
 	}
 	return w.writeResult()
@@ -129,7 +121,9 @@ func (w *worker) completeSample(sample *telemetry.Sample) error {
 	return nil
 }
 
-func (w *worker) runClients(ctx context.Context, viewers []workload.Viewer) {
+func (w *worker) runClients(ctx context.Context) {
+	var viewers []workload.Viewer
+	w.shards, viewers = w.plan.AssignViewers(w.config.Index)
 	viewerCounts := make(map[workload.Origin]int)
 	for _, viewer := range viewers {
 		viewerCounts[viewer.Origin]++
@@ -180,14 +174,7 @@ func (w *worker) dispatchViewers(ctx context.Context, viewers []workload.Viewer)
 		if !w.clock.SleepUntil(ctx, viewer.JoinAt) {
 			return
 		}
-		w.clients.Go(func() {
-			w.meter.recordLag(viewer.JoinAt)
-			if viewer.Origin == workload.OriginInitial && w.plan.IsColocated(viewer.Stream) && !w.plan.Access.IsHLSViewer(viewer.Index) {
-				w.colocateViewer(ctx, viewer)
-			} else {
-				w.runViewer(ctx, viewer, "")
-			}
-		})
+		w.clients.Go(func() { w.runViewer(ctx, viewer) })
 	}
 }
 
@@ -207,7 +194,7 @@ func (w *worker) newPooledTransport(region int) *http.Transport {
 func (w *worker) writeResult() error {
 	localStreams := make(map[string]bool)
 	for stream, shard := range w.shards {
-		isLocal := shard.Count == 1 && shard.GetHome() == w.config.Index && !w.scenario.Streams[stream].Selected && !w.plan.IsColocated(stream)
+		isLocal := shard.Count == 1 && shard.GetHome() == w.config.Index && !w.scenario.Streams[stream].Selected
 		localStreams[w.scenario.Streams[stream].Name] = isLocal
 	}
 	var summary bytes.Buffer

@@ -51,10 +51,6 @@ type Spec struct {
 	// region then always crosses the real network, and a lost host takes less of one region. Turn it
 	// on when the hosts' CPU limits a run. See journal/scale-runs.md.
 	InterleaveRegions bool
-	// ColocateViewers runs the initial viewers of large streams on the host of the server to which a directory
-	// node has sent them, which halves the packets between hosts. It is off because their deliveries then do not
-	// cross the real network. Turn it on when that network limits a run. See journal/load-generator-cpu.md.
-	ColocateViewers bool
 	// LoadStart is when the workers begin, in whole seconds. All nodes are ready by then.
 	LoadStart time.Time
 }

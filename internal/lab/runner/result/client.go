@@ -23,8 +23,6 @@ type ClientFigures struct {
 	ResourceFailureCount int64
 	// MissingEntryListCount counts the arrivals that should have had an entry list.
 	MissingEntryListCount int64
-	// HandoverBalance is the number of viewers sent to other workers, minus the number received.
-	HandoverBalance int64
 }
 
 // Recovery holds the recovery times of one kill or pause.
@@ -66,7 +64,6 @@ func (f *ClientFigures) MergeFigures(other *ClientFigures) {
 	addCounts(f.ErrorCounts, other.ErrorCounts)
 	addCounts(f.AdmittedRefusalCounts, other.AdmittedRefusalCounts)
 	f.LateInitialViewerCount += other.LateInitialViewerCount
-	f.HandoverBalance += other.HandoverBalance
 	f.ResourceFailureCount += other.ResourceFailureCount
 	f.MissingEntryListCount += other.MissingEntryListCount
 }

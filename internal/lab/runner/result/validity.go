@@ -34,7 +34,6 @@ func (m *Merger) listInvalidReasons(details Details, conditions Conditions) []st
 		"%d of %d initial viewers had no segment when the measured period began",
 		client.LateInitialViewerCount, m.plan.Scenario.Scaling.ViewerCount)
 	addReason(client.MissingEntryListCount > 0, "%d viewers arrived before any node had served an entry list", client.MissingEntryListCount)
-	addReason(client.HandoverBalance != 0, "workers sent %d more viewers to each other than they received, expected 0", client.HandoverBalance)
 	var missingHosts []int
 	for host := range m.plan.Hosts {
 		// An external fault may destroy a host, but the history of its workers cannot be replaced.
