@@ -10,6 +10,8 @@ type StreamRecord struct {
 	Stream string `json:"stream"`
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
+	// ExpiredHolders is a further condition of a swap: none of these processes holds its lease. It is not stored.
+	ExpiredHolders []Holder `json:"-"`
 	// isStoredAsRetired is the value of Retired at Revision.
 	isStoredAsRetired bool
 	// Writer has made the last change. It is zero after a restore or an earlier release.
@@ -23,6 +25,10 @@ type StreamRecord struct {
 	Epoch  uint64 `json:"epoch"`
 	Owner  Holder `json:"owner"`
 	Backup Holder `json:"backup"`
+	// Voters are other server processes. Without etcd, the holders need a vote from more than
+	// len(Voters)-JumpQuorum of them. Closing Epoch while both holders are silent needs JumpQuorum votes.
+	Voters     []Holder `json:"voters,omitempty"`
+	JumpQuorum int      `json:"jump_quorum,omitempty"`
 	// Ceiling is the highest reserved segment number. It outlives the broadcast.
 	Ceiling    uint64 `json:"ceiling"`
 	BitrateBps int64  `json:"bitrate_bps"`

@@ -47,15 +47,20 @@ func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 
 // SwapStream stores record if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
+// The error is ErrMemberLive if one of record.ExpiredHolders holds its lease.
 func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
 	if err := c.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
+	}
+	conditions, err := c.compareExpiredLeases(ctx, record.ExpiredHolders)
+	if err != nil {
+		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
 	presentKey, absentKey := getStreamKey(record.Stream, record.isStoredAsRetired), getStreamKey(record.Stream, !record.isStoredAsRetired)
 	record.Writer = c.getWriter()
 	encoded := encodeValue(record)
 	// A record is under at most one of its two keys, and an absent key has revision 0.
-	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision)}
+	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision))
 	writes := []clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}
 	if record.Revision == 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
@@ -68,7 +73,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	}
 	response := result.responses[0].GetResponseTxn()
 	if response.Succeeded {
-		record.Revision, record.isStoredAsRetired = result.revision, record.Retired
+		record.Revision, record.isStoredAsRetired, record.ExpiredHolders = result.revision, record.Retired, nil
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses)

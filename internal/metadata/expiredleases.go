@@ -1,0 +1,33 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// compareExpiredLeases returns conditions that hold only while none of holders has its lease, or
+// ErrMemberLive. A roster cannot replace them: it may be outdated, and a write may arrive late.
+func (c *Client) compareExpiredLeases(ctx context.Context, holders []Holder) ([]clientv3.Cmp, error) {
+	var conditions []clientv3.Cmp
+	for _, holder := range holders {
+		key := leasePrefix + string(holder.ID)
+		result, err := c.reads.commitOperations(ctx, key, clientv3.OpGet(key))
+		if err != nil {
+			return nil, err
+		}
+		bootID, err := decodeRead[cluster.BootID](result.responses[0])
+		if err != nil {
+			return nil, err
+		}
+		revision := getModRevision(result.responses[0])
+		if revision != 0 && bootID == holder.BootID {
+			return nil, fmt.Errorf("holder %q: %w", holder.ID, ErrMemberLive)
+		}
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", revision))
+	}
+	return conditions, nil
+}

@@ -1,0 +1,25 @@
+package metadata_test
+
+import (
+	"errors"
+	"testing"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
+)
+
+func TestSwapRequiresTheExpiryOfLeases(t *testing.T) {
+	t.Parallel()
+	running := newMember("running")
+	client := metadatatest.StartEtcd(t, 1).StartClient(t, running)
+	absent, predecessor := metadata.Holder{ID: "absent", BootID: 1}, metadata.Holder{ID: running.ID, BootID: running.BootID + 1}
+
+	record := metadata.StreamRecord{Stream: "s", ExpiredHolders: []metadata.Holder{absent, {ID: running.ID, BootID: running.BootID}}}
+	if _, swapped, err := client.SwapStream(t.Context(), record); swapped || !errors.Is(err, metadata.ErrMemberLive) {
+		t.Fatalf("swap while a holder has its lease = %v, %v, expected ErrMemberLive", swapped, err)
+	}
+	record.ExpiredHolders = []metadata.Holder{absent, predecessor}
+	if actual := swapRecord(t, client, record).ExpiredHolders; actual != nil {
+		t.Errorf("ExpiredHolders after the swap = %v, expected none", actual)
+	}
+}
