@@ -10,17 +10,26 @@ import (
 	"testing"
 )
 
-// releasedCommit is the last release. Its nodes, clients and stored data must work with the work tree.
-const releasedCommit = "1924d69"
+// Releases whose nodes, clients and stored data must work with the work tree.
+const (
+	FirstReleaseCommit = "1924d69"
+	LastReleaseCommit  = "074a7c2"
+)
 
 // releasedBuilds serializes the builds of parallel tests.
 var releasedBuilds sync.Mutex
 
-// BuildReleasedCommand builds a main package against the source of the last release, which it takes
+// BuildReleasedCommand is BuildCommandAtCommit for LastReleaseCommit.
+func BuildReleasedCommand(t testing.TB, packageDirectory string) string {
+	t.Helper()
+	return BuildCommandAtCommit(t, LastReleaseCommit, packageDirectory)
+}
+
+// BuildCommandAtCommit builds a main package against the source of releasedCommit, which it takes
 // from the git history, and returns the binary's path. packageDirectory is relative to the repository's
 // root, such as "cmd/bitlark". If the release lacks it, it is copied from the work tree, so a test
 // program can use the released Go client. Each package is built once.
-func BuildReleasedCommand(t testing.TB, packageDirectory string) string {
+func BuildCommandAtCommit(t testing.TB, releasedCommit, packageDirectory string) string {
 	t.Helper()
 	releasedBuilds.Lock()
 	defer releasedBuilds.Unlock()
@@ -35,9 +44,9 @@ func BuildReleasedCommand(t testing.TB, packageDirectory string) string {
 		return strings.TrimSpace(string(output))
 	}
 	root := runCommand("", "git", "rev-parse", "--show-toplevel")
-	source, binaryPath := GetBinaryPath("released"), GetBinaryPath("released-"+path.Base(packageDirectory))
+	source, binaryPath := GetBinaryPath(releasedCommit), GetBinaryPath(releasedCommit+"-"+path.Base(packageDirectory))
 	if isAbsent(source) {
-		runCommand(root, "git", "archive", "--prefix=released/", "--output="+source+".tar", releasedCommit)
+		runCommand(root, "git", "archive", "--prefix="+releasedCommit+"/", "--output="+source+".tar", releasedCommit)
 		runCommand(filepath.Dir(source), "tar", "-xf", source+".tar")
 	}
 	if target := filepath.Join(source, packageDirectory); isAbsent(target) {

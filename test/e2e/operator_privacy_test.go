@@ -75,7 +75,7 @@ func TestNodesWithoutTheSettingKeepStreamsPrivate(t *testing.T) {
 
 func TestUpgradedNodesKeepThePrivateStreamsOfReleasedNodes(t *testing.T) {
 	t.Parallel()
-	c, _ := startPartlyPrivateCluster(t, testcluster.BuildReleasedCommand(t, "cmd/bitlark"))
+	c, _ := startPartlyPrivateCluster(t, testcluster.BuildCommandAtCommit(t, testcluster.FirstReleaseCommit, "cmd/bitlark"))
 	startBroadcast(t, c, "free", broadcastOptions{})
 	for _, id := range []string{"added-server", "added-directory"} {
 		c.RestartNodes(id)
