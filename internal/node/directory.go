@@ -50,5 +50,5 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run, m.metadata.RunWriterPruning)
 	m.waitUntilReady = service.WaitUntilReady
-	return m.runServices(ctx, rejectUncleanAdminPaths(mux), func(context.Context) error { return nil })
+	return m.runServices(ctx, mux, func(context.Context) error { return nil })
 }

@@ -93,8 +93,12 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	if err := m.connectCluster(ctx, settings, own.position); err != nil {
 		return nil, err
 	}
-	m.privacy, err = privacy.NewPolicy(privacy.Options{Self: m.self, Roster: m.metadata, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger})
-	m.addServices(m.privacy.Run)
+	m.privacy, err = privacy.NewPolicy(privacy.Options{
+		Self: m.self, Metadata: m.metadata, Transport: m.network.NewHTTPTransport(privacy.Protocol), ListConnectedPeers: m.network.ListConnectedPeers,
+		ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
+	})
+	m.addServices(m.privacy.Run, m.privacy.FollowPeers)
+	m.addInternalRoutes(privacy.Protocol, http.HandlerFunc(m.privacy.ServeSummary))
 	return m, err
 }
 

@@ -45,23 +45,19 @@ type Network struct {
 	handshakeKeys [][]byte
 	rejectionLog  rate.Sometimes
 
-	mu        sync.Mutex // Guards listeners.
-	listeners map[string]*protocolListener
-}
-
-// Conn is a connection whose remote end has proved that it holds a cluster secret.
-type Conn struct {
-	net.Conn
-	Peer cluster.NodeID
+	mu               sync.Mutex // Guards the fields below.
+	connectionCounts map[cluster.NodeID]int
+	listeners        map[string]*protocolListener
 }
 
 // NewNetwork returns a Network that accepts connections while Run is active.
 func NewNetwork(options Options) *Network {
 	return &Network{
-		options:       options,
-		handshakeKeys: options.Secrets.DeriveKeys("peer handshake"),
-		rejectionLog:  rate.Sometimes{Interval: 10 * time.Second},
-		listeners:     make(map[string]*protocolListener),
+		options:          options,
+		handshakeKeys:    options.Secrets.DeriveKeys("peer handshake"),
+		rejectionLog:     rate.Sometimes{Interval: 10 * time.Second},
+		listeners:        make(map[string]*protocolListener),
+		connectionCounts: make(map[cluster.NodeID]int),
 	}
 }
 
@@ -94,7 +90,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 		connection.Close()
 		return nil, fmt.Errorf("handshake with node %q: %w", to, err)
 	}
-	return &Conn{Conn: secured, Peer: to}, nil
+	return n.registerConnection(secured, to), nil
 }
 
 // Listen returns the listener of protocol. Its connections have type *Conn.
@@ -144,7 +140,10 @@ func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 		return
 	}
 	if err == nil {
-		err = n.getListener(received.protocol).deliverConnection(ctx, &Conn{Conn: secured, Peer: received.from})
+		accepted := n.registerConnection(secured, received.from)
+		if err = n.getListener(received.protocol).deliverConnection(ctx, accepted); err != nil {
+			accepted.unregister()
+		}
 	}
 	if err != nil {
 		connection.Close()

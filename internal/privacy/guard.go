@@ -25,7 +25,7 @@ func (p *Policy) NewGuard(next http.Handler) http.Handler {
 		})
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if current := p.getRules(); len(current.patterns) == 0 && len(current.undeclaredMembers) == 0 {
+		if current := p.getRules(); len(current.patterns) == 0 && len(current.undeclaredMembers) == 0 && p.isViewCurrent() {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -37,6 +37,10 @@ func (p *Policy) checkRequest(request *http.Request) error {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return err
+	}
+	if !p.getRules().isPrivate(stream) && !p.waitForCurrentView(request.Context()) {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"node %s reaches neither etcd nor another node, so it cannot tell whether stream %s is private", p.options.Self.ID, stream)
 	}
 	current := p.getRules()
 	isPrivate := current.isPrivate(stream)

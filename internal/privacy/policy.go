@@ -3,25 +3,41 @@
 package privacy
 
 import (
-	"cmp"
+	"bytes"
 	"log/slog"
 	"maps"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
 )
 
+// Metadata is the node's view of etcd.
+type Metadata interface {
+	cluster.RosterSource
+	// GetLastContact returns when etcd was last known to be reachable.
+	GetLastContact() time.Time
+	// GetFenceID returns "" unless etcd has lost data and awaits a restore.
+	GetFenceID() string
+	// SetPrivacySummary publishes cluster.Member.PrivacySummary.
+	SetPrivacySummary(summary string)
+}
+
 // Options configures a Policy.
 type Options struct {
 	// Self.Privacy is the result of DeclareSettings.
-	Self           cluster.Member
-	Roster         cluster.RosterSource
-	ClusterSecrets credentials.Secrets
+	Self     cluster.Member
+	Metadata Metadata
+	// Transport sends a request for http://NODE-ID/ to that node's ServeSummary.
+	Transport          *http.Transport
+	ListConnectedPeers func() []cluster.NodeID
+	ClusterSecrets     credentials.Secrets
 	// DataDirectory keeps the declarations across restarts. It is "" on a node without a disk.
 	DataDirectory string
 	Logger        *slog.Logger
@@ -32,28 +48,41 @@ type Policy struct {
 	options Options
 	probe   *releasedNodeProbe
 	current atomic.Pointer[rules]
+	// lastPeerContact is when the node sent the last request for a summary that a peer answered.
+	lastPeerContact atomic.Pointer[time.Time]
 
-	mu sync.Mutex // Guards declarations, and orders the updates of current.
-	// declarations has the newest known settings of each node. They outlast the node's member
-	// record, because etcd can return with old or no data.
-	declarations map[cluster.NodeID]cluster.PrivacySettings
+	mu sync.Mutex // Guards the fields below, and orders the updates of current.
+	// declarations outlast the member records of their nodes, because etcd can return with old or no data.
+	declarations declarationTable
+	// published is the summary in this node's member record.
+	published declarationTable
 }
 
 // rules is the immutable result of merging one roster.
 type rules struct {
-	roster   *cluster.Roster
-	patterns []string
-	secrets  credentials.Secrets
-	// restrictions are the declarations that have a pattern.
-	restrictions map[cluster.NodeID]cluster.PrivacySettings
+	roster       *cluster.Roster
+	declarations declarationTable
+	patterns     []string
+	secrets      credentials.Secrets
+	// summary is the encoded summary of declarations.
+	summary string
 	// undeclaredMembers run a release that does not publish its settings.
 	undeclaredMembers []cluster.Member
 }
 
-// NewPolicy reads the declarations that an earlier process has stored. The caller must call Run.
+// NewPolicy reads the declarations that an earlier process has stored, and publishes their summary.
+// Call it before the node registers: a node then learns of this one and of its private streams together.
+// The caller must call Run and FollowPeers.
 func NewPolicy(options Options) (*Policy, error) {
 	declarations, err := readDeclarations(options.DataDirectory)
-	return &Policy{options: options, probe: newReleasedNodeProbe(), declarations: declarations}, err
+	if err != nil {
+		return nil, err
+	}
+	p := &Policy{options: options, probe: newReleasedNodeProbe(), declarations: declarations}
+	p.lastPeerContact.Store(new(time.Time))
+	p.current.Store(new(rules))
+	p.getRules()
+	return p, nil
 }
 
 func (r *rules) isPrivate(stream string) bool {
@@ -64,59 +93,115 @@ func (r *rules) isPrivate(stream string) bool {
 }
 
 func (p *Policy) getRules() *rules {
-	if current := p.current.Load(); current != nil && current.roster == p.options.Roster.GetRoster() {
+	if current := p.current.Load(); current.roster == p.options.Metadata.GetRoster() {
 		return current
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	previous, roster := cmp.Or(p.current.Load(), new(rules)), p.options.Roster.GetRoster()
-	if previous.roster == roster {
-		return previous
+	if p.current.Load().roster != p.options.Metadata.GetRoster() {
+		p.updateRules()
 	}
-	merged := p.mergeRoster(roster)
-	if !slices.Equal(merged.patterns, previous.patterns) {
-		p.options.Logger.Info("private streams have changed", "patterns", merged.patterns, "declared_by", slices.Sorted(maps.Keys(merged.restrictions)))
-	}
-	p.current.Store(merged)
-	return merged
+	return p.current.Load()
 }
 
-func (p *Policy) mergeRoster(roster *cluster.Roster) *rules {
-	merged := &rules{roster: roster, restrictions: make(map[cluster.NodeID]cluster.PrivacySettings)}
-	members := slices.Concat([]cluster.Member{p.options.Self},
-		roster.ListMembers(cluster.RoleDirectory, cluster.AllRegions), roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
-	registered := make(map[string]bool)
-	for _, member := range members {
-		if member.Privacy.DeclaredAt > p.declarations[member.ID].DeclaredAt {
-			p.declarations[member.ID] = member.Privacy
-		} else if member.Privacy.DeclaredAt == 0 && member.Live {
-			merged.undeclaredMembers = append(merged.undeclaredMembers, member)
-		}
-		for pattern := range strings.FieldsSeq(member.Privacy.Patterns) {
-			registered[pattern] = true
-		}
+// updateRules merges the roster into the declarations, and applies the result. The caller holds p.mu.
+func (p *Policy) updateRules() {
+	merged := &rules{roster: p.options.Metadata.GetRoster()}
+	members := listMembers(merged.roster)
+	p.mergeMembers(members)
+	if p.options.Metadata.GetFenceID() == "" { // A fenced etcd lacks nodes that were never removed.
+		p.forgetRemovedNodes(merged.roster, members)
 	}
-	merged.patterns = slices.Collect(maps.Keys(registered))
-	for id, declared := range p.declarations {
-		remembered := slices.DeleteFunc(strings.Fields(declared.Patterns), func(pattern string) bool { return registered[pattern] })
-		if _, isMember := roster.GetMember(id); !isMember && len(remembered) == 0 {
-			delete(p.declarations, id)
-		} else if declared.Patterns != "" {
-			merged.restrictions[id], merged.patterns = declared, append(merged.patterns, remembered...)
-		}
+	// A registered pattern applies even if its record seems outdated, as after a backward clock step.
+	merged.patterns = p.declarations.listPatterns()
+	for _, member := range append(members, p.options.Self) {
+		merged.patterns = append(merged.patterns, strings.Fields(member.Privacy.Patterns)...)
 	}
 	merged.patterns = slices.Compact(slices.Sorted(slices.Values(merged.patterns)))
-	merged.secrets = p.selectSecrets(merged.restrictions)
-	return merged
+	merged.undeclaredMembers = slices.DeleteFunc(members, func(member cluster.Member) bool { return member.Privacy.DeclaredAt != 0 || !member.Live })
+	merged.declarations, merged.secrets = maps.Clone(p.declarations), p.selectSecrets()
+	summary := p.declarations.buildSummary()
+	merged.summary = encodeSummary(summary)
+	if !p.isPublishedEquivalent(summary) {
+		p.published = summary
+		p.options.Metadata.SetPrivacySummary(merged.summary)
+	}
+	if !slices.Equal(merged.patterns, p.current.Load().patterns) {
+		p.options.Logger.Info("private streams have changed", "patterns", merged.patterns, "declared_by", p.declarations.listDeclaringNodes())
+	}
+	p.current.Store(merged)
 }
 
-// selectSecrets returns the node's own playback secrets, or else those of the newest declaration.
-func (p *Policy) selectSecrets(restrictions map[cluster.NodeID]cluster.PrivacySettings) credentials.Secrets {
-	newestFirst := slices.SortedFunc(maps.Values(restrictions), func(a, b cluster.PrivacySettings) int { return cmp.Compare(b.DeclaredAt, a.DeclaredAt) })
-	for _, declared := range slices.Insert(newestFirst, 0, p.options.Self.Privacy) {
-		if secrets := openSecrets(p.options.ClusterSecrets, declared.SealedSecrets); secrets != nil {
-			return secrets
+func listMembers(roster *cluster.Roster) []cluster.Member {
+	return slices.Concat(roster.ListMembers(cluster.RoleDirectory, cluster.AllRegions), roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
+}
+
+// mergeMembers merges the summaries first, so that a node's own record supersedes what others say of it.
+func (p *Policy) mergeMembers(members []cluster.Member) {
+	isMerged := make(map[string]bool)
+	for _, member := range members {
+		if isMerged[member.PrivacySummary] {
+			continue
+		}
+		isMerged[member.PrivacySummary] = true
+		if err := p.declarations.mergeSummary(member.PrivacySummary); err != nil {
+			p.options.Logger.Error("a member's summary of private streams is invalid", "member", member.ID, "error", err)
 		}
 	}
-	return nil
+	for _, member := range append(members, p.options.Self) {
+		if known, found := p.declarations[member.ID]; found && known.DeclaredAt == member.Privacy.DeclaredAt {
+			p.declarations[member.ID] = member.Privacy // forgetRemovedNodes may have withdrawn it while the roster lacked the node.
+		}
+		p.declarations.mergeDeclaration(member.ID, member.Privacy)
+	}
+}
+
+// forgetRemovedNodes withdraws the declaration of each former member whose patterns are all in the
+// newest declarations of current members. Otherwise a replaced node would keep them private for ever.
+func (p *Policy) forgetRemovedNodes(roster *cluster.Roster, members []cluster.Member) {
+	isRegistered := make(map[string]bool)
+	for _, member := range members {
+		if declared := p.declarations[member.ID]; declared.DeclaredAt == member.Privacy.DeclaredAt {
+			for pattern := range strings.FieldsSeq(declared.Patterns) {
+				isRegistered[pattern] = true
+			}
+		}
+	}
+	for _, id := range p.declarations.listDeclaringNodes() {
+		_, isMember := roster.GetMember(id)
+		declared := p.declarations[id]
+		if !isMember && id != p.options.Self.ID && !slices.ContainsFunc(strings.Fields(declared.Patterns), func(pattern string) bool { return !isRegistered[pattern] }) {
+			p.declarations[id] = cluster.PrivacySettings{DeclaredAt: declared.DeclaredAt}
+		}
+	}
+}
+
+// isPublishedEquivalent reports whether the published summary has the effect of summary. The restart of
+// a declaring node with unchanged settings therefore makes no other node register again.
+func (p *Policy) isPublishedEquivalent(summary declarationTable) bool {
+	for id, declared := range p.published {
+		if declared.Patterns != p.declarations[id].Patterns {
+			return false
+		}
+	}
+	// Each cluster secret counts by itself, because a rotation removes one of them.
+	for clusterSecret := range slices.Chunk(p.options.ClusterSecrets, 1) {
+		publishedSecrets := openSecrets(clusterSecret, p.published[newestSecretsKey].SealedSecrets)
+		if !slices.EqualFunc(publishedSecrets, openSecrets(clusterSecret, summary[newestSecretsKey].SealedSecrets), bytes.Equal) {
+			return false
+		}
+	}
+	return slices.Equal(p.published.listPatterns(), summary.listPatterns())
+}
+
+// selectSecrets returns the node's own playback secrets, or else the newest that it can decrypt.
+func (p *Policy) selectSecrets() credentials.Secrets {
+	secrets := openSecrets(p.options.ClusterSecrets, p.options.Self.Privacy.SealedSecrets)
+	for _, id := range p.declarations.listNewestFirst() {
+		if secrets != nil {
+			break
+		}
+		secrets = openSecrets(p.options.ClusterSecrets, p.declarations[id].SealedSecrets)
+	}
+	return secrets
 }

@@ -29,13 +29,30 @@ type testNode struct {
 	*cluster.Roster
 	policy *Policy
 	guard  http.Handler
+
+	fenceID        string
+	isEtcdSilent   bool
+	summaryHistory []string
+}
+
+func (n *testNode) GetFenceID() string { return n.fenceID }
+
+func (n *testNode) GetLastContact() time.Time {
+	if n.isEtcdSilent {
+		return time.Time{}
+	}
+	return time.Now()
+}
+
+func (n *testNode) SetPrivacySummary(summary string) {
+	n.summaryHistory = append(n.summaryHistory, summary)
 }
 
 func newTestNode(t *testing.T, dataDirectory string, members ...cluster.Member) *testNode {
 	node := &testNode{Roster: cluster.NewRoster(members)}
 	var err error
 	node.policy, err = NewPolicy(Options{
-		Self: declareMember("self", 1), Roster: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
+		Self: declareMember("self", 1), Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		ClusterSecrets: credentials.Secrets{[]byte("next cluster secret"), []byte(testClusterSecret)},
 	})
 	if err != nil {

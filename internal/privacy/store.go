@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/jsonfile"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -21,17 +20,22 @@ const (
 	storeInterval = 250 * time.Millisecond
 )
 
-func readDeclarations(dataDirectory string) (map[cluster.NodeID]cluster.PrivacySettings, error) {
-	declarations := make(map[cluster.NodeID]cluster.PrivacySettings)
+func readDeclarations(dataDirectory string) (declarationTable, error) {
+	declarations := make(declarationTable)
 	if dataDirectory == "" {
 		return declarations, nil
 	}
 	content, err := os.ReadFile(filepath.Join(dataDirectory, fileName))
+	var stored declarationTable
 	if err == nil {
-		err = json.Unmarshal(content, &declarations)
+		err = json.Unmarshal(content, &stored)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("data-dir: read %s: %w", fileName, err)
+	}
+	maps.Copy(declarations, stored)
+	for id, declared := range stored { // A file of 074a7c2 lacks newestSecretsKey.
+		declarations.mergeDeclaration(id, declared)
 	}
 	return declarations, nil
 }
@@ -39,15 +43,15 @@ func readDeclarations(dataDirectory string) (map[cluster.NodeID]cluster.PrivacyS
 // Run follows the roster and stores each change of the declarations, until ctx ends.
 func (p *Policy) Run(ctx context.Context) error {
 	defer p.probe.transport.CloseIdleConnections()
-	var stored map[cluster.NodeID]cluster.PrivacySettings
+	var stored declarationTable
 	for isRunning, wasFailing := true, false; isRunning; isRunning = timing.WaitForTick(ctx, storeInterval) {
-		restrictions := p.getRules().restrictions
-		if p.options.DataDirectory == "" || (stored != nil && maps.Equal(stored, restrictions)) {
+		declarations := p.getRules().declarations
+		if p.options.DataDirectory == "" || (stored != nil && maps.Equal(stored, declarations)) {
 			continue
 		}
-		err := jsonfile.WriteValue(filepath.Join(p.options.DataDirectory, fileName), restrictions)
+		err := jsonfile.WriteValue(filepath.Join(p.options.DataDirectory, fileName), declarations)
 		if err == nil {
-			stored = restrictions
+			stored = declarations
 		} else if !wasFailing {
 			p.options.Logger.Error("the list of private streams cannot be stored in data-dir", "error", err)
 		}

@@ -1,0 +1,126 @@
+package privacy
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/signature"
+)
+
+// checkJoin replaces the roster with members, and checks the status of a join of paid-1 with query.
+func (n *testNode) checkJoin(t *testing.T, query string, expected int, members ...cluster.Member) {
+	t.Helper()
+	n.Roster = cluster.NewRoster(members)
+	recorder := httptest.NewRecorder()
+	n.guard.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/streams/paid-1/live?"+query, nil))
+	if recorder.Code != expected {
+		t.Errorf("join with the query %q = %d, expected %d", query, recorder.Code, expected)
+	}
+}
+
+// getMember returns the node's current member record, under id.
+func (n *testNode) getMember(id cluster.NodeID) cluster.Member {
+	member := declareMember(id, 1)
+	member.PrivacySummary = n.summaryHistory[len(n.summaryHistory)-1]
+	return member
+}
+
+func (n *testNode) storeDeclarations(t *testing.T) {
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := n.policy.Run(stopped); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func signJoin(secret string) string {
+	return "signature=" + signature.CreateSignature([]byte(secret), "paid-1", time.Now().Add(time.Hour))
+}
+
+func TestNewNodeLearnsALostDeclarationFromTheFirstRegistrationOfAServer(t *testing.T) {
+	dataDirectory := t.TempDir()
+	server := newTestNode(t, dataDirectory, declareMember("a", 2, "paid-*"))
+	server.storeDeclarations(t)
+	restarted := newTestNode(t, dataDirectory).getMember("restarted")
+
+	added := newTestNode(t, "")
+	added.checkJoin(t, "", http.StatusForbidden, restarted)
+	added.checkJoin(t, signJoin(testSecret), http.StatusOK, restarted)
+	added.checkJoin(t, "", http.StatusOK, restarted, declareMember("a", 3))
+	added.checkJoin(t, "", http.StatusOK, restarted)
+	if summary := added.getMember("added").PrivacySummary; summary != "" {
+		t.Errorf("summary after the withdrawal = %s, expected none", summary)
+	}
+}
+
+func TestOutdatedRecordDoesNotReplaceTheDeclarationOfALostMember(t *testing.T) {
+	for name, fenceID := range map[string]string{"before the fence": "", "fenced": "fence"} {
+		t.Run(name, func(t *testing.T) {
+			dataDirectory := t.TempDir()
+			node := newTestNode(t, dataDirectory, declareMember("a", 1, "paid-*"))
+			if fenceID == "" {
+				node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 3), declareMember("b", 2, "paid-*"))
+			} else {
+				node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 1, "paid-*"), declareMember("b", 2, "paid-*"))
+			}
+			node.storeDeclarations(t)
+			node = newTestNode(t, dataDirectory)
+			node.fenceID = fenceID
+			node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 1, "paid-*"))
+			node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 4))
+		})
+	}
+}
+
+func TestMemberThatTheRosterLackedKeepsItsDeclaration(t *testing.T) {
+	first, second := declareMember("a", 2, "paid-*"), declareMember("b", 2, "paid-*")
+	node := newTestNode(t, "", first, second)
+	node.checkJoin(t, "", http.StatusForbidden, first)
+	node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 3), second)
+	node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 3))
+}
+
+func TestReplacedPlaybackSecretStaysInvalid(t *testing.T) {
+	failed, rotated := declareMember("a", 2, "paid-*"), declareMember("b", 3)
+	rotated.Privacy = DeclareSettings(time.Unix(3, 0), []string{"paid-*"}, credentials.Secrets{[]byte("new-secret")}, credentials.Secrets{[]byte(testClusterSecret)})
+	for _, members := range [][]cluster.Member{{failed}, {failed, declareMember("b", 4)}} {
+		node := newTestNode(t, "", failed)
+		node.checkJoin(t, signJoin("new-secret"), http.StatusOK, failed, rotated)
+		node.checkJoin(t, signJoin(testSecret), http.StatusForbidden, members...)
+		node.checkJoin(t, signJoin("new-secret"), http.StatusOK, members...)
+		newTestNode(t, "").checkJoin(t, signJoin(testSecret), http.StatusForbidden, append(members, node.getMember("server"))...)
+	}
+}
+
+func TestRestartWithUnchangedSettingsCausesNoRegistration(t *testing.T) {
+	node := newTestNode(t, "", declareMember("a", 2, "paid-*"))
+	node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 3, "paid-*"), declareMember("b", 4, "paid-*"))
+	if len(node.summaryHistory) != 1 {
+		t.Errorf("published summaries = %q, expected one", node.summaryHistory)
+	}
+}
+
+func TestNodeWithoutEtcdAndPeersCallsNoStreamPublic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNode(t, "")
+		node.isEtcdSilent = true
+		node.checkJoin(t, "", http.StatusServiceUnavailable)
+		node.checkJoin(t, signJoin(testSecret), http.StatusOK, declareMember("a", 2, "paid-*"))
+	})
+}
+
+func TestStoredNullIsAnEmptyList(t *testing.T) {
+	dataDirectory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dataDirectory, fileName), []byte("null"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	newTestNode(t, dataDirectory).checkJoin(t, "", http.StatusForbidden, declareMember("a", 2, "paid-*"))
+}

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	startBroadcast(t, c, "paid-1", broadcastOptions{})
+	startBroadcast(t, c, "free", broadcastOptions{})
+	var etcdDelay atomic.Int64
+	proxyAddress := c.AllocateAddress()
+	startDelayProxy(t, proxyAddress, strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://"), &etcdDelay)
+	c.DefineNode("isolated", "server-0-0", "--etcd-endpoints=https://"+proxyAddress)
+	c.RestartNodes("isolated")
+	streamsURL := c.GetNode("isolated").URL + "/v1/streams/"
+	waitForSuccess(t, streamsURL+"paid-1/segments/1")
+	etcdDelay.Store(int64(time.Hour))
+
+	secretFlag := "--playback-secret-file=" + writeTestFile(t, filepath.Join(t.TempDir(), "secret"), "the-playback-secret")
+	c.StopNodes("directory-0-0")
+	c.SetFlags("directory-0-0", "--private-streams=paid-*", secretFlag)
+	c.RestartNodes("directory-0-0")
+	waitForStatus(t, http.StatusForbidden, http.MethodGet, streamsURL+"paid-1/segments/1", "", "")
+	checkUnsignedRequestsFail(t, c, "isolated")
+	waitForSuccess(t, streamsURL+"paid-1/segments/1?signature="+c.RunCommand("sign", "paid-1", "--format=signature", secretFlag))
+
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if age := readNodeMetric(t, c.GetNode("isolated"), "bitlark_node_etcd_contact_age_seconds"); age < 8 {
+			return fmt.Errorf("last contact with etcd was %.1f s ago, expected 8 s", age)
+		}
+		return nil
+	})
+	waitForSuccess(t, streamsURL+"free/segments/1")
+}
+
+func TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode(t *testing.T) {
+	t.Parallel()
+	c, signedQuery := startPartlyPrivateCluster(t, "")
+	c.KillNode("directory-0-0")
+	c.KillNode(etcdID)
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID, "added-directory", "added-server")
+	waitForSuccess(t, c.GetNode("added-server").URL+"/v1/streams/paid-1/segments/1"+signedQuery)
+	for _, id := range []string{"added-server", "added-directory"} {
+		checkUnsignedRequestsFail(t, c, id)
+	}
+}
+
+func TestUncleanAdminPathIsRejectedWithPrivateStreams(t *testing.T) {
+	t.Parallel()
+	c, _ := startPartlyPrivateCluster(t, "")
+	url := c.ListNodes(cluster.RoleDirectory, cluster.AllRegions)[0].URL + "/v1/admin/streams//raid"
+	if status, _, err := requestStatus(t.Context(), http.MethodDelete, url, c.AdminToken, nil); status != http.StatusBadRequest {
+		t.Errorf("DELETE %s = %d %v, expected 400", url, status, err)
+	}
+}
