@@ -76,6 +76,9 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 		}
 		body, isReadable := s.readBody(key)
 		switch {
+		case !isReadable && message.GetFetched() != nil: // The requester asks the next source at once.
+			message.GetFetched().Segment = nil
+			s.sendMessage(to, message, nil)
 		case !isReadable:
 		case to == s.options.Self.ID:
 			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
@@ -87,17 +90,16 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 	})
 }
 
-// readBody reads an entry from the log, and reports to the node if it is unreadable.
+// readBody reads an entry from the log, and reports the outcome to the node.
 func (s *Service) readBody(key segmentlog.Key) ([]byte, bool) {
 	stored, err := s.options.Log.ReadEntry(key)
-	if err == nil {
-		return stored.Body, true
+	if err != nil && !errors.Is(err, segmentlog.ErrNotFound) { // The entry may have expired since the lookup.
+		s.readFailureLog.Do(func() {
+			s.options.Logger.Warn("unreadable segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
+		})
 	}
-	if errors.Is(err, segmentlog.ErrCorrupt) {
-		s.options.Logger.Warn("damaged segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
-	}
-	s.useNode(func(node *ownership.Node, now time.Time) { node.HandleDamage(now, key) })
-	return nil, false
+	s.useNode(func(node *ownership.Node, now time.Time) { node.HandleEntryRead(now, key, err) })
+	return stored.Body, err == nil
 }
 
 func (e effects) WriteEntry(entry segmentlog.Entry) {

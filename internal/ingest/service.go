@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -110,6 +111,8 @@ type Service struct {
 	windowFetches *sharedSegments
 	recordLookups *semaphore.Weighted
 
+	readFailureLog rate.Sometimes
+
 	lifetime    context.Context // Ends when Run stops.
 	endLifetime context.CancelFunc
 	tasks       sync.WaitGroup // The I/O that the node has started.
@@ -127,6 +130,8 @@ func New(options Options) (*Service, error) {
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		windowFetches: newSharedSegments(options.MaxSegmentBytes),
 		recordLookups: semaphore.NewWeighted(maxRecordLookups),
+
+		readFailureLog: rate.Sometimes{Interval: time.Second},
 	}
 	node, err := ownership.NewNode(time.Now(), ownership.Options{
 		Self:        metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},

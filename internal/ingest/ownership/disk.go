@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,11 +41,17 @@ func (d *diskHealth) recordFailure(now time.Time) {
 	d.backoffUntil = now.Add(d.backoff)
 }
 
-// storeEntry starts the write of added, unless the window already has an entry with its key.
+// storeEntry starts the write of added, unless the window has an entry with its key that needs no body.
 func (s *stream) storeEntry(added *entry, body []byte) {
-	if !s.window.addEntry(added) {
+	switch existing := s.window.entries[added.getKey()]; {
+	case !existing.needsBody():
 		return
+	case existing != nil:
+		added = existing
+	default:
+		s.window.addEntry(added)
 	}
+	added.isWriting = true
 	header, err := proto.Marshal(&ingestpb.StoredSegment{
 		Segment: ingestpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint()),
 	})
@@ -62,30 +69,67 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	delete(n.disk.writes, key)
 	s := n.streamsByName[key.Stream]
 	written := s.window.entries[entryKey{key.Epoch, key.Number}]
-	if err == nil {
+	if written.isWriting = false; err == nil {
+		written.readFailure, written.isUnsynced = readFailureNone, false
 		s.window.markDurable(written)
-		s.reconcileEntry(written)
 	} else {
 		n.disk.recordFailure(now)
-		s.loseEntry(written)
+		s.replaceEntry(written)
+	}
+	if written.durable {
+		s.reconcileEntry(written)
+	} else {
+		delete(n.retainedEntries, streamNumber{s.name, written.Number})
+		s.deleteEntry(written)
 	}
 	n.endEvent(s)
 }
 
-// HandleDamage reports that the entry with key is unreadable. A holder fetches it again.
+type readFailure uint8
+
+const (
+	readFailureNone readFailure = iota
+	readFailureIO
+	readFailureDamage
+)
+
+// HandleDamage reports that the entry with key has failed its checksum, or is not in the log.
 func (n *Node) HandleDamage(now time.Time, key segmentlog.Key) {
-	n.beginEvent(now)
-	s := n.openStream(key.Stream)
-	if damaged := s.window.entries[entryKey{key.Epoch, key.Number}]; damaged != nil && damaged.durable {
-		s.loseEntry(damaged)
+	n.recordRead(now, key, readFailureDamage)
+}
+
+// HandleEntryRead reports the outcome of a read of the log.
+func (n *Node) HandleEntryRead(now time.Time, key segmentlog.Key, err error) {
+	switch {
+	case err == nil:
+		n.recordRead(now, key, readFailureNone)
+	case errors.Is(err, segmentlog.ErrCorrupt), errors.Is(err, segmentlog.ErrNotFound):
+		n.HandleDamage(now, key)
+	default:
+		n.recordRead(now, key, readFailureIO)
 	}
+}
+
+// recordRead never deletes an entry: it may be the only copy, and the next read may succeed.
+func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure) {
+	n.beginEvent(now)
+	s := n.streamsByName[key.Stream]
+	if s == nil {
+		return
+	}
+	read := s.window.entries[entryKey{key.Epoch, key.Number}]
+	if read == nil || !read.durable || read.readFailure == failure {
+		return
+	}
+	if read.readFailure == readFailureNone {
+		s.replaceEntry(read)
+	}
+	read.readFailure = failure
 	n.endEvent(s)
 }
 
-// loseEntry forgets an entry that is not readable.
-func (s *stream) loseEntry(lost *entry) {
-	delete(s.node.retainedEntries, streamNumber{s.name, lost.Number})
-	s.deleteEntry(lost)
+// replaceEntry makes a holder fetch an entry that no longer counts as a copy.
+func (s *stream) replaceEntry(lost *entry) {
 	s.repair.outdated = true
 	// The entry may reappear after a restart, so this epoch must not assign its number again.
 	if s.pending != nil && s.pending.getKey() == lost.getKey() {

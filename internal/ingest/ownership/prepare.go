@@ -111,10 +111,10 @@ func (s *stream) handlePrepare(from cluster.NodeID, prepare *ingestpb.Prepare, b
 func (s *stream) answerPrepares() {
 	s.owedPrepares = slices.DeleteFunc(s.owedPrepares, func(owed owedPrepare) bool {
 		stored := s.window.entries[owed.tail]
-		if stored != nil && !stored.durable {
+		if stored != nil && stored.isWriting {
 			return false
 		}
-		isTailLost := stored == nil && owed.tail.number > s.window.expiredThrough
+		isTailLost := !stored.isIntact() && owed.tail.number > s.window.expiredThrough
 		prepared := &ingestpb.Prepared{
 			Refused:    !s.node.canHold() || isTailLost,
 			BootId:     uint64(s.node.self.BootID),

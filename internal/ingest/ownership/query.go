@@ -62,7 +62,7 @@ func (s *stream) isCurrent() bool {
 	return s.isOpen() && s.node.now.Sub(s.confirmedAt) <= confirmationLifetime
 }
 
-// DescribeStream returns the route and the state of repair, and with listSegments also the served
+// DescribeStream returns the route and the state of repair, and with listSegments also the intact
 // segments in ascending order.
 func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *ingestpb.DescribeResponse {
 	n.beginEvent(now)
@@ -76,7 +76,9 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *in
 	}
 	if listSegments {
 		for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
-			response.Segments = append(response.Segments, ingestpb.EncodeSegment(s.window.byNumber[number].SegmentRecord))
+			if stored := s.window.byNumber[number]; stored.isIntact() {
+				response.Segments = append(response.Segments, ingestpb.EncodeSegment(stored.SegmentRecord))
+			}
 		}
 	}
 	return response

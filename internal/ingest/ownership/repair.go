@@ -36,13 +36,13 @@ type fetch struct {
 	startedAt time.Time
 }
 
-// listMissing returns the saved segments of the window that this holder cannot serve, ascending.
+// listMissing returns the saved segments of the window of which this holder has no intact copy, ascending.
 func (s *stream) listMissing() []entryKey {
 	open := metadata.EpochRange{Epoch: s.record.Epoch, First: s.record.FirstNumber, Last: s.tail.Number}
 	var missing []entryKey
 	for _, r := range append(slices.Clone(s.record.Ranges), open) {
 		for number := max(r.First, s.window.expiredThrough+1); number <= r.Last && !r.Unresolved; number++ {
-			if s.window.byNumber[number] == nil {
+			if !s.window.byNumber[number].isIntact() {
 				missing = append(missing, entryKey{r.Epoch, number})
 			}
 		}
@@ -78,7 +78,7 @@ func (s *stream) advanceRepair() {
 		!n.now.Before(r.pausedUntil) && n.canHold() {
 		key := r.queue[0]
 		r.queue = r.queue[1:]
-		if key.number <= s.window.expiredThrough || s.window.entries[key] != nil || r.findFetch(key.number) >= 0 {
+		if key.number <= s.window.expiredThrough || !s.window.entries[key].needsBody() || r.findFetch(key.number) >= 0 {
 			continue
 		}
 		source := s.getRepairSource()
@@ -190,6 +190,6 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 	s.removeFetch(index)
 	s.repair.failureCount = 0
 	fetched.savedAt = requested.startedAt.Add(-time.Duration(answer.AgeNanos))
-	fetched.expiresAt = s.node.now.Add(time.Duration(answer.RemainingNanos))
+	fetched.startRetention(s.node.now.Add(time.Duration(answer.RemainingNanos)))
 	s.storeEntry(fetched, body)
 }

@@ -22,6 +22,13 @@ type uploadKey struct {
 type entry struct {
 	metadata.SegmentRecord
 	durable bool
+	// isWriting is true during the write of the entry or of its replacement. The entry is not deleted meanwhile.
+	isWriting bool
+	// readFailure is the outcome of the latest read. The failure may be transient, so the entry stays
+	// until a replacement is durable.
+	readFailure readFailure
+	// isUnsynced is segmentlog.Entry.IsUnsynced, until the entry is replaced.
+	isUnsynced bool
 	// saved is true once the entry is known to be the content of its number. Otherwise the entry
 	// may be an orphan. Only entries that are both durable and saved are served.
 	saved bool
@@ -29,11 +36,28 @@ type entry struct {
 	restored  bool
 	savedAt   time.Time // Lower bound.
 	expiresAt time.Time // Applies only to a saved entry.
+	// maxExpiresAt bounds what retries add to the retention.
+	maxExpiresAt time.Time
 }
 
 func newEntry(now time.Time, record metadata.SegmentRecord, saved bool) *entry {
-	return &entry{SegmentRecord: record, saved: saved, savedAt: now, expiresAt: now.Add(Retention)}
+	e := &entry{SegmentRecord: record, saved: saved, savedAt: now}
+	e.startRetention(now.Add(Retention))
+	return e
 }
+
+// startRetention keeps e until expiresAt, and lets retries add one Retention.
+func (e *entry) startRetention(expiresAt time.Time) {
+	e.expiresAt, e.maxExpiresAt = expiresAt, expiresAt.Add(Retention)
+}
+
+// isIntact reports whether e, which may be nil, counts as one of the two copies.
+func (e *entry) isIntact() bool {
+	return e != nil && e.durable && e.readFailure == readFailureNone && !e.isUnsynced
+}
+
+// needsBody reports whether e, which may be nil, is neither intact nor being written.
+func (e *entry) needsBody() bool { return !e.isIntact() && (e == nil || !e.isWriting) }
 
 func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.Number} }
 
@@ -63,15 +87,11 @@ func newWindow() window {
 	}
 }
 
-// addEntry returns false if the window has an entry with the same key.
-func (w *window) addEntry(added *entry) bool {
-	if w.entries[added.getKey()] != nil {
-		return false
-	}
+// addEntry requires that the window has no entry with the same key.
+func (w *window) addEntry(added *entry) {
 	w.entries[added.getKey()] = added
 	w.byteCount += int64(added.Size)
 	w.indexEntry(added)
-	return true
 }
 
 func (w *window) isDurable(key entryKey) bool {
@@ -79,10 +99,11 @@ func (w *window) isDurable(key entryKey) bool {
 }
 
 // findNewestEntry returns nil if the window has no entry of epoch. An entry of an earlier generation must be
-// known to be saved, because a lost epoch may have assigned its number again.
+// known to be saved, because a lost epoch may have assigned its number again. A damaged entry counts as
+// absent. One with an I/O error does not, because its number would then be taken for unused.
 func (s *stream) findNewestEntry(epoch uint64) (newest *entry) {
 	for _, e := range s.window.entries {
-		if e.Epoch == epoch && (e.saved || e.Number > s.node.numberFloor) && (newest == nil || e.Number > newest.Number) {
+		if e.Epoch == epoch && e.readFailure != readFailureDamage && (e.saved || e.Number > s.node.numberFloor) && (newest == nil || e.Number > newest.Number) {
 			newest = e
 		}
 	}
@@ -97,7 +118,8 @@ func (w *window) markDurable(e *entry) {
 // markSaved starts the retention of the entry with key, if there is one.
 func (w *window) markSaved(now time.Time, key entryKey) {
 	if e := w.entries[key]; e != nil && !e.saved {
-		e.saved, e.expiresAt = true, now.Add(Retention)
+		e.saved = true
+		e.startRetention(now.Add(Retention))
 		w.indexEntry(e)
 	}
 }
@@ -118,12 +140,12 @@ func (w *window) removeEntry(e *entry) {
 	}
 }
 
-// extendRetention restarts the retention of number and of all later numbers. Repeated calls keep
-// an entry for at most twice the retention.
+// extendRetention restarts the retention of number and of all later numbers. Repeated calls add
+// at most one Retention.
 func (w *window) extendRetention(now time.Time, number uint64) {
 	expiresAt := now.Add(Retention)
 	if e := w.byNumber[number]; e != nil {
-		expiresAt = timing.GetEarlier(expiresAt, e.savedAt.Add(2*Retention))
+		expiresAt = timing.GetEarlier(expiresAt, e.maxExpiresAt)
 	}
 	w.postponeExpiry(number, expiresAt)
 }
@@ -182,7 +204,7 @@ func (s *stream) expireThrough(number uint64) {
 	w.expiredThrough = number
 	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.number <= number })
 	for _, e := range w.entries {
-		if e.durable && e.Number <= number {
+		if !e.isWriting && e.Number <= number {
 			s.deleteEntry(e)
 		}
 	}
@@ -204,7 +226,7 @@ func (s *stream) reconcileEntry(e *entry) {
 	default:
 		return
 	}
-	if e.durable {
+	if !e.isWriting {
 		s.deleteEntry(e)
 	}
 }

@@ -144,12 +144,19 @@ func (l *Log) acquireActiveFile(now time.Time) (*logFile, error) {
 
 // writeBatch writes and syncs the records at the end of file, and returns their total size.
 func writeBatch(file *logFile, pending *batch) (int64, error) {
-	buffers := make([][]byte, 0, 2*len(pending.records))
 	offset := file.size
 	for index, added := range pending.records {
 		added.file, added.offset, added.startsBatch = file, offset, index == 0
 		offset += added.getRecordSize()
-		buffers = append(buffers, added.encodeHeader(file.id.marker), pending.bodies[index])
 	}
-	return offset - file.size, file.WriteDurably(buffers, file.size)
+	return offset - file.size, file.WriteDurably(pending.encodeRecords(), file.size)
+}
+
+// encodeRecords returns the header and the body of each record.
+func (b *batch) encodeRecords() [][]byte {
+	buffers := make([][]byte, 0, 2*len(b.records))
+	for index, encoded := range b.records {
+		buffers = append(buffers, encoded.encodeHeader(encoded.file.id.marker), b.bodies[index])
+	}
+	return buffers
 }

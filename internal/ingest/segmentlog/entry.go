@@ -14,7 +14,7 @@ const (
 // Errors of a Log. Match them with errors.Is.
 var (
 	ErrNotFound = errors.New("entry not found")
-	// ErrCorrupt indicates that an entry failed its checksum or could not be read from the disk.
+	// ErrCorrupt indicates that an entry failed its checksum, or that its file ends before it.
 	ErrCorrupt = errors.New("entry is corrupt")
 	// ErrInvalidEntry indicates an empty stream name or an entry above a size limit.
 	ErrInvalidEntry = errors.New("invalid entry")
@@ -37,4 +37,7 @@ type Entry struct {
 	Key
 	Metadata []byte
 	Body     []byte
+	// IsUnsynced is set by ListEntries for an entry that may be in the page cache only, because Open
+	// failed to write it again.
+	IsUnsynced bool
 }

@@ -181,12 +181,8 @@ func TestConfirmedEntriesSurviveRandomCrashes(t *testing.T) {
 					nextDisk = disk.SimulatePowerLoss(random)
 				case draw < 6:
 					nextDisk = disk.SimulateRestart()
-				// A failed truncation after a failed sync is outside the guarantee in docs/storage.md.
-				case draw < 10 && operation != memfs.OperationTruncate:
+				case draw < 10:
 					return syscall.EIO
-				}
-				if operation == memfs.OperationTruncate && nextDisk != disk {
-					nextDisk = nextDisk.SimulatePowerLoss(random)
 				}
 				return nil
 			})

@@ -69,6 +69,8 @@ type record struct {
 	file    *logFile
 	offset  int64
 	damaged bool // Guarded by Log.mu.
+	// isUnsynced is Entry.IsUnsynced.
+	isUnsynced bool
 }
 
 // Open locks directory, creating it if necessary, and indexes the entries in it.
@@ -99,7 +101,7 @@ func Open(directory string, options Options) (*Log, error) {
 	return l, nil
 }
 
-// ReadEntry returns the entry with key, or ErrNotFound or ErrCorrupt. The caller owns the slices.
+// ReadEntry returns the entry with key, or ErrNotFound, ErrCorrupt or the disk's error. The caller owns the slices.
 func (l *Log) ReadEntry(key Key) (Entry, error) {
 	var failed *record
 	var readErr error
@@ -114,9 +116,11 @@ func (l *Log) ReadEntry(key Key) (Entry, error) {
 			return Entry{}, fmt.Errorf("read %v: %w", key, ErrNotFound)
 		case current == failed:
 			// The record is still indexed, so the cause was not the removal of its file.
-			l.markDamaged(current)
-			return Entry{}, fmt.Errorf("read %v at offset %d of %s: %w: %w",
-				key, current.offset, current.file.path, ErrCorrupt, readErr)
+			if errors.Is(readErr, errChecksumMismatch) || errors.Is(readErr, io.EOF) {
+				l.markDamaged(current)
+				readErr = fmt.Errorf("%w: %w", ErrCorrupt, readErr)
+			}
+			return Entry{}, fmt.Errorf("read %v at offset %d of %s: %w", key, current.offset, current.file.path, readErr)
 		}
 		body, err := current.readBody()
 		if err == nil {
@@ -175,7 +179,7 @@ func (l *Log) ListEntries() []Entry {
 	l.mu.Lock()
 	entries := make([]Entry, 0, len(l.records))
 	for key, indexed := range l.records {
-		entries = append(entries, Entry{Key: key, Metadata: bytes.Clone(indexed.metadata)})
+		entries = append(entries, Entry{Key: key, Metadata: bytes.Clone(indexed.metadata), IsUnsynced: indexed.isUnsynced})
 	}
 	l.mu.Unlock()
 	slices.SortFunc(entries, func(a, b Entry) int {

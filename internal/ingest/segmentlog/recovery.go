@@ -48,8 +48,6 @@ func (l *Log) recoverFile(id fileID) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A killed process can leave its last batch in the page cache only. It must be durable before
-	// the caller relies on it.
 	size, err := opened.GetSize()
 	if err := errors.Join(err, opened.Sync()); err != nil {
 		return nil, errors.Join(err, opened.Close())
@@ -61,7 +59,7 @@ func (l *Log) recoverFile(id fileID) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	records, err = l.dropTornRecords(records)
+	records, err = l.recoverLastBatch(records)
 	if err != nil {
 		return nil, err
 	}
@@ -129,9 +127,9 @@ func findMarker(file *logFile, start int64) (int64, error) {
 	return file.size, nil
 }
 
-// dropTornRecords verifies the bodies of the last batch, the only one that a crash can have torn.
+// recoverLastBatch verifies the bodies of the last batch, the only one that a crash can have torn.
 // A torn record must not replace a confirmed record with the same key. ReadEntry verifies the others.
-func (l *Log) dropTornRecords(records []*record) ([]*record, error) {
+func (l *Log) recoverLastBatch(records []*record) ([]*record, error) {
 	lastBatchIndex := 0
 	for index, scanned := range records {
 		if scanned.startsBatch {
@@ -139,15 +137,40 @@ func (l *Log) dropTornRecords(records []*record) ([]*record, error) {
 		}
 	}
 	intact := records[:lastBatchIndex]
+	var runs []*batch // Of adjacent intact records.
+	endOffset := int64(-1)
 	for _, scanned := range records[lastBatchIndex:] {
-		switch _, err := scanned.readBody(); {
+		switch body, err := scanned.readBody(); {
 		case errors.Is(err, errChecksumMismatch):
 			l.countDamage(scanned.file, scanned.offset)
 		case err != nil:
 			return nil, err
 		default:
-			intact = append(intact, scanned)
+			if scanned.offset != endOffset {
+				runs = append(runs, &batch{})
+			}
+			run := runs[len(runs)-1]
+			run.records, run.bodies = append(run.records, scanned), append(run.bodies, body)
+			intact, endOffset = append(intact, scanned), scanned.offset+scanned.getRecordSize()
 		}
 	}
+	l.rewriteRuns(runs)
 	return intact, nil
+}
+
+// rewriteRuns writes the records of one file again, at their offsets and with the same bytes. If their
+// sync has failed in an earlier process, their pages are readable but clean, and no later sync writes them.
+// A full copy-on-write file system refuses the write, and must still open.
+func (l *Log) rewriteRuns(runs []*batch) {
+	var err error
+	for _, run := range runs {
+		if first := run.records[0]; err == nil {
+			if err = first.file.WriteDurably(run.encodeRecords(), first.offset); err != nil {
+				l.options.Logger.Warn("the last batch of a segment log file may not be durable", "path", first.file.path, "error", err)
+			}
+		}
+		for _, rewritten := range run.records {
+			rewritten.isUnsynced = err != nil
+		}
+	}
 }

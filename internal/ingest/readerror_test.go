@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+)
+
+// failOperations makes every call of the failed operations return EIO.
+func (s *testServer) failOperations(failed ...memfs.Operation) {
+	s.disk.SetFault(func(operation memfs.Operation, _ string) error {
+		if slices.Contains(failed, operation) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func (s *testServer) expectStoredCount(t *testing.T, expected int) {
+	t.Helper()
+	if actual, summary := len(s.options.Log.ListEntries()), s.getSummary(); actual != expected || summary.UnrepairedCount > 0 {
+		t.Fatalf("%s stores %d segments and has %d unrepaired, expected %d and 0", s.options.Self.ID, actual, summary.UnrepairedCount, expected)
+	}
+}
+
+func TestReadErrorDuringARepairLosesNothing(t *testing.T) {
+	for _, duration := range []time.Duration{3 * time.Second, 2 * time.Minute} {
+		runInBubble(t, func(t *testing.T) {
+			c := startCluster(t, 1, 3)
+			c.servers[0].publishSegments(t, 0, 39)
+			owner, backup := c.getHolders()
+			successor := c.getBystander()
+			owner.failOperations(memfs.OperationRead)
+			backup.stop()
+			time.Sleep(duration)
+			owner.failOperations()
+			time.Sleep(10 * time.Second)
+			owner.expectStoredCount(t, 40)
+			successor.expectStoredCount(t, 40)
+			owner.stop()
+			successor.expectWindow(t, 39)
+		})
+	}
+}
+
+func TestReadErrorOfBothHoldersLosesNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		for _, holder := range c.servers {
+			holder.failOperations(memfs.OperationRead)
+		}
+		for number := range uint64(5) {
+			expectProblem(t, c.servers[0].fetchSegment(number+1), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		}
+		for _, holder := range c.servers {
+			holder.failOperations()
+		}
+		time.Sleep(10 * time.Second)
+		for _, holder := range c.servers {
+			holder.expectStoredCount(t, 5)
+			holder.expectWindow(t, 4)
+		}
+	})
+}
+
+func TestTransientChecksumMismatchOfTheOnlyCopyLosesNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, backup := c.getHolders()
+		successor, bitIndex := c.getBystander(), owner.disk.GetUsedBytes()*8-100
+		owner.disk.FlipBit(bitIndex)
+		backup.stop()
+		time.Sleep(5 * time.Second)
+		owner.disk.FlipBit(bitIndex)
+		time.Sleep(10 * time.Second)
+		owner.stop()
+		successor.expectWindow(t, 4)
+	})
+}
+
+func TestUnreadableSegmentIsReplaced(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, backup := c.getHolders()
+		time.Sleep(time.Minute) // Later writes go to another file.
+		names, err := owner.disk.ListFiles("log")
+		if err != nil {
+			t.Fatal(err)
+		}
+		owner.disk.SetFault(func(operation memfs.Operation, path string) error {
+			if operation == memfs.OperationRead && slices.Contains(names, filepath.Base(path)) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		owner.expectWindow(t, 4)
+		time.Sleep(time.Second)
+		backup.stop()
+		owner.expectWindow(t, 4)
+	})
+}
+
+func TestReadErrorDuringARestartOfBothHoldersLosesNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		c.servers[0].stop()
+		c.servers[1].stop()
+		restarted := c.startServer(0, c.servers[0].disk.SimulateRestart())
+		restarted.failOperations(memfs.OperationRead)
+		emptied := c.startServer(1, memfs.New())
+		time.Sleep(8 * time.Second)
+		restarted.failOperations()
+		time.Sleep(10 * time.Second)
+		restarted.stop()
+		emptied.expectWindow(t, 4)
+	})
+}

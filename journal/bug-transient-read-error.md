@@ -1,0 +1,19 @@
+# A read error of 3 s deleted the only copy of a window
+
+**Found by** an independent, model-run test of ingest. The backup was killed, and the owner's disk returned EIO for reads for 3 s.
+All 12 acknowledged segments then got 503 for good, although no stored byte had changed.
+
+**Cause.** The log reported any failed read as `ErrCorrupt`, and ingest deleted the entry before a replacement existed. A repair reads
+the whole window at full speed, so a short error took all of it.
+
+**Fix.** No read deletes an entry. A failed read only marks it: it counts as missing, the holder fetches it again, and the new copy replaces
+it once it is durable. Any successful read removes the mark. That includes checksum mismatches, which a bad controller or cable can also
+produce for a moment. A source that cannot read a segment says so at once; before, the requester waited for 3 s.
+
+The same mistake was in the recovery of a lost epoch. A restarted holder that could not read its newest entry reported the next older
+one, and so on, until its whole window counted as unused. Now only an entry that fails its checksum is passed over.
+
+**Cost.** One more use of the ingest lock for each read of the log. While the newest entry of a restarted holder returns I/O errors and
+the other holder lacks it, the stream waits, and after 10 s its broadcast ends with a jump.
+
+**Tests.** `internal/ingest/readerror_test.go`. Four of its five tests failed before the fix; `TestUnreadableSegmentIsReplaced` keeps the old repair working.
