@@ -13,49 +13,37 @@ import (
 
 const drainCheckInterval = 200 * time.Millisecond
 
-// DrainStreams hands every stream to two other servers, and returns once both store its whole window.
-// The server refuses new epochs from then on, also if ctx ends first.
+// StartDrain makes the server hand over every stream and refuse new epochs. It may precede Run.
+func (s *Service) StartDrain() {
+	s.useNode(func(node *ownership.Node, _ time.Time) { node.StartDrain() })
+}
+
+// DrainStreams calls StartDrain, and returns once two other servers store every segment of this one. Each
+// round checks all streams again, because a stream can come to depend on this server after its check.
 func (s *Service) DrainStreams(ctx context.Context) error {
-	handedOver := make(map[string]bool)
+	s.StartDrain()
 	for {
-		var streams []string
-		s.useNode(func(node *ownership.Node, _ time.Time) {
-			node.StartDrain()
-			streams = node.ListStreams()
-		})
+		var pending []ownership.Handover
+		s.useNode(func(node *ownership.Node, now time.Time) { pending = node.ListHandovers(now, s.isTakenDown) })
 		if s.lifetime.Err() != nil {
 			return errStopped
 		}
-		streams = slices.DeleteFunc(streams, func(stream string) bool {
-			handedOver[stream] = handedOver[stream] || s.isHandedOver(ctx, stream)
-			return handedOver[stream]
-		})
-		if len(streams) == 0 {
+		pending = slices.DeleteFunc(pending, func(handover ownership.Handover) bool { return s.isHandedOver(ctx, handover) })
+		if len(pending) == 0 {
 			return nil
 		}
+		for _, handover := range pending {
+			s.inspectStream(handover.Stream)
+		}
 		if !timing.SleepFor(ctx, drainCheckInterval) {
-			return fmt.Errorf("%d streams, such as %q, are not yet on two other servers: %w", len(streams), streams[0], ctx.Err())
+			return fmt.Errorf("%d streams, such as %q, are not yet on two other servers: %w", len(pending), pending[0].Stream, ctx.Err())
 		}
 	}
 }
 
-func (s *Service) isHandedOver(ctx context.Context, stream string) bool {
-	self := string(s.options.Self.ID)
-	route := s.describeStream(ctx, self, &ingestpb.DescribeRequest{Stream: stream}).GetRoute()
-	if route.GetOwner() == self || route.GetBackup() == self {
-		return false
+func (s *Service) isHandedOver(ctx context.Context, handover ownership.Handover) bool {
+	isStoredBy := func(id string) bool {
+		return handover.IsStoredBy(s.describeStream(ctx, id, &ingestpb.DescribeRequest{Stream: handover.Stream, ListSegments: true}))
 	}
-	if route = s.getKnownRoute(stream); route != nil && route.Owner == "" {
-		return true
-	}
-	for _, id := range []string{route.GetOwner(), route.GetBackup()} {
-		described := s.describeStream(ctx, id, &ingestpb.DescribeRequest{Stream: stream})
-		if !described.GetCurrent() {
-			s.inspectStream(stream)
-		}
-		if !described.GetCurrent() || described.MissingCount > 0 {
-			return false
-		}
-	}
-	return true
+	return handover.Route != nil && isStoredBy(handover.Route.Owner) && isStoredBy(handover.Route.Backup)
 }

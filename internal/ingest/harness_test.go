@@ -53,7 +53,8 @@ func runInBubble(t *testing.T, test func(*testing.T)) {
 
 // fakeMetadata is the metadata store and the directory of all servers of a test.
 type fakeMetadata struct {
-	isIsolated atomic.Bool
+	isIsolated  atomic.Bool
+	numberFloor atomic.Uint64
 
 	mu        sync.Mutex
 	members   []cluster.Member
@@ -131,7 +132,10 @@ func (m *fakeMetadata) VerifyKey(_ context.Context, _, key string) error {
 
 // The fake loses no history.
 
-func (*fakeMetadata) GetPosition() metadata.Position        { return metadata.Position{} }
+func (m *fakeMetadata) GetPosition() metadata.Position {
+	return metadata.Position{Generation: metadata.Generation{NumberFloor: m.numberFloor.Load()}}
+}
+
 func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
 func (*fakeMetadata) GetFenceID() string                    { return "" }
 

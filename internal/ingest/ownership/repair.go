@@ -23,6 +23,10 @@ type repair struct {
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
+	// retries precede queue. Each goes to the next source, or again to one that was busy.
+	retries []fetch
+	// isStalled is true from the failure of one segment at all sources until a source shows that it has another.
+	isStalled bool
 	// sourceIndex selects the partner or a former holder. It advances when the source fails.
 	sourceIndex  int
 	failureCount int // Consecutive failures.
@@ -34,6 +38,8 @@ type fetch struct {
 	key       entryKey
 	source    cluster.NodeID
 	startedAt time.Time
+	// sourceIndex selects source, and failedCount is the number of sources that have failed for key.
+	sourceIndex, failedCount int
 }
 
 // listMissing returns the saved segments of the window of which this holder has no intact copy, ascending.
@@ -50,8 +56,8 @@ func (s *stream) listMissing() []entryKey {
 	return missing
 }
 
-func (s *stream) getRepairSource() cluster.NodeID {
-	if index := s.repair.sourceIndex % (1 + len(s.record.FormerHolders)); index > 0 {
+func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
+	if index := sourceIndex % (1 + len(s.record.FormerHolders)); index > 0 {
 		return s.record.FormerHolders[index-1]
 	}
 	return s.getPartner().ID
@@ -63,7 +69,7 @@ func (s *stream) advanceRepair() {
 		s.failFetch(0)
 	}
 	if s.role == roleNone {
-		r.queue = nil
+		r.queue, r.retries = nil, nil
 		return
 	}
 	if r.outdated {
@@ -71,18 +77,20 @@ func (s *stream) advanceRepair() {
 			r.startedAt = n.now
 		}
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
+		r.retries, r.isStalled = nil, false
 		slices.Reverse(r.queue)
 	}
 	// Every stream may have one fetch, because a source reserves bandwidth only while it gets requests.
-	for len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && (n.fetchCount < maxFetchesPerNode || len(r.fetches) == 0) &&
+	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && (n.fetchCount < maxFetchesPerNode || len(r.fetches) == 0) &&
 		!n.now.Before(r.pausedUntil) && n.canHold() {
-		key := r.queue[0]
-		r.queue = r.queue[1:]
+		next := r.takeNextFetch()
+		key := next.key
 		if key.number <= s.window.expiredThrough || !s.window.entries[key].needsBody() || r.findFetch(key.number) >= 0 {
 			continue
 		}
-		source := s.getRepairSource()
-		r.fetches = append(r.fetches, fetch{key, source, n.now})
+		source := s.getRepairSource(next.sourceIndex)
+		next.source, next.startedAt = source, n.now
+		r.fetches = append(r.fetches, next)
 		n.fetchCount++
 		request := &ingestpb.Fetch{
 			Epoch: key.epoch, Number: key.number, NeededBps: n.openPeer(source).repairRates.neededBps,
@@ -90,6 +98,15 @@ func (s *stream) advanceRepair() {
 		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
+}
+
+func (r *repair) takeNextFetch() (next fetch) {
+	if len(r.retries) > 0 {
+		next, r.retries = r.retries[0], r.retries[1:]
+		return next
+	}
+	next, r.queue = fetch{key: r.queue[0], sourceIndex: r.sourceIndex}, r.queue[1:]
+	return next
 }
 
 // prioritizeRepair makes the entry that probably is the upload of request the next fetch. It counts
@@ -125,7 +142,15 @@ func (n *Node) isFetchOverdue(f fetch) bool {
 	return age > maxFetchTime || min(age, n.now.Sub(n.openPeer(f.source).fetchedAt)) > fetchTimeout
 }
 
-func (r *repair) countMissing() int { return len(r.queue) + len(r.fetches) }
+func (r *repair) countMissing() int { return len(r.queue) + len(r.retries) + len(r.fetches) }
+
+// countFetchable is countMissing, unless no source seems to have the missing segments.
+func (r *repair) countFetchable() int {
+	if r.isStalled {
+		return 0
+	}
+	return r.countMissing()
+}
 
 func (r *repair) findFetch(number uint64) int {
 	return slices.IndexFunc(r.fetches, func(f fetch) bool { return f.key.number == number })
@@ -140,8 +165,13 @@ func (s *stream) removeFetch(index int) fetch {
 
 func (s *stream) failFetch(index int) {
 	r, finished := &s.repair, s.removeFetch(index)
-	r.queue = append(r.queue, finished.key)
-	if finished.source == s.getRepairSource() {
+	finished.sourceIndex++
+	if finished.failedCount++; finished.failedCount <= len(s.record.FormerHolders) {
+		r.retries = append(r.retries, finished)
+	} else {
+		r.queue, r.isStalled = append(r.queue, finished.key), true
+	}
+	if finished.source == s.getRepairSource(r.sourceIndex) {
 		r.sourceIndex++
 		if r.failureCount++; r.failureCount > len(s.record.FormerHolders) {
 			r.failureCount, r.pausedUntil = 0, s.node.now.Add(repairRetryDelay)
@@ -181,14 +211,15 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 		switch {
 		case from != requested.source:
 		case answer.Busy: // Another source may be the lost server, and this one would release its reservation.
-			s.repair.queue, s.repair.pausedUntil = append(s.repair.queue, s.removeFetch(index).key), s.node.now.Add(TickInterval)
+			s.repair.retries = append(s.repair.retries, s.removeFetch(index))
+			s.repair.pausedUntil, s.repair.isStalled = s.node.now.Add(TickInterval), false
 		default:
 			s.failFetch(index)
 		}
 		return
 	}
 	s.removeFetch(index)
-	s.repair.failureCount = 0
+	s.repair.failureCount, s.repair.isStalled = 0, false
 	fetched.savedAt = requested.startedAt.Add(-time.Duration(answer.AgeNanos))
 	fetched.startRetention(s.node.now.Add(time.Duration(answer.RemainingNanos)))
 	s.storeEntry(fetched, body)

@@ -52,11 +52,11 @@ func (n *Node) updateRepairRates() {
 		if s.role == roleNone {
 			continue
 		}
-		missingCount := s.repair.countMissing()
+		missingCount := s.repair.countFetchable()
 		n.openPeer(s.getPartner().ID).repairRates.standbyBps += s.computeRepairBps(len(s.window.byNumber)+missingCount, repairTargetTime)
 		if missingCount > 0 {
 			timeLeft := max(repairTargetTime-n.now.Sub(s.repair.startedAt), minRepairTimeLeft)
-			n.openPeer(s.getRepairSource()).repairRates.neededBps += s.computeRepairBps(missingCount, timeLeft)
+			n.openPeer(s.getRepairSource(s.repair.sourceIndex)).repairRates.neededBps += s.computeRepairBps(missingCount, timeLeft)
 		}
 	}
 }

@@ -1,0 +1,79 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// Handover is what other servers must store of one stream before this server may leave.
+type Handover struct {
+	Stream string
+	// Route names those servers. It is nil while the stream depends on this server whatever they store.
+	Route *ingestpb.Route
+	// Numbers are the saved segments that this server stores.
+	Numbers []uint64
+}
+
+// IsStoredBy reports whether holder, which may be nil, describes a holder of h.Route that has each of
+// h.Numbers, unless it has expired there. A segment that no server has must not block a drain.
+func (h Handover) IsStoredBy(holder *ingestpb.DescribeResponse) bool {
+	if !holder.GetCurrent() || holder.Route.GetEpoch() != h.Route.Epoch {
+		return false
+	}
+	stored := make(map[uint64]bool, len(holder.Segments))
+	for _, described := range holder.Segments {
+		stored[described.Number] = true
+	}
+	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Numbers, func(number uint64) bool { return !stored[number] })
+}
+
+// ListHandovers returns the streams that a drain must wait for. isRemoved reports whether a takedown has removed a segment.
+func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number uint64) bool) []Handover {
+	n.beginEvent(now)
+	var handovers []Handover
+	for _, s := range n.streams {
+		switch {
+		case s.dependsOnThisServer():
+			handovers = append(handovers, Handover{Stream: s.name})
+		case len(s.window.entries) > 0 && !s.isVacant():
+			handovers = append(handovers, Handover{s.name, ingestpb.EncodeRoute(s.record), slices.Collect(maps.Keys(s.window.byNumber))})
+		}
+	}
+	// No holder repairs a segment of an earlier generation that the record lacks. It must expire here.
+	unrecorded := make(map[string]bool)
+	for key, retained := range n.retainedEntries {
+		s := n.streamsByName[key.stream]
+		if (s == nil || s.isVacant() || s.window.entries[retained.getKey()] == nil) && !isRemoved(key.stream, key.number) {
+			unrecorded[key.stream] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(unrecorded)) {
+		handovers = append(handovers, Handover{Stream: name})
+	}
+	return handovers
+}
+
+// dependsOnThisServer reports whether this server is a holder, has agreed to become one, or may store
+// segments that the holders do not know to be saved.
+func (s *stream) dependsOnThisServer() bool {
+	self := s.node.self.ID
+	if s.role != roleNone || s.access.swap != nil || s.node.now.Before(s.awaitEpochUntil) {
+		return true
+	}
+	if len(s.window.entries) == 0 {
+		return false
+	}
+	_, isWitness := s.findUnresolvedRange(func(r metadata.EpochRange) bool {
+		for key := range s.window.entries {
+			if key.epoch == r.Epoch && key.number >= r.First {
+				return true
+			}
+		}
+		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
+	})
+	return !s.access.known || isWitness || !s.isVacant() && (s.record.Owner.ID == self || s.record.Backup.ID == self)
+}
