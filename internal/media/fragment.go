@@ -17,7 +17,7 @@ const (
 	runSampleFieldMask = 0xF00
 )
 
-// maxRunTicks keeps the sum of the runs of one file from overflowing.
+// maxRunTicks keeps the sum of the durations in one file from overflowing.
 const maxRunTicks = 1 << 36
 
 // measureFragments returns the first decode time of track trackID and the sum of its sample

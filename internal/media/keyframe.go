@@ -13,6 +13,10 @@ import (
 // unitPrefixSize is the number of bytes after a start code that determine a unitRole.
 const unitPrefixSize = 3
 
+// maxParameterSetBytes bounds, for each NAL unit type, what is copied into each later keyframe.
+// Usual parameter sets have less than 100 bytes.
+const maxParameterSetBytes = 8 << 10
+
 // unitRole is the meaning, for a cut, of the data from one start code to the next.
 type unitRole int
 
@@ -40,7 +44,9 @@ type frameScan struct {
 	insertionOffset int // Where the frame's parameter sets belong, or 0 if that is not known yet.
 	// setOffset is the start of a parameter set whose end has not been found, or 0.
 	setOffset        int
-	setTypes         []byte
+	setType          byte   // Of the set at setOffset.
+	setTypes         []byte // Without duplicates.
+	setCount         int
 	hasRecoveryPoint bool
 }
 
@@ -73,12 +79,13 @@ func (s *keyframeScanner) scanFrame(streamType astits.StreamType, head []byte, h
 		case roleParameterSet:
 			if !slices.Contains(s.setTypes, unitType) {
 				delete(s.parameterSets, unitType)
+				s.setTypes = append(s.setTypes, unitType)
 			}
-			s.setOffset, s.setTypes = s.nextOffset, append(s.setTypes, unitType)
+			s.setOffset, s.setType, s.setCount = s.nextOffset, unitType, s.setCount+1
 		case roleRecoveryPoint:
 			s.hasRecoveryPoint = true
 		case rolePicture, roleKeyPicture:
-			return role == roleKeyPicture || s.hasRecoveryPoint || (hasRandomAccessFlag && len(s.setTypes) > 1), true
+			return role == roleKeyPicture || s.hasRecoveryPoint || (hasRandomAccessFlag && s.setCount > 1), true
 		}
 	}
 	return false, false
@@ -92,8 +99,9 @@ func (s *keyframeScanner) finishUnit(head []byte) {
 	if s.parameterSets == nil {
 		s.parameterSets = make(map[byte][]byte)
 	}
-	unitType := s.setTypes[len(s.setTypes)-1]
-	s.parameterSets[unitType] = append(append(s.parameterSets[unitType], 0), bytes.TrimRight(head[s.setOffset:], "\x00")...)
+	if unit := bytes.TrimRight(head[s.setOffset:], "\x00"); len(s.parameterSets[s.setType])+len(unit) < maxParameterSetBytes {
+		s.parameterSets[s.setType] = append(append(s.parameterSets[s.setType], 0), unit...)
+	}
 	s.setOffset = 0
 }
 

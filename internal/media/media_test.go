@@ -142,7 +142,12 @@ func FuzzMPEGTS(f *testing.F) {
 		f.Add(slices.Concat(segment.Body[:4*188], segment.Body[len(segment.Body)-20*188:]))
 		return io.EOF
 	})
+	for _, input := range buildCostlyMPEGTS(f, 200) {
+		f.Add(input)
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
+		expectLinearCost(t, len(input), measureBytesPerInputByte, func() { _, _ = media.MeasureMPEGTS(input) })
+		expectLinearCost(t, len(input), cutBytesPerInputByte, func() { _, _ = cutSegments(input, time.Second) })
 		if timing, err := media.MeasureMPEGTS(input); err == nil && timing.Duration <= 0 {
 			t.Errorf("duration = %v, expected a positive value", timing.Duration)
 		}
@@ -159,7 +164,11 @@ func FuzzMP4(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x08ftyp\x00\x00\x00\x08moov\x00\x00\x00\x08moof"))
 	f.Add(mediatest.RunFFmpeg(f, nil, strings.Fields(
 		"-v error -f lavfi -i color=size=16x16 -t 0.2 -c:v libx264 -movflags empty_moov+default_base_moof+frag_keyframe -f mp4 -")...))
+	for _, input := range buildCostlyMP4() {
+		f.Add(input)
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
+		expectLinearCost(t, len(input), measureBytesPerInputByte, func() { inspectMP4(input) })
 		initialization, fragments, isMP4 := media.SplitMP4(input)
 		if isMP4 && !bytes.Equal(slices.Concat(initialization, fragments), input) {
 			t.Error("the two parts do not add up to the input")

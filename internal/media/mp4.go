@@ -1,14 +1,10 @@
 package media
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
 
 // MaxInitializationBytes is the size limit of an initialization section. A usual one has 1 KiB.
@@ -45,23 +41,57 @@ func iterateBoxes(data []byte) iter.Seq2[string, []byte] {
 	}
 }
 
-// MeasureMP4 returns the Timing of the first video track of fragments, or of the first track if
-// there is no video.
-func MeasureMP4(initialization, fragments []byte) (Timing, error) {
-	var header fmp4.Init
-	if err := header.Unmarshal(bytes.NewReader(initialization)); err != nil {
-		return Timing{}, fmt.Errorf("parse MP4 initialization section: %w", err)
+// findBox returns the content of the first box of data at the path of boxTypes, or nil.
+func findBox(data []byte, boxTypes ...string) []byte {
+	if len(boxTypes) == 0 {
+		return data
 	}
-	trackIndex := max(slices.IndexFunc(header.Tracks, func(track *fmp4.InitTrack) bool { return track.Codec.IsVideo() }), 0)
-	if len(header.Tracks) == 0 || header.Tracks[trackIndex].TimeScale == 0 {
+	for boxType, content := range iterateBoxes(data) {
+		if boxType == boxTypes[0] {
+			return findBox(content, boxTypes[1:]...)
+		}
+	}
+	return nil
+}
+
+// MeasureMP4 returns the Timing of the first video track of fragments, or of the first track if
+// there is no video. It takes linear time, and its allocation does not depend on a declared count.
+func MeasureMP4(initialization, fragments []byte) (Timing, error) {
+	track := findMainTrack(initialization)
+	trackID, timeScale := readWordAfterTimes(findBox(track, "tkhd")), int64(readWordAfterTimes(findBox(track, "mdia", "mdhd")))
+	if timeScale == 0 {
 		return Timing{}, errors.New("MP4 initialization section has no track with a time scale")
 	}
-	track := header.Tracks[trackIndex]
-	startTicks, durationTicks := measureFragments(fragments, uint32(track.ID))
-	timeScale := int64(track.TimeScale)
+	startTicks, durationTicks := measureFragments(fragments, trackID)
 	timing := Timing{Start: convertTicks(startTicks, timeScale), Duration: convertTicks(durationTicks, timeScale)}
 	if timing.Duration <= 0 {
-		return Timing{}, fmt.Errorf("MP4 fragments have no duration for track %d", track.ID)
+		return Timing{}, fmt.Errorf("MP4 fragments have no duration for track %d", trackID)
 	}
 	return timing, nil
+}
+
+// ReadFragmentNumber returns the sequence number of the first of fragments, or 0 if it has none.
+// Each ffmpeg process counts its fragments from 1.
+func ReadFragmentNumber(fragments []byte) uint32 {
+	return readWord(findBox(fragments, "moof", "mfhd"), 1)
+}
+
+// findMainTrack returns the content of the first trak box with video, or else of the first one.
+func findMainTrack(initialization []byte) []byte {
+	const videoHandlerType = 'v'<<24 | 'i'<<16 | 'd'<<8 | 'e'
+	for boxType, track := range iterateBoxes(findBox(initialization, "moov")) {
+		if boxType == "trak" && readWord(findBox(track, "mdia", "hdlr"), 2) == videoHandlerType {
+			return track
+		}
+	}
+	return findBox(initialization, "moov", "trak")
+}
+
+// readWordAfterTimes returns the field that follows the creation and modification times, which
+// have 64 bits in version 1: the track ID of a tkhd box, or the time scale of an mdhd box.
+func readWordAfterTimes(content []byte) uint32 {
+	if version := readWord(content, 0) >> 24; version == 1 {
+		return readWord(content, 5)
+	}
+	return readWord(content, 3)
 }

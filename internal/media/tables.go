@@ -13,6 +13,9 @@ import (
 const (
 	patPID            = 0
 	sectionHeaderSize = 3
+	// maxProgramCount bounds the programs of one PID, which are merged after each change of a PMT.
+	// It is the number that one section of a PAT can list.
+	maxProgramCount = 253
 )
 
 // programTables follows the program association table (PAT) and the program map tables (PMT).
@@ -24,6 +27,7 @@ type programTables struct {
 // table is the state of the PID of a PAT or PMT.
 type table struct {
 	partial []byte // The packets of a section that is incomplete.
+	payload []byte // The concatenated payloads of partial.
 	latest  []byte // The packets of the latest valid section.
 	section []byte // The content of latest.
 	// formats has the tracks of each program number, by PID.
@@ -52,13 +56,12 @@ func (t *programTables) isTablePID(pid uint16) bool {
 func (t *programTables) addPacket(next packet) (packets []byte, hasChanged bool) {
 	current := t.byPID[next.getPID()]
 	if payload := next.getPayload(); next.isUnitStart() && len(payload) > 0 && payload[0] == 0 {
-		current.partial = nil
+		current.partial, current.payload = nil, nil
 	} else if len(payload) == 0 || (!next.isUnitStart() && current.partial == nil) {
 		return next, false
 	}
-	current.partial = append(current.partial, next...)
-	payload := joinPayloads(current.partial, next.getPID())
-	section := payload[min(1+int(payload[0]), len(payload)):]
+	current.partial, current.payload = append(current.partial, next...), append(current.payload, next.getPayload()...)
+	section := current.payload[min(1+int(current.payload[0]), len(current.payload)):]
 	if len(section) < sectionHeaderSize {
 		return nil, false
 	}
@@ -66,7 +69,7 @@ func (t *programTables) addPacket(next packet) (packets []byte, hasChanged bool)
 	if len(section) < size {
 		return nil, false
 	}
-	packets, current.partial, section = current.partial, nil, section[:size]
+	packets, current.partial, current.payload, section = current.partial, nil, nil, section[:size]
 	if !bytes.Equal(section, current.section) {
 		encoded := encodeSection(next.getPID(), section)
 		if hasChanged = t.parseSection(next.getPID(), encoded); hasChanged {
@@ -104,7 +107,9 @@ func (t *programTables) parseSection(pid uint16, packets []byte) bool {
 			for _, stream := range data.PMT.ElementaryStreams {
 				formats[stream.ElementaryPID] = trackFormat{streamType: stream.StreamType, isPrivateAudio: isPrivateAudio(stream)}
 			}
-			t.byPID[pid].formats[data.PMT.ProgramNumber] = formats
+			if programs := t.byPID[pid].formats; len(programs) < maxProgramCount || programs[data.PMT.ProgramNumber] != nil {
+				programs[data.PMT.ProgramNumber] = formats
+			}
 			return true
 		}
 	}
@@ -178,16 +183,6 @@ func isPrivateAudio(stream *astits.PMTElementaryStream) bool {
 		}
 		return slices.Contains([]uint8{astits.DescriptorTagAC3, astits.DescriptorTagEnhancedAC3, tagDTS, tagAAC}, descriptor.Tag)
 	})
-}
-
-// joinPayloads returns the concatenated payloads of the packets with pid.
-func joinPayloads(packets []byte, pid uint16) (payload []byte) {
-	for next := range slices.Chunk(packet(packets), packetSize) {
-		if next.getPID() == pid {
-			payload = append(payload, next.getPayload()...)
-		}
-	}
-	return payload
 }
 
 func newDemuxer(packets []byte) *astits.Demuxer {

@@ -2,12 +2,8 @@
 package media
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"time"
-
-	"github.com/asticode/go-astits"
 )
 
 // Content types of segments.
@@ -43,17 +39,23 @@ func (t Timing) MeasureGap(previous Timing) (gap time.Duration, isContinuation b
 
 // MeasureMPEGTS returns the Timing of the first video track of segment, or else of its first audio
 // track. MPEG-TS does not state the duration of the last frame, which is therefore an estimate.
+// It reads only PES headers, in linear time.
 func MeasureMPEGTS(segment []byte) (Timing, error) {
 	var main trackSpan
-	for demuxer := newDemuxer(segment); ; {
-		data, err := demuxer.NextData()
-		if errors.Is(err, astits.ErrNoMorePackets) {
-			break
-		} else if err != nil {
-			return Timing{}, fmt.Errorf("demultiplex MPEG-TS: %w", err)
+	tracks := make(map[uint16]*track)
+	for offset := 0; offset+packetSize <= len(segment); offset += packetSize {
+		next := packet(segment[offset : offset+packetSize])
+		if next[0] != syncByte {
+			return Timing{}, fmt.Errorf("MPEG-TS has the byte %#02x at offset %d, expected the sync byte %#02x", next[0], offset, syncByte)
 		}
-		if data.PES != nil {
-			main.addPacket(data.PID, data.PES)
+		source := tracks[next.getPID()]
+		if source == nil {
+			// Without the program tables, any PID with timestamps may be audio.
+			source = &track{pid: next.getPID(), format: trackFormat{isPrivateAudio: true}}
+			tracks[source.pid] = source
+		}
+		if started, hasFrame := source.addPacket(next); hasFrame {
+			main.addFrame(source, started)
 		}
 	}
 	if main.spanTicks <= 0 {
@@ -73,24 +75,14 @@ type trackSpan struct {
 	firstTimestamp, spanTicks int64
 }
 
-func (t *trackSpan) addPacket(pid uint16, pes *astits.PESData) {
-	header := pes.Header.OptionalHeader
-	if header == nil || header.PTS == nil {
-		return
+func (t *trackSpan) addFrame(source *track, started frame) {
+	if kind := classifyStreamID(source.head[len(startCode)]); !t.clock.hasTimestamp || kind > t.kind {
+		*t = trackSpan{pid: source.pid, kind: kind, firstTimestamp: started.dts}
 	}
-	timestamp := cmp.Or(header.DTS, header.PTS).Base
-	if kind := classifyStreamID(pes.Header.StreamID); !t.clock.hasTimestamp || kind > t.kind {
-		*t = trackSpan{pid: pid, kind: kind, firstTimestamp: timestamp}
+	if source.pid == t.pid {
+		intervalTicks, _ := t.clock.advanceClock(started.dts, started.audioBytes)
+		t.spanTicks = min(t.spanTicks+intervalTicks, maxRunTicks)
 	}
-	if pid != t.pid {
-		return
-	}
-	audioBytes := len(pes.Data)
-	if t.kind == kindVideo {
-		audioBytes = 0
-	}
-	intervalTicks, _ := t.clock.advanceClock(timestamp, audioBytes)
-	t.spanTicks += intervalTicks
 }
 
 func convertTicks(ticks, ticksPerSecond int64) time.Duration {
