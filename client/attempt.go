@@ -14,6 +14,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // attempt is one live request and the redirects that follow it. One goroutine runs it. After a
@@ -128,7 +129,8 @@ func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, isMove bo
 		if link, err := parseNextLink(current.request.URL, response.Header); err == nil {
 			v.renewToken(link)
 		}
-		if notice := parseRaidNotice(response.Header); v.options.FollowRaids && notice.target != "" {
+		// Without a notice, only the end of the stream cancels a raid: any node may refuse a request.
+		if notice := parseRaidNotice(response.Header); v.options.FollowRaids && !v.isSwitching() && (notice.target != "" || isEndStatus(response.StatusCode)) {
 			v.recordRaid(notice)
 		}
 	}
@@ -148,23 +150,33 @@ func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, isMove bo
 func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) error {
 	problem, isProblem := errors.AsType[*Problem](err)
 	isGeneralRefusal := isProblem && (problem.Type == api.ProblemNoCapacity || problem.Type == api.ProblemSlowLink)
-	switch {
-	case (isGeneralRefusal || !isTransient(err)) && v.revertRaid():
-		v.interruptRound()
+	isRefusal := isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests)
+	if isProblem && problem.Type == api.ProblemSlowLink {
+		v.lastTransfer = api.TransferReport{} // The next body measures the throughput again.
+	}
+	switch isRejected := isGeneralRefusal || !isTransient(err); {
+	case v.raid.followed.target != "" && isRejected:
+		v.revertRaid(true)
+		v.returnToServer(now, 0)
+	case v.raid.followed.target != "" && isRefusal:
+		v.revertRaid(false)
+		v.returnToServer(now, max(problem.RetryAfter, timeouts.ResumeAllowance))
+	case isRefusal && v.hasSourceSlot() && v.policy.HasSlotServer(): // Only requests at its server keep the slot.
+		v.returnToServer(now, max(problem.RetryAfter, timeouts.ResumeAllowance))
 	case errors.Is(err, ErrDigestMismatch):
 		v.policy.RecordInvalidResponse(now, failed.id)
-	case isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests):
-		if problem.Type == api.ProblemSlowLink {
-			v.lastTransfer = api.TransferReport{} // The next body measures the throughput again.
-		}
+	case isRefusal:
 		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, isGeneralRefusal)
 	case isTransient(err):
 		v.policy.RecordFailure(now, failed.id)
+	case isEndStatus(problem.Status) && v.raid.target != "": // The raid starts early.
+		v.raid.isDue = true
+		v.interruptRound()
 	case problem.Status == http.StatusNotFound:
 		return v.endSession(now, fmt.Errorf("%w: %w", ErrStreamOffline, err))
 	case problem.Status == http.StatusGone:
 		return v.endSession(now, fmt.Errorf("%w: %w", ErrBroadcastEnded, err))
-	case v.slotURL != nil:
+	case v.slotURL != nil && !v.hasSourceSlot():
 		v.slotURL = nil // The token has expired or its secret was retired.
 		v.policy.RecordFailure(now, failed.id)
 	default:
@@ -173,14 +185,21 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 	return err
 }
 
-// endSession makes ReceiveSegment return err, unless a raid is announced, which then starts early.
+func isEndStatus(status int) bool { return status == http.StatusNotFound || status == http.StatusGone }
+
+// returnToServer ends the round after a failed switch. The next request goes to the viewer's server after delay.
+func (v *Viewer) returnToServer(now, delay time.Duration) {
+	v.interruptRound()
+	v.policy.ReturnToServer(now, now+delay)
+}
+
+// endSession makes ReceiveSegment return err. A failed switch leaves the viewer its slot and its server.
 func (v *Viewer) endSession(now time.Duration, err error) (retryCause error) {
-	if v.raid.target != "" {
-		v.raid.isDue = true
-		v.interruptRound()
-		return err
+	if v.round.err, v.raid = err, (raidState{}); v.hasSourceSlot() {
+		v.returnToServer(now, timeouts.ResumeAllowance)
+		return nil
 	}
-	v.slotURL, v.round.err = nil, err
+	v.recordEnd()
 	v.policy.EndSession(now)
 	v.endRound(now)
 	return nil

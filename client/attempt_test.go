@@ -149,7 +149,7 @@ func TestViewerFollowsRaid(t *testing.T) {
 		"due":            {true, []fakeNode{announce("1500"), announce("0")}, "go/live?token=a"},
 		"not enabled":    {false, []fakeNode{announce("0")}, "chess/live?after=10&token=a"},
 		"canceled":       {true, []fakeNode{announce("1"), serveNextSegment}, "chess/live?after=11&token=a"},
-		"source ends":    {true, []fakeNode{announce("9000"), ended}, "go/live?token=a"},
+		"source ends":    {true, []fakeNode{announce("9000"), addHeaders(ended, api.HeaderRaid, "go", api.HeaderRaidDelay, "0")}, "go/live?token=a"},
 		"only in 410":    {true, []fakeNode{serveNextSegment, addHeaders(ended, api.HeaderRaid, "go", api.HeaderRaidDelay, "0")}, "go/live?token=a"},
 		"target full":    {true, []fakeNode{announce("0"), addHeaders(newRedirectingNode("a"), "Location", "/v1/streams/go/live?token=moved"), full}, "chess/live?after=10&token=a"},
 		"target offline": {true, []fakeNode{announce("0"), offline, announce("0")}, "chess/live?after=11&token=a"},

@@ -37,10 +37,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 	if err != nil {
 		return err
 	}
-	if hasBody {
-		delivery.Stream, v.lastNumber = v.stream, delivery.Number
-	}
-	if v.options.FollowRaids {
+	if v.recordResponse(&delivery, hasBody); v.options.FollowRaids {
 		v.recordRaid(notice)
 	}
 	if v.round.delivery = delivery; !v.policy.IsInFlight(current.id) {

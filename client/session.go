@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -9,68 +10,121 @@ import (
 	"bitlark.example/bitlark/internal/delivery/retry"
 )
 
-// session is what a viewer's requests say: its stream, its position and its slot.
-type session struct {
-	stream       string
-	lastNumber   uint64
-	slotURL      *url.URL // The newest URL with a token, or nil.
-	lastTransfer api.TransferReport
-	raid         raidState
+// position is what a viewer's requests say.
+type position struct {
+	stream     string
+	lastNumber uint64
+	slotURL    *url.URL // The newest URL with a token, or nil.
 }
+
+// session is a viewer's position, and the state of its channel switches.
+type session struct {
+	position
+	// source is the position that the viewer's slot serves until a switch has its 200 or 204, or after the end
+	// of its broadcast. Otherwise it is zero.
+	source position
+	// deliveredStream and deliveredNumber identify the latest delivery.
+	deliveredStream string
+	deliveredNumber uint64
+	lastTransfer    api.TransferReport
+	raid            raidState
+}
+
+// announcement identifies a raid. The zero value is none.
+type announcement struct{ target, id string }
 
 // raidNotice names the stream to which the viewer switches once isDue is true.
 type raidNotice struct {
-	target string
-	isDue  bool
+	announcement
+	isDue bool
 }
 
 func parseRaidNotice(header http.Header) raidNotice {
-	return raidNotice{target: getHeader(header, api.HeaderRaid), isDue: getHeader(header, api.HeaderRaidDelay) == "0"}
+	return raidNotice{announcement{getHeader(header, api.HeaderRaid), getHeader(header, api.HeaderRaidID)}, getHeader(header, api.HeaderRaidDelay) == "0"}
 }
 
 // raidState follows an announced raid.
 type raidState struct {
 	raidNotice
-	// source, sourceNumber and sourceURL are the position before the switch, until the target has responded.
-	source       string
-	sourceNumber uint64
-	sourceURL    *url.URL
-	// rejectedTarget is ignored for as long as it is announced.
-	rejectedTarget string
+	// followed is the cause of the switch that is in progress, if any.
+	followed announcement
+	// rejected is ignored for as long as it is announced.
+	rejected announcement
 }
+
+// isSwitching reports whether a switch has had no 200 or 204 yet.
+func (s *session) isSwitching() bool { return s.source.stream != "" && s.source.stream != s.stream }
+
+// hasSourceSlot reports whether the viewer's slot may still serve another stream.
+func (s *session) hasSourceSlot() bool { return s.isSwitching() && s.source.slotURL != nil }
 
 // applySwitch switches to stream or, if that is "", to a raid that is due. It reports a change.
 func (s *session) applySwitch(stream string) bool {
 	var raid raidState
 	if stream == "" && s.raid.isDue {
-		stream, raid = s.raid.target, raidState{source: s.stream, sourceNumber: s.lastNumber, sourceURL: s.slotURL}
+		stream, raid.followed = s.raid.target, s.raid.announcement
+	}
+	if stream == s.stream {
+		s.raid.followed = announcement{} // The application has chosen this stream itself.
 	}
 	if stream == "" || stream == s.stream {
 		return false
 	}
-	s.stream, s.lastNumber, s.raid = stream, 0, raid
+	if s.source.stream == "" {
+		s.source = s.position
+	}
+	if s.raid = raid; stream == s.source.stream {
+		s.returnToSource()
+	} else {
+		s.position = position{stream: stream, slotURL: cmp.Or(s.slotURL, s.source.slotURL)}
+	}
 	return true
 }
 
-// recordRaid applies the notice of a response. Without a target, a raid is canceled.
-func (s *session) recordRaid(notice raidNotice) {
-	if notice.target == s.raid.rejectedTarget {
-		s.raid = raidState{rejectedTarget: notice.target}
+func (s *session) returnToSource() { s.position, s.source = s.source, position{} }
+
+// recordResponse applies a complete 200 or 204. It marks a delivery that does not continue the previous
+// one, which a server cannot know of a viewer that has joined again.
+func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
+	if s.source, s.raid.followed = (position{}), (announcement{}); !hasBody {
 		return
 	}
-	s.raid = raidState{}
+	if s.deliveredStream != "" && (s.deliveredStream != s.stream || delivery.Number != s.deliveredNumber+1) {
+		delivery.Discontinuity = true
+	}
+	delivery.Stream, s.lastNumber = s.stream, delivery.Number
+	s.deliveredStream, s.deliveredNumber = s.stream, delivery.Number
+}
+
+// recordRaid applies the notice of a response of s.stream. Without a target, a raid is canceled.
+func (s *session) recordRaid(notice raidNotice) {
+	if s.raid.raidNotice = (raidNotice{}); notice.announcement == s.raid.rejected {
+		return
+	}
+	s.raid.rejected = announcement{}
 	if target, err := api.ParseStreamName(notice.target); err == nil && target != s.stream {
-		s.raid.raidNotice = raidNotice{target: target, isDue: notice.isDue}
+		notice.target = target
+		s.raid.raidNotice = notice
 	}
 }
 
-// revertRaid returns to the source of a raid whose target has not responded, if there is one.
-func (s *session) revertRaid() bool {
-	if s.raid.source == "" {
-		return false
+// revertRaid returns to the source of the raid that the viewer is following. It follows the raid again after
+// the source's next response, unless isRejected is true.
+func (s *session) revertRaid(isRejected bool) {
+	followed := s.raid.followed
+	s.returnToSource()
+	if s.raid = (raidState{}); isRejected {
+		s.raid.rejected = followed
 	}
-	s.stream, s.lastNumber, s.slotURL, s.raid = s.raid.source, s.raid.sourceNumber, s.raid.sourceURL, raidState{rejectedTarget: s.stream}
-	return true
+}
+
+// recordEnd applies a final error. The next request for the same stream joins again, but the slot is still
+// there for a switch and for Close.
+func (s *session) recordEnd() {
+	if s.slotURL != nil {
+		s.source = s.position
+	}
+	s.slotURL = nil
 }
 
 // buildLiveURL returns the request that joins, resumes or switches to s.stream at step.Node.

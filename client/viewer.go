@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,8 @@ import (
 // DefaultStallTimeout is the longest hold of a live request, 2.5 s, plus one round trip.
 const DefaultStallTimeout = timeouts.SilenceTimeout
 
-// Errors of Viewer.ReceiveSegment. After either one, a further call joins again, at most once a second.
+// Errors of Viewer.ReceiveSegment. After either one, a further call asks again, at most once a second.
+// A SwitchStream within 10 s still has the viewer's slot.
 var (
 	// ErrStreamOffline indicates that the stream is offline or unknown.
 	ErrStreamOffline = errors.New("stream is offline")
@@ -103,7 +105,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		options.StallTimeout = DefaultStallTimeout
 	}
 	viewer := &Viewer{
-		options: options, createdAt: time.Now(), timerAt: retry.Never, roundEnded: make(chan struct{}, 1), session: session{stream: stream},
+		options: options, createdAt: time.Now(), timerAt: retry.Never, roundEnded: make(chan struct{}, 1), session: session{position: position{stream: stream}},
 		closeTransport: closeTransport, policy: retry.NewPolicy(candidates, options.StallTimeout, rand.Uint64()),
 	}
 	viewer.timer = time.AfterFunc(retry.Never, viewer.handleTimer)
@@ -124,7 +126,11 @@ func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
 			return Delivery{}, ErrClosed
 		}
 		if v.applySwitch(v.pendingStream) {
-			v.policy.CancelAttempts(v.readClock())
+			if now := v.readClock(); v.slotURL != nil {
+				v.policy.ReturnToServer(now, now)
+			} else {
+				v.policy.CancelAttempts(now)
+			}
 		}
 		v.pendingStream = ""
 		if delivery, err := v.runRound(ctx); delivery.Stream != "" || err != nil {
@@ -135,7 +141,8 @@ func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
 }
 
 // SwitchStream changes the channel: every delivery that ReceiveSegment starts afterwards is of stream. The slot
-// moves on the current server, with no lookup. A blocked ReceiveSegment continues with the new stream; over
+// moves on the current server, with no lookup. Until stream has answered, a switch back continues the previous
+// stream. A blocked ReceiveSegment continues with the new stream; over
 // HTTP/1.1 that costs its connection, while a SwitchStream between calls of ReceiveSegment keeps it.
 func (v *Viewer) SwitchStream(stream string) error {
 	stream, err := api.ParseStreamName(stream)
@@ -156,7 +163,7 @@ func (v *Viewer) SwitchStream(stream string) error {
 // the slot after its idle timeout.
 func (v *Viewer) Close(ctx context.Context) error {
 	v.mu.Lock()
-	slotURL, wasClosed := v.slotURL, v.isClosed
+	slotURL, wasClosed := cmp.Or(v.slotURL, v.source.slotURL), v.isClosed
 	v.isClosed = true
 	v.interruptRound()
 	v.releaseIdleAttempt()

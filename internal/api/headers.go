@@ -9,7 +9,7 @@ import (
 )
 
 const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
-	HeaderRaid + ", " + HeaderRaidDelay + ", " +
+	HeaderRaid + ", " + HeaderRaidDelay + ", " + HeaderRaidID + ", " +
 	HeaderServer + ", " + HeaderBodyTimeout + ", " + HeaderStandby + ", " + HeaderRedirectReason + ", " +
 	HeaderDigest + ", Link, Location, Retry-After"
 

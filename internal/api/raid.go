@@ -17,6 +17,8 @@ const (
 	HeaderRaid = "Bitlark-Raid"
 	// HeaderRaidDelay is the number of milliseconds until the viewer switches, or 0 after that.
 	HeaderRaidDelay = "Bitlark-Raid-Delay"
+	// HeaderRaidID is an opaque value that differs between two announcements.
+	HeaderRaidID = "Bitlark-Raid-Id"
 )
 
 // MaxRaidDelay bounds the time for which servers copy a stream that nobody watches there.

@@ -10,7 +10,8 @@ import (
 // toleratedRatePercent keeps rounding and jitter from changing reservations.
 const toleratedRatePercent = 102
 
-// audience is the viewers of one stream. It holds one reference to the replica while it has a slot.
+// audience is the viewers of one stream. It holds one reference to the replica while it has a slot
+// or a pending switch.
 type audience struct {
 	stream  string
 	replica *replica.Replica
@@ -18,6 +19,10 @@ type audience struct {
 	// Guarded by slotTable.mu.
 	admittedCount uint64
 	slots         map[*slot]struct{}
+	// arrivingCount counts the slots that are reserved for a move. Their viewers count on the former server.
+	arrivingCount int
+	// pendingSwitchCount counts the switches to this stream.
+	pendingSwitchCount int
 }
 
 func (a *audience) getDeclaredBitrate() int64 { return a.replica.GetSnapshot().Location.BitrateBps }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -36,10 +37,10 @@ func (s *Session) followForward() error {
 func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 	now, slots := time.Now(), s.slots
 	slots.mu.Lock()
-	other := slots.forwards[viewerID].target
+	otherServers := []cluster.NodeID{slots.forwards[viewerID].target}
 	if relocated := slots.getSlot(viewerID); relocated != nil {
 		relocated.mu.Lock()
-		other = relocated.lease.GetMoveTarget(now)
+		otherServers = append(otherServers, relocated.lease.GetMoveTarget(now), relocated.formerServer)
 		slots.removeSlot(relocated)
 		relocated.mu.Unlock()
 	}
@@ -47,19 +48,21 @@ func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 		slots.forwards[viewerID] = forward{server, now.Add(token.Lifetime)}
 	}
 	slots.mu.Unlock()
-	s.sendRelocated(other, viewerID, server)
+	s.sendRelocated(viewerID, server, otherServers...)
 }
 
-// sendRelocated calls relocateViewer on previous, if that is a third server.
-func (s *Service) sendRelocated(previous cluster.NodeID, viewerID uint64, server cluster.NodeID) {
-	if previous != "" && previous != server && previous != s.options.Self.ID {
-		relocated := &deliverypb.Relocated{Server: string(server)}
-		s.sendMessage(previous, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Relocated{Relocated: relocated}})
+// sendRelocated calls relocateViewer on each of recipients that is a third server.
+func (s *Service) sendRelocated(viewerID uint64, server cluster.NodeID, recipients ...cluster.NodeID) {
+	for index, recipient := range recipients {
+		if recipient != "" && recipient != server && recipient != s.options.Self.ID && !slices.Contains(recipients[:index], recipient) {
+			relocated := &deliverypb.Relocated{Server: string(server)}
+			s.sendMessage(recipient, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Relocated{Relocated: relocated}})
+		}
 	}
 }
 
 // ReleaseSlot frees the slot of the viewer with the authentic claims, on whichever server it is.
 func (s *Service) ReleaseSlot(claims token.Claims) {
 	s.relocateViewer(claims.ViewerID, "")
-	s.sendRelocated(claims.Server, claims.ViewerID, "")
+	s.sendRelocated(claims.ViewerID, "", claims.Server)
 }

@@ -174,8 +174,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	if hasGap || p.isResume() { // These headers have an earlier deadline than the body.
 		transfer.FlushAt = p.receivedAt
 	}
-	// A switch may have been redirected or answered with 204, so its token may name this stream already.
-	if followsSwitch := p.after == 0 && p.Token != ""; hasGap || p.body.Discontinuity || followsSwitch {
+	if hasGap || p.body.Discontinuity || p.followsSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	chunkDeadline := transfer.Deadline

@@ -170,6 +170,7 @@ func TestReservationFollowsBitrateOfNewBroadcast(t *testing.T) {
 		f.saveSegment(testStream, 60*testBitrateBps)
 		f.expectSegment(links[0], 2, "")
 		f.expectSegment(f.expectStatus(links[1], http.StatusTemporaryRedirect).next, 2, "")
+		time.Sleep(time.Millisecond) // Server b reports the viewer's arrival.
 		if actual := f.servers["a"].GetLoad().ViewerBps; actual != 60*testBitrateBps {
 			t.Errorf("reserved rate = %d, expected %d", actual, 60*testBitrateBps)
 		}

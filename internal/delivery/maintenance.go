@@ -53,8 +53,15 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	}
 }
 
-// removeIfExpired requires t.mu and the lock of candidate.
+// removeIfExpired also cancels a pending switch whose requests have ended. It requires t.mu and the lock of candidate.
 func (t *slotTable) removeIfExpired(now time.Time, candidate *slot) bool {
+	if replacement := candidate.pendingSwitch.replacement; replacement != nil {
+		var hasRequests bool
+		if replacement.applyUpdate(func(pending *slot) { hasRequests = pending.lease.HasRequests() }); hasRequests {
+			return false
+		}
+		t.cancelSwitch(candidate)
+	}
 	isExpired := candidate.lease.GetState(now) == admission.LeaseExpired
 	if isExpired {
 		t.removeSlot(candidate)

@@ -36,12 +36,13 @@ func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 		s.slots.updateSlot(message.ViewerId, func(moving *slot) {
 			if moving.audience.stream == kind.Reserved.Stream {
 				moving.lease.ConfirmMove(from)
+				moving.departure.takeAbandonedTarget(from)
 			}
 		})
 	case *deliverypb.SlotMessage_LostBodies:
 		s.recordLostBodies(from, kind.LostBodies.ViewerIds)
 	case *deliverypb.SlotMessage_Relocated:
-		if server := cluster.NodeID(kind.Relocated.Server); server != s.options.Self.ID {
+		if server := cluster.NodeID(kind.Relocated.Server); server != s.options.Self.ID && !s.isOutdatedArrival(message.ViewerId, server) {
 			s.relocateViewer(message.ViewerId, server)
 		}
 	}

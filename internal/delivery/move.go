@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
@@ -38,7 +37,7 @@ func (m *moveCandidates) addSlot(now time.Time, added *slot) {
 	if added.audience.replica.IsDraining() || added.region != m.region && (added.viewerID+m.round)%returnRoundCount == 0 {
 		list = &m.due
 	}
-	if len(*list) < maxMovesPerRound && added.lease.CanMove(now) {
+	if len(*list) < maxMovesPerRound && added.formerServer == "" && added.lease.CanMove(now) {
 		*list = append(*list, added)
 	}
 }
@@ -103,16 +102,10 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 	if _, err := session.waitForProof(ctx, true); err != nil || !reserve.Urgent && session.slot.audience.replica.IsDraining() {
 		return
 	}
-	session.slot.applyUpdate(func(reserved *slot) { reserved.lease.CommitState(admission.LeaseReserved) })
+	session.slot.applyUpdate(func(reserved *slot) {
+		reserved.lease.CommitState(admission.LeaseReserved)
+		reserved.formerServer, reserved.departure.redirectedTo = from, ""
+	})
 	reserved := &deliverypb.Reserved{Stream: reserve.Stream}
 	s.sendMessage(from, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Reserved{Reserved: reserved}})
-}
-
-// completeMove returns a *Redirect if another server has reserved a slot for the viewer.
-func (s *Session) completeMove() error {
-	redirect := s.redirectToSlot(s.moveTarget, api.RedirectReasonMove)
-	if redirect != nil {
-		s.service.relocateViewer(s.slot.viewerID, s.moveTarget)
-	}
-	return redirect
 }

@@ -48,6 +48,7 @@ const (
 
 func (s *Session) newRefusal(reason cause) *api.Problem {
 	s.service.metrics.refusals.WithLabelValues(string(reason)).Inc()
+	s.renewSlot()
 	problemType, detail := api.ProblemNoCapacity, "has no capacity for another viewer of stream "+s.Stream
 	switch reason {
 	case causeAddressLimit:
@@ -61,8 +62,8 @@ func (s *Session) newRefusal(reason cause) *api.Problem {
 	return api.NewProblem(http.StatusServiceUnavailable, problemType, "server %s %s", s.service.options.Self.ID, detail)
 }
 
-// redirectOrRefuse turns a cause into a *Redirect or a refusal, and returns any other err unchanged. Every
-// replica may be stale, so after causeStale the viewer's slot stays until another server has served the viewer.
+// redirectOrRefuse turns a cause into a *Redirect or a refusal, and returns any other err unchanged. The
+// target may refuse too, so the viewer's slot stays until another server has served the viewer.
 func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	reason, isCause := errors.AsType[cause](err)
 	if !isCause {
@@ -85,9 +86,6 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 		target, retryAfter = service.routeViewer(ctx, request, timeout)
 	}
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
-		if s.hasSlot && reason != causeStale {
-			service.slots.updateSlot(request.ViewerID, service.slots.removeSlot)
-		}
 		return s.newRedirect(target, string(reason))
 	}
 	if request.Kind != placement.ViewerNew {
@@ -128,8 +126,20 @@ func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {
 	redirect.FollowsStale = s.FollowsStale || reason == api.RedirectReasonStale
 	if s.hasSlot { // The token of a slot in use may have expired.
 		redirect.Token = s.signTokenFor(s.service.options.Self.ID)
+		s.renewSlot()
 	}
 	return redirect
+}
+
+// renewSlot keeps the slot of a viewer that repeats a switch which this server redirects or refuses.
+func (s *Session) renewSlot() {
+	if kept := s.service.slots.getSlot(s.claims.ViewerID); kept != nil {
+		kept.applyUpdate(func(kept *slot) {
+			if kept.isValid() {
+				kept.lease.RenewExpiry(time.Now())
+			}
+		})
+	}
 }
 
 // redirectToSlot returns a *Redirect, or nil if server is "" or is not live.

@@ -136,7 +136,7 @@ func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 	defer s.slots.mu.Unlock()
 	loads := make(map[string]placement.StreamLoad, len(s.slots.audiences))
 	for stream, watching := range s.slots.audiences {
-		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots), AdmittedCount: watching.admittedCount}
+		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots) - watching.arrivingCount, AdmittedCount: watching.admittedCount}
 	}
 	return loads
 }

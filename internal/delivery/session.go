@@ -39,6 +39,8 @@ type Session struct {
 	// moveTarget and isOnlyRequest are the state of the slot's lease at the start of the request.
 	moveTarget    cluster.NodeID
 	isOnlyRequest bool
+	// abandonedTarget is the target of the move from which this request returns, or "".
+	abandonedTarget cluster.NodeID
 	// grantedBytes of the response need no further grant of the egress scheduler.
 	grantedBytes int
 }
@@ -103,6 +105,7 @@ func (s *Session) beginRequest(attached *slot) {
 		attached.lease.BeginReservation()
 	} else {
 		s.moveTarget = attached.lease.BeginRequest(s.receivedAt)
+		s.advanceDeparture()
 	}
 }
 
@@ -121,6 +124,10 @@ func (s *Session) Close() {
 // isSwitch reports whether the viewer's token is for another stream.
 func (s *Session) isSwitch() bool { return s.claims.Stream != "" && s.claims.Stream != s.Stream }
 
+// followsSwitch reports whether a viewer of api.RouteLive has had no segment since a switch. That may have been
+// redirected or answered with 204, so its token may name this stream already.
+func (s *Session) followsSwitch() bool { return s.after == 0 && s.Token != "" }
+
 // isResume reports whether the viewer has lost its slot, and has a valid token.
 func (s *Session) isResume() bool { return !s.hasSlot && s.kind == placement.ViewerDisplaced }
 
@@ -137,10 +144,13 @@ func (s *Session) GetRaidNotice() raid.Notice {
 // CommitSlot makes the slot outlive the request, and makes it the viewer's only slot.
 func (s *Session) CommitSlot() {
 	s.slot.mu.Lock()
-	wasTentative := s.slot.lease.CommitState(admission.LeaseActive)
+	isSettled := s.slot.formerServer == "" && s.slot.lease.GetState(s.receivedAt) != admission.LeaseTentative
 	s.slot.mu.Unlock()
-	if wasTentative {
-		s.service.sendRelocated(s.claims.Server, s.slot.viewerID, s.service.options.Self.ID)
+	if isSettled {
+		return
+	}
+	if otherServers, isCommitted := s.service.slots.commitSlot(s.slot); isCommitted {
+		s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.claims.Server, otherServers[0], otherServers[1])
 	}
 }
 

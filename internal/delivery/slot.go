@@ -12,7 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/selection"
 )
 
-// slot is the reservation of one viewer for one stream. A channel switch replaces it.
+// slot is the reservation of one viewer for one stream. A channel switch that succeeds replaces it.
 type slot struct {
 	// Immutable after construction.
 	viewerID uint64
@@ -24,7 +24,11 @@ type slot struct {
 	// standbyRoster is the roster from which the viewer's standby servers were chosen.
 	standbyRoster atomic.Pointer[cluster.Roster]
 
-	mu         sync.Mutex // Guards the fields below. Lock order: slotTable.mu, then mu.
+	// Guarded by slotTable.mu.
+	pendingSwitch pendingSwitch
+	isArriving    bool // Counted in audience.arrivingCount.
+
+	mu         sync.Mutex // Guards the fields below. Lock order: slotTable.mu, mu, and the mu of a pending switch.
 	bitrateBps int64
 	isRemoved  bool
 	lease      admission.Lease
@@ -33,6 +37,11 @@ type slot struct {
 	// segment request uses those grantedBytes.
 	awaitedNumber uint64
 	grantedBytes  int
+	// formerServer has reserved this slot for a move, and keeps the viewer's until the next CommitSlot.
+	formerServer cluster.NodeID
+	departure    departure
+	// slowStream is the target of the latest switch that was refused for a slow link.
+	slowStream string
 	viewerProgress
 }
 
@@ -50,6 +59,9 @@ type viewerProgress struct {
 	// dueRaid is the latest raid that a response has announced after its countdown.
 	dueRaid raid.Notice
 }
+
+// discardEstimate makes the next body a first one, which measures the link again.
+func (p *viewerProgress) discardEstimate() { p.estimate, p.isRefused = selection.Estimate{}, true }
 
 // applyUpdate calls update with s.mu held.
 func (s *slot) applyUpdate(update func(*slot)) {

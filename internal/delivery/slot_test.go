@@ -216,9 +216,14 @@ func TestMoveTargetThatStartsDrainingDoesNotBounceTheViewer(t *testing.T) {
 		f.setRouteTarget("a")
 		go func() { _ = f.servers["b"].DrainViewers(t.Context()) }()
 		time.Sleep(2 * maintenanceInterval)
-		link = f.expectStatus(f.expectStatus(link, http.StatusTemporaryRedirect).next, http.StatusNoContent).next
+		for range 2 { // Each move follows a response that names its source as a standby.
+			link = f.expectStatus(link, http.StatusNoContent).next
+			link = f.expectStatus(link, http.StatusTemporaryRedirect).next
+			link = f.expectStatus(link, http.StatusNoContent).next
+		}
 		f.saveSegment(testStream, testBitrateBps)
-		f.expectSegment(f.expectStatus(link, http.StatusTemporaryRedirect).next, 2, "")
+		f.expectSegment(link, 2, "")
+		time.Sleep(time.Millisecond) // Server a reports the viewer's arrival.
 		f.expectViewerCounts(1, 0, 0)
 	})
 }

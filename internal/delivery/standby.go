@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
@@ -50,12 +51,20 @@ func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, 
 func isAvailable(member cluster.Member) bool { return member.Live && member.AcceptsClients() }
 
 // setStandbyHeader names the viewer's standby servers in its first response, and after a change of the membership.
+// Ahead of a planned move the first one is this server, to which the viewer returns if the target fails.
 func (p *poll) setStandbyHeader(header http.Header) {
 	self, roster := &p.service.options.Self, p.service.options.Roster.GetRoster()
-	if p.slot.standbyRoster.Swap(roster) == roster {
+	p.slot.mu.Lock()
+	wasOwnStandby, isOwnStandby := p.slot.departure.isOwnStandby, p.slot.lease.GetMoveTarget(time.Now()) != ""
+	p.slot.departure.isOwnStandby = isOwnStandby
+	p.slot.mu.Unlock()
+	if p.slot.standbyRoster.Swap(roster) == roster && isOwnStandby == wasOwnStandby {
 		return
 	}
 	standbys := SelectStandbys(roster, self.Region, token.Claims{ViewerID: p.slot.viewerID, Server: self.ID}, 1, FarStandbyCount)
+	if isOwnStandby {
+		standbys = slices.Insert(standbys[:min(len(standbys), FarStandbyCount)], 0, *self)
+	}
 	urls := make([]string, len(standbys))
 	for index, standby := range standbys {
 		urls[index] = standby.PublicURL

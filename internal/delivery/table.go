@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/placement"
@@ -56,8 +57,8 @@ func (t *slotTable) checkCapacity(kind placement.ViewerKind) (hasCapacity bool) 
 	return hasCapacity
 }
 
-// insertSlot attaches session to a new slot, which replaces any that its viewer has, or returns a cause.
-// It takes over the reference to source, also when it fails.
+// insertSlot attaches session to a new slot, or returns a cause. If the viewer has another slot, that is a
+// pending switch. It takes over the reference to source, also when it fails.
 func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -69,58 +70,82 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 	} else {
 		source.ReleaseReference()
 	}
-	previous := t.getSlot(session.claims.ViewerID)
-	if session.attachSlot(previous) { // A concurrent request has inserted it.
+	current := t.getSlot(session.claims.ViewerID)
+	if session.attachSlot(current) { // A concurrent request has inserted it.
 		return nil
 	}
 	inserted := &slot{viewerID: session.claims.ViewerID, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate()}
-	if previous != nil {
-		if err := t.replaceSlot(previous, inserted, session); err != nil {
-			return err
-		}
-	} else if t.exceedsAddressShare(inserted.address, session.kind, inserted.bitrateBps) {
-		return causeAddressLimit
-	} else if !t.budget.AdmitViewer(session.kind, inserted.bitrateBps) {
-		return causeFull
-	}
-	if session.claims.Stream != session.Stream {
+	// After a redirect, the token of a switch names the new stream.
+	if session.claims.Stream != session.Stream || session.after == 0 && !session.IsPlayer && !session.isReservation {
 		inserted.enteredAt = time.Now()
 	}
-	if !session.isReservation {
-		joined.admittedCount++
+	var err error
+	switch {
+	case current == nil:
+		err = t.admitSlot(inserted, session)
+	case session.isReservation: // A late request for a reservation must not switch a viewer's stream.
+		return causeFull
+	case session.attachSlot(current.pendingSwitch.replacement):
+		return nil
+	default:
+		current.applyUpdate(func(current *slot) { err = t.beginSwitch(current, inserted) })
 	}
-	session.beginRequest(inserted)
-	joined.slots[inserted] = struct{}{}
-	t.addresses.AddUsage(inserted.address, 1, inserted.bitrateBps)
-	t.slots.Store(inserted.viewerID, inserted)
-	delete(t.forwards, inserted.viewerID)
-	if previous != nil {
-		previous.applyUpdate(t.unlinkSlot)
+	if err == nil {
+		inserted.applyUpdate(session.beginRequest)
 	}
-	return nil
+	return err
+}
+
+// commitSlot makes committed outlive its requests, and completes the switch to it. It returns the servers
+// that this one knows to have another slot of the viewer. Any of them may be "".
+func (t *slotTable) commitSlot(committed *slot) (otherServers [2]cluster.NodeID, isCommitted bool) {
+	t.updateSlot(committed.viewerID, func(current *slot) {
+		if current.pendingSwitch.replacement == committed {
+			committed.mu.Lock()
+			defer committed.mu.Unlock()
+			t.completeSwitch(current)
+		} else if current != committed {
+			return
+		}
+		committed.lease.CommitState(admission.LeaseActive)
+		t.endArrival(committed)
+		otherServers, isCommitted = [...]cluster.NodeID{committed.formerServer, t.forwards[committed.viewerID].target}, true
+		committed.formerServer = ""
+		delete(t.forwards, committed.viewerID)
+	})
+	return otherServers, isCommitted
 }
 
 // The remaining methods of this file require t.mu.
 
-// replaceSlot passes the reservation and the progress of previous to inserted, or returns a cause.
-func (t *slotTable) replaceSlot(previous, inserted *slot, session *Session) error {
-	previous.mu.Lock()
-	defer previous.mu.Unlock()
-	if t.exceedsAddressShare(previous.address, placement.ViewerDisplaced, inserted.bitrateBps-previous.bitrateBps) {
+// admitSlot reserves capacity for the slot of a viewer that has none, or returns a cause.
+func (t *slotTable) admitSlot(admitted *slot, session *Session) error {
+	if t.exceedsAddressShare(admitted.address, session.kind, admitted.bitrateBps) {
 		return causeAddressLimit
 	}
-	// A late request for a reservation must not switch a viewer's stream.
-	if session.isReservation || !t.budget.ChangeBitrate(previous.bitrateBps, inserted.bitrateBps) {
+	if !t.budget.AdmitViewer(session.kind, admitted.bitrateBps) {
 		return causeFull
 	}
-	inserted.address, inserted.viewerProgress = previous.address, previous.viewerProgress
-	inserted.lease.CommitState(admission.LeaseActive)
-	var newestNumber uint64
-	if newest := inserted.audience.replica.GetSnapshot().GetNewest(); newest != nil {
-		newestNumber = newest.Number
+	if admitted.isArriving = session.isReservation; admitted.isArriving {
+		admitted.audience.arrivingCount++
+	} else {
+		admitted.audience.admittedCount++
 	}
-	inserted.history.SwitchStream(time.Now(), newestNumber)
+	t.linkSlot(admitted)
 	return nil
+}
+
+func (t *slotTable) endArrival(arrived *slot) {
+	if arrived.isArriving {
+		arrived.isArriving = false
+		arrived.audience.arrivingCount--
+	}
+}
+
+func (t *slotTable) linkSlot(linked *slot) {
+	linked.audience.slots[linked] = struct{}{}
+	t.addresses.AddUsage(linked.address, 1, linked.bitrateBps)
+	t.slots.Store(linked.viewerID, linked)
 }
 
 // exceedsAddressShare reports whether addedBps fits the server, but not the share of address.
@@ -131,6 +156,7 @@ func (t *slotTable) exceedsAddressShare(address netip.Addr, kind placement.Viewe
 
 // removeSlot and unlinkSlot also require the slot's lock. Only the former releases its reservation.
 func (t *slotTable) removeSlot(removed *slot) {
+	t.cancelSwitch(removed)
 	t.unlinkSlot(removed)
 	t.budget.ReleaseViewer(removed.bitrateBps)
 	t.slots.Delete(removed.viewerID)
@@ -138,13 +164,14 @@ func (t *slotTable) removeSlot(removed *slot) {
 
 func (t *slotTable) unlinkSlot(removed *slot) {
 	removed.isRemoved = true
+	t.endArrival(removed)
 	t.addresses.AddUsage(removed.address, -1, -removed.bitrateBps)
 	delete(removed.audience.slots, removed)
 	t.removeIfEmpty(removed.audience)
 }
 
 func (t *slotTable) removeIfEmpty(candidate *audience) {
-	if len(candidate.slots) == 0 {
+	if len(candidate.slots) == 0 && candidate.pendingSwitchCount == 0 && t.audiences[candidate.stream] == candidate {
 		delete(t.audiences, candidate.stream)
 		candidate.replica.ReleaseReference()
 	}

@@ -19,7 +19,7 @@ func (p *poll) loadProgress() error {
 	switch progress := &p.slot.viewerProgress; {
 	case p.report.Size > 0 && p.acceptsMeasurement(progress.estimate):
 		progress.estimate = selection.Estimate(p.report)
-	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused:
+	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused && p.after > 0:
 		progress.estimate = selection.Estimate{Time: p.claims.TransferTime, Size: p.claims.TransferBytes}
 	}
 	p.viewerProgress, p.slot.lostKeys = p.slot.viewerProgress, nil
@@ -42,10 +42,10 @@ func (p *poll) acceptsMeasurement(previous selection.Estimate) bool {
 
 // refuseSlowLink discards the throughput estimate, so that the viewer's retry measures its link again.
 func (p *poll) refuseSlowLink(newest *segment.Segment) error {
-	if p.Token != "" {
+	if p.Token != "" && p.after > 0 { // A switch has failed, and leaves the previous slot alone.
 		p.CommitSlot()
 	}
-	p.slot.applyUpdate(func(refused *slot) { refused.estimate, refused.isRefused = selection.Estimate{}, true })
+	p.slot.applyUpdate((*slot).discardEstimate)
 	transferTime := p.estimate.PredictTransferTime(len(newest.Body))
 	problem := p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline", newest.Number, transferTime.Round(time.Millisecond))
 	if transferTime > timeouts.BodyDeadline {

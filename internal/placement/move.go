@@ -46,12 +46,16 @@ const minGrowthCount = 3
 
 // trend detects growth that is too slow for a surge. The stream's mutex guards it.
 type trend struct {
+	// viewerCount rises only with admissions, because the reports of two servers may both count a viewer that moves.
+	viewerCount             int
 	meanViewerCount         float64 // A moving average, as of updatedAt.
 	updatedAt, growingUntil instant
 }
 
-// recordChange records that the audience has changed from previousCount to viewerCount.
-func (t *trend) recordChange(now instant, window time.Duration, previousCount, viewerCount int) {
+// recordChange records that the replicas have reportedCount viewers in all, after admittedCount admissions.
+func (t *trend) recordChange(now instant, window time.Duration, reportedCount, admittedCount int) {
+	previousCount, viewerCount := t.viewerCount, min(reportedCount, t.viewerCount+admittedCount)
+	t.viewerCount = viewerCount
 	if t.updatedAt != 0 {
 		t.meanViewerCount += (float64(previousCount) - t.meanViewerCount) * (1 - math.Exp(-float64(now-t.updatedAt)/float64(max(window, 1))))
 	} else {

@@ -88,6 +88,9 @@ func (l *Lease) EndRequest(now time.Time) {
 	l.idleSince = now
 }
 
+// RenewExpiry records a request of the viewer that does not use the slot.
+func (l *Lease) RenewExpiry(now time.Time) { l.idleSince = now }
+
 // CanMove reports whether a move may start. A slot for a viewer that has gone silent would only waste
 // the target's capacity.
 func (l *Lease) CanMove(now time.Time) bool {

@@ -73,5 +73,6 @@ func (n Notice) SetHeaders(header http.Header, hasSourceEnded bool) (isDue bool)
 	}
 	header[api.HeaderRaid] = []string{n.To}
 	header[api.HeaderRaidDelay] = []string{strconv.FormatInt(delay.Milliseconds(), 10)}
+	header[api.HeaderRaidID] = []string{strconv.FormatInt(n.SwitchAt.UnixMicro(), 36)}
 	return delay.Milliseconds() == 0
 }

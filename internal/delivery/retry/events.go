@@ -109,7 +109,7 @@ func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
 		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silence.getTimeout()
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
-		p.attempts = append(p.attempts[:0], *winner)
+		p.slotServer, p.attempts = winner.node, append(p.attempts[:0], *winner)
 	}
 }
 

@@ -89,6 +89,8 @@ type Policy[Node comparable] struct {
 	state state
 	// node is the last node that answered, or zero if it has failed since. server is the last that sent a 200 or 204.
 	node, server Node
+	// slotServer is server until that fails, and outlasts EndSession.
+	slotServer Node
 	// attempts are in flight, the oldest first.
 	attempts  []attempt[Node]
 	lastID    AttemptID
@@ -175,11 +177,25 @@ func (p *Policy[Node]) CancelAttempts(now time.Duration) {
 	p.attempts, p.minOverdueAt = p.attempts[:0], -Never
 }
 
+// HasSlotServer reports whether the last server that sent a 200 or 204 has not failed since.
+func (p *Policy[Node]) HasSlotServer() bool { return p.slotServer != *new(Node) }
+
+// ReturnToServer cancels the attempts after a switch has failed, whichever node it has reached. The next one
+// starts at notBefore, and goes to the server that has the viewer's slot unless that has failed.
+func (p *Policy[Node]) ReturnToServer(now, notBefore time.Duration) {
+	if p.CancelAttempts(now); !p.HasSlotServer() {
+		p.notBefore = max(p.notBefore, notBefore)
+		return
+	}
+	p.state, p.node, p.notBefore, p.refusalCount, p.forbidsRedirect = stateRepeating, p.slotServer, notBefore, 0, false
+	p.budget.endBackoff(now)
+}
+
 // EndSession cancels the attempts after a final response, such as 404. The next one is a new join.
 func (p *Policy[Node]) EndSession(now time.Duration) {
-	lastID := p.lastID
+	lastID, slotServer := p.lastID, p.slotServer
 	*p = *NewPolicy(p.candidates.entries, p.silence.base, p.budget.random.Uint64())
-	p.lastID, p.notBefore = lastID, now+timeouts.ResumeAllowance
+	p.lastID, p.slotServer, p.notBefore = lastID, slotServer, now+timeouts.ResumeAllowance
 }
 
 // getStartTime returns the earliest start of another attempt.
@@ -238,8 +254,11 @@ func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duratio
 
 // avoidNode applies rules 1 and 4 to an attempt that has failed or become overdue.
 func (p *Policy[Node]) avoidNode(failed *attempt[Node]) {
+	var none Node
+	if failed.node == p.slotServer {
+		p.slotServer = none
+	}
 	if failed.node == p.node {
-		var none Node
 		p.state, p.node = stateSearching, none
 	}
 	p.forbidsRedirect = p.forbidsRedirect || (failed.redirectCount > 0 && !failed.isMoved && failed.stage < stageConfirmed)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Bodies beyond one of each segment are charged to a credit that grows by one second each second. A
@@ -42,6 +43,11 @@ func (h *History) SwitchStream(now time.Time, newestNumber uint64) {
 
 // ClaimSwitch reports whether the slot may receive one segment of another stream.
 func (h *History) ClaimSwitch(now time.Time) bool { return h.spendCredit(now, switchCost) }
+
+// MergeCredit lowers the credit to that of other, which is a History of the same viewer.
+func (h *History) MergeCredit(other History) {
+	h.creditEmptyAt = timing.GetLater(h.creditEmptyAt, other.creditEmptyAt)
+}
 
 func (h *History) spendCredit(now time.Time, cost time.Duration) bool {
 	credit := min(now.Sub(h.creditEmptyAt), maxExtraCredit)

@@ -1,0 +1,65 @@
+package delivery
+
+import (
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// maxReturnCount bounds the moves that one slot can abandon, so that a client that ignores redirects cannot block a drain.
+const maxReturnCount = 3
+
+// departure is the last stage of a planned move, at its source. The slot stays until the target has served the
+// viewer. A request of api.RouteLive that arrives after the redirect has failed there, and cancels the move.
+type departure struct {
+	// isOwnStandby is true if the latest response has named this server as the viewer's first standby.
+	isOwnStandby bool
+	// redirectedTo is the target to which the viewer has been sent, and abandonedTarget the one from which it has returned.
+	redirectedTo, abandonedTarget cluster.NodeID
+	returnCount                   int
+}
+
+// takeAbandonedTarget reports whether server is the abandoned target, and if so forgets it.
+func (d *departure) takeAbandonedTarget(server cluster.NodeID) (isAbandoned bool) {
+	if isAbandoned = server != "" && server == d.abandonedTarget; isAbandoned {
+		d.abandonedTarget = ""
+	}
+	return isAbandoned
+}
+
+// advanceDeparture decides whether the request is redirected to s.moveTarget. It requires s.slot.mu.
+func (s *Session) advanceDeparture() {
+	switch state := &s.slot.departure; {
+	case s.IsPlayer: // Its requests overlap, and some players send each one to their first server.
+	case state.redirectedTo != "" && state.returnCount < maxReturnCount:
+		s.slot.lease.CancelMove()
+		s.moveTarget, s.abandonedTarget = "", state.redirectedTo
+		state.redirectedTo, state.abandonedTarget = "", state.redirectedTo
+		state.returnCount++
+	case state.isOwnStandby:
+		state.redirectedTo = s.moveTarget
+	default:
+		s.moveTarget = ""
+	}
+}
+
+// completeMove returns a *Redirect if another server has reserved a slot for the viewer.
+func (s *Session) completeMove() error {
+	s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.abandonedTarget)
+	if s.moveTarget == "" {
+		return nil
+	}
+	redirect := s.redirectToSlot(s.moveTarget, api.RedirectReasonMove)
+	var mayReturn bool
+	s.slot.applyUpdate(func(moved *slot) { mayReturn = moved.departure.returnCount < maxReturnCount })
+	if redirect != nil && !mayReturn {
+		s.service.relocateViewer(s.slot.viewerID, s.moveTarget)
+	}
+	return redirect
+}
+
+// isOutdatedArrival reports whether the viewer has returned from server. After a pause, that server
+// still answers the request that the viewer has given up.
+func (s *Service) isOutdatedArrival(viewerID uint64, server cluster.NodeID) (isOutdated bool) {
+	s.slots.updateSlot(viewerID, func(current *slot) { isOutdated = current.departure.takeAbandonedTarget(server) })
+	return isOutdated
+}
