@@ -26,8 +26,10 @@ type session struct {
 	// deliveredStream and deliveredNumber identify the latest delivery.
 	deliveredStream string
 	deliveredNumber uint64
-	lastTransfer    api.TransferReport
-	raid            raidState
+	// hasReturned is true from the application's switch back to source until the next delivery.
+	hasReturned  bool
+	lastTransfer api.TransferReport
+	raid         raidState
 }
 
 // announcement identifies a raid. The zero value is none.
@@ -75,6 +77,7 @@ func (s *session) applySwitch(stream string) bool {
 	}
 	if s.raid = raid; stream == s.source.stream {
 		s.returnToSource()
+		s.hasReturned = s.lastNumber != 0
 	} else {
 		s.position = position{stream: stream, slotURL: cmp.Or(s.slotURL, s.source.slotURL)}
 	}
@@ -89,11 +92,11 @@ func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
 	if s.source, s.raid.followed = (position{}), (announcement{}); !hasBody {
 		return
 	}
-	if s.deliveredStream != "" && (s.deliveredStream != s.stream || delivery.Number != s.deliveredNumber+1) {
+	if s.deliveredStream != "" && (s.hasReturned || s.deliveredStream != s.stream || delivery.Number != s.deliveredNumber+1) {
 		delivery.Discontinuity = true
 	}
 	delivery.Stream, s.lastNumber = s.stream, delivery.Number
-	s.deliveredStream, s.deliveredNumber = s.stream, delivery.Number
+	s.deliveredStream, s.deliveredNumber, s.hasReturned = s.stream, delivery.Number, false
 }
 
 // recordRaid applies the notice of a response of s.stream. Without a target, a raid is canceled.
@@ -135,9 +138,13 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 		query.Del(api.QueryHops)
 		query.Del(api.QueryForwarded)
 		query.Del(api.QueryAfter)
+		query.Del(api.QueryNewest)
 	}
 	if s.lastNumber != 0 {
 		query.Set(api.QueryAfter, strconv.FormatUint(s.lastNumber, 10))
+		if s.hasReturned {
+			query.Set(api.QueryNewest, "1")
+		}
 	}
 	if step.ForbidsRedirect {
 		query.Set(api.QueryHops, strconv.Itoa(api.MaxHops))

@@ -66,10 +66,10 @@ func TestFailedSwitchKeepsSlotAndPosition(t *testing.T) {
 					}
 				}
 				switchStream(t, viewer, "chess")
-				if delivery, elapsed := expectDelivery(t, viewer, "a", 11); elapsed != 0 || delivery.Discontinuity {
-					t.Errorf("the previous stream continues after %v with Discontinuity=%v, expected 0s and false", elapsed, delivery.Discontinuity)
+				if delivery, elapsed := expectDelivery(t, viewer, "a", 11); elapsed != 0 || !delivery.Discontinuity {
+					t.Errorf("the previous stream continues after %v with Discontinuity=%v, expected 0s and true", elapsed, delivery.Discontinuity)
 				}
-				expectLastURL(t, transport, "http://a/v1/streams/chess/live?after=10&token=a")
+				expectLastURL(t, transport, "http://a/v1/streams/chess/live?after=10&newest=1&token=a")
 			})
 		})
 	}

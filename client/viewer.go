@@ -141,8 +141,8 @@ func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
 }
 
 // SwitchStream changes the channel: every delivery that ReceiveSegment starts afterwards is of stream. The slot
-// moves on the current server, with no lookup. Until stream has answered, a switch back continues the previous
-// stream. A blocked ReceiveSegment continues with the new stream; over
+// moves on the current server, with no lookup. Until stream has answered, the viewer keeps its slot for the previous
+// one. A blocked ReceiveSegment continues with the new stream; over
 // HTTP/1.1 that costs its connection, while a SwitchStream between calls of ReceiveSegment keeps it.
 func (v *Viewer) SwitchStream(stream string) error {
 	stream, err := api.ParseStreamName(stream)

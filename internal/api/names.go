@@ -44,6 +44,8 @@ const (
 	QueryHops = "hops"
 	// QueryStale marks the redirects that follow one with RedirectReasonStale.
 	QueryStale = "stale"
+	// QueryNewest, with the value 1, asks for the newest segment above QueryAfter instead of the first one.
+	QueryNewest = "newest"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
 	// QueryAwaitedSegment makes an HLS playlist request wait for that segment.

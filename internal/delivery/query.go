@@ -26,6 +26,8 @@ type SessionRequest struct {
 	IsPlayer bool
 	// after is the viewer's last segment, or 0.
 	after uint64
+	// skipsBacklog is api.QueryNewest.
+	skipsBacklog bool
 	// signature is opaque here. The node checks it before the request reaches this package.
 	signature string
 }
@@ -65,6 +67,8 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 		q.Hops = int(hops)
 	case api.QueryStale:
 		q.FollowsStale = true
+	case api.QueryNewest:
+		q.skipsBacklog = value == "1"
 	case api.QueryRegion:
 		if q.Region = value; len(value) > api.MaxNameLength {
 			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)

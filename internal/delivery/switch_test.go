@@ -191,3 +191,16 @@ func TestTokenAtHopLimitLeavesOneSlot(t *testing.T) {
 		}
 	})
 }
+
+func TestSwitchBackGetsNewestSegmentButNoDuplicate(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0] + "&newest=1"
+		f.expectStatus(link, http.StatusNoContent)
+		for range 2 {
+			f.saveSegment(testStream, testBitrateBps)
+		}
+		if next := f.expectSegment(link, 3, "2-2").next; strings.Contains(next, api.QueryNewest) {
+			t.Errorf("Link = %s, expected no parameter %s", next, api.QueryNewest)
+		}
+	})
+}
