@@ -49,7 +49,7 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 	if c.Process.Check {
 		return checkServer(parsed, c.Settings)
 	}
-	return runNode(ctx, node.RunServer, c.Settings, c.Process.newEnvironment(terminated))
+	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(terminated))
 }
 
 // DirectoryCommand runs a directory node.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -87,10 +87,11 @@ func (s *server) runDrain(ctx context.Context) error {
 // servers than remain in service, so a whole cluster stops without delay.
 func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error {
 	s.StartDrain()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	s.process.stopDeadline = cmp.Or(s.process.stopDeadline, time.Now().Add(timeout))
+	ctx, cancel := context.WithDeadline(ctx, s.process.stopDeadline)
 	defer cancel()
 	for {
-		otherCount := s.countRemainingServers()
+		otherCount := s.process.countRemainingServers(s.metadata.GetRoster(), s.self.ID)
 		hasViewers, hasWindow := !s.drain.viewersMoved.Load(), !s.drain.windowCopied.Load()
 		if (!hasViewers || otherCount < 1) && (!hasWindow || otherCount < 2) {
 			if hasViewers || hasWindow {
@@ -105,12 +106,17 @@ func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error 
 	}
 }
 
-// countRemainingServers includes crashed servers, which may return in time.
-func (s *server) countRemainingServers() (count int) {
-	for _, other := range s.metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-		if !other.Draining && other.ID != s.self.ID {
-			count++
-		}
+// resumeDrain keeps a server that has been draining out of service from its first message.
+func (s *server) resumeDrain() {
+	if s.process.isDraining {
+		s.StartDrain()
+		s.metadata.SetDraining()
+		s.ingest.StartDrain()
 	}
-	return count
+}
+
+// recordDrain passes the state of the drain to the next run of the process.
+func (s *server) recordDrain() {
+	s.process.isDraining = notify.IsClosed(s.drain.started)
+	s.process.countRemainingServers(s.metadata.GetRoster(), s.self.ID)
 }

@@ -41,12 +41,13 @@ type server struct {
 	delivery *delivery.Service
 	playback *playback.Service
 	drain    *drainState
+	process  *ServerProcess
 
 	heldStreamsFile *stateFile[[]ownership.HeldStream]
 }
 
-// RunServer runs a server until ctx ends or the drain that environment.StopRequested starts is over.
-func RunServer(ctx context.Context, settings config.Server, environment Environment) error {
+// runOnce assembles and runs a server. It calls markRegistered once the server is in the roster.
+func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, environment Environment, markRegistered func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	positionPath := filepath.Join(settings.DataDir, positionFileName)
@@ -63,12 +64,15 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	defer log.Close()
-	s := &server{member: m, drain: newDrainState()}
+	s := &server{member: m, process: p, drain: newDrainState()}
 	handler, err := s.assembleServices(settings, log)
 	if err != nil {
 		return err
 	}
 	s.addServices(newStateFile(positionPath, s.metadata.GetPosition, s.Logger).saveChanges)
+	s.addServices(func(context.Context) error { markRegistered(); return nil })
+	s.resumeDrain()
+	defer s.recordDrain()
 	return s.runServices(ctx, handler, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
 }
 

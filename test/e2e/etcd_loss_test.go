@@ -90,23 +90,23 @@ func (c *etcdLoss) checkFenced(broadcasts ...*testBroadcast) {
 	}
 }
 
+func waitForHistoryLostGauge(t *testing.T, c *testcluster.Cluster, expected int) {
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
+		testwait.WaitUntil(t, progressTimeout, func() error {
+			_, metrics, err := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/metrics", "", nil)
+			if line := fmt.Sprintf("\n%s %d\n", historyLostGauge, expected); !strings.Contains(string(metrics), line) {
+				return fmt.Errorf("metrics of %s lack %q: %w", id, line, err)
+			}
+			return nil
+		})
+	}
+}
+
 // restoreFencedEtcd runs the restore against the running nodes, and waits for their restart.
 func restoreFencedEtcd(t *testing.T, c *testcluster.Cluster, backupPath string) {
-	ids := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
-	waitForGauge := func(expected int) {
-		for _, id := range ids {
-			testwait.WaitUntil(t, progressTimeout, func() error {
-				_, metrics, err := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/metrics", "", nil)
-				if line := fmt.Sprintf("\n%s %d\n", historyLostGauge, expected); !strings.Contains(string(metrics), line) {
-					return fmt.Errorf("metrics of %s lack %q: %w", id, line, err)
-				}
-				return nil
-			})
-		}
-	}
-	waitForGauge(1)
+	waitForHistoryLostGauge(t, c, 1)
 	c.RunCommand("etcd", "restore", backupPath)
-	waitForGauge(0)
+	waitForHistoryLostGauge(t, c, 0)
 }
 
 func (c *etcdLoss) checkRestore(broadcast *testBroadcast) {
