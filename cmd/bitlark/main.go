@@ -46,6 +46,7 @@ func main() {
 		kong.Description("Bitlark is a live video delivery network."),
 		kong.DefaultEnvars("BITLARK"),
 		config.NewPathMapper(),
+		config.NewIntegerMapper(),
 		kong.ShortUsageOnError(),
 	)
 	ctx, stopInterrupts := signal.NotifyContext(context.Background(), os.Interrupt)

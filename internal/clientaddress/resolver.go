@@ -82,8 +82,12 @@ func parseAddress(text string) netip.Addr {
 func parsePrefix(text string) (netip.Prefix, error) {
 	text = strings.TrimSpace(text)
 	if address, err := netip.ParseAddr(text); err == nil {
-		return address.Prefix(address.BitLen())
+		return address.Unmap().Prefix(address.Unmap().BitLen())
 	}
 	prefix, err := netip.ParsePrefix(text)
-	return prefix.Masked(), err
+	if prefix = prefix.Masked(); prefix.Addr().Is4In6() { // parseAddress unmaps each client's address.
+		address := prefix.Addr().Unmap()
+		return address.Prefix(prefix.Bits() - prefix.Addr().BitLen() + address.BitLen())
+	}
+	return prefix, err
 }

@@ -27,6 +27,16 @@ func TestForwardedAddressIsTrustedOnlyFromProxies(t *testing.T) {
 	}
 }
 
+func TestMappedPrefixMatchesItsIPv4Addresses(t *testing.T) {
+	resolver, err := NewResolver([]string{"::ffff:192.0.2.1"}, map[string][]string{"east": {"::ffff:198.51.100.0/120"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if region := resolver.GetRegion(&http.Request{RemoteAddr: "192.0.2.1:1", Header: http.Header{"X-Forwarded-For": {"198.51.100.7"}}}); region != "east" {
+		t.Errorf("region = %q, expected east", region)
+	}
+}
+
 func TestInvalidRegionMapIsRejected(t *testing.T) {
 	for _, prefixesByRegion := range []map[string][]string{
 		{"east": {"198.51.100.0/33"}},

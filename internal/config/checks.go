@@ -2,9 +2,12 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
+	"strconv"
 	"strings"
 )
 
@@ -23,8 +26,17 @@ func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
 }
 
 func checkListenAddress(key, value string) error {
-	if _, port, err := net.SplitHostPort(value); err != nil || port == "" {
+	_, port, err := net.SplitHostPort(value)
+	if err != nil || port == "" {
 		return fmt.Errorf("%s is %q, expected :port or host:port", key, value)
+	}
+	return checkPort(key, port, 0)
+}
+
+// checkPort accepts an empty port, which is the default of a URL's scheme.
+func checkPort(key, port string, minimum uint64) error {
+	if number, err := strconv.ParseUint(port, 10, 16); port != "" && (err != nil || number < minimum) {
+		return fmt.Errorf("%s has the port %q, expected %d to %d", key, port, minimum, math.MaxUint16)
 	}
 	return nil
 }
@@ -34,7 +46,7 @@ func checkAddress(key, value string) error {
 	if err != nil || host == "" || port == "" {
 		return fmt.Errorf("%s is %q, expected host:port", key, value)
 	}
-	return checkReachable(key, host)
+	return errors.Join(checkReachable(key, host), checkPort(key, port, 1))
 }
 
 // checkReachable rejects a listen address that was copied to a setting that others dial.
@@ -51,5 +63,5 @@ func checkBaseURL(key, value string) error {
 		parsed.Scheme+"://"+parsed.Host != strings.TrimSuffix(value, "/") {
 		return fmt.Errorf("%s is %q, expected http://host[:port] or https://host[:port]", key, value)
 	}
-	return checkReachable(key, parsed.Hostname())
+	return errors.Join(checkReachable(key, parsed.Hostname()), checkPort(key, parsed.Port(), 1))
 }

@@ -31,10 +31,11 @@ func parseServer(t *testing.T, content string, arguments ...string) (Server, err
 	var commands struct {
 		Server struct {
 			Settings Server `embed:""`
-			Config   File
+			Config   File   `env:"-"`
+			Check    bool   `env:"-"`
 		} `cmd:""`
 	}
-	parser := kong.Must(&commands, kong.DefaultEnvars("BITLARK"))
+	parser := kong.Must(&commands, kong.DefaultEnvars("BITLARK"), NewIntegerMapper())
 	if _, err := parser.Parse(append([]string{"server", "--config", writeFile(t, content)}, arguments...)); err != nil {
 		return Server{}, err
 	}

@@ -13,13 +13,17 @@ import (
 )
 
 // File is the path of a YAML file whose keys are flag names. As a kong flag, it supplies each
-// flag of the selected command that neither the command line nor the environment sets.
+// flag of the selected command that neither the command line nor the environment sets. A flag with
+// the tag env:"-" is no key of the file.
 type File string
 
 // BeforeResolve is the kong hook that loads the file.
 func (File) BeforeResolve(ctx *kong.Context, trace *kong.Path) error {
 	path := string(ctx.FlagValue(trace.Flag).(File))
-	flags := slices.DeleteFunc(slices.Clone(ctx.Selected().Flags), func(flag *kong.Flag) bool { return flag == trace.Flag })
+	if slices.ContainsFunc(ctx.Path, func(other *kong.Path) bool { return other != trace && other.Flag == trace.Flag }) {
+		return fmt.Errorf("--%s is repeated, expected only one file", trace.Flag.Name)
+	}
+	flags := slices.DeleteFunc(slices.Clone(ctx.Selected().Flags), func(flag *kong.Flag) bool { return flag.Tag.Get("env") == "-" })
 	values, err := readSettings(path, flags)
 	if err != nil {
 		return fmt.Errorf("config %q: %w", path, err)
@@ -72,6 +76,11 @@ func readSettings(path string, flags []*kong.Flag) (map[string]any, error) {
 		var target any = &items[0]
 		if node.Kind == yaml.SequenceNode && flags[index].IsSlice() {
 			target = &items
+			for _, item := range node.Content {
+				if item.ShortTag() == "!!null" { // Decode would omit the item, although null is a valid name.
+					item.Tag = "!!str"
+				}
+			}
 		}
 		if err := node.Decode(target); err != nil {
 			return nil, fmt.Errorf("key %q: %w", key, err)

@@ -32,12 +32,24 @@ func (m Metadata) CheckSettings() error {
 		checkEtcdURL("client-url", m.ClientURL),
 		checkEtcdURL("peer-listen-url", m.PeerListenURL),
 		checkEtcdURL("peer-url", m.PeerURL),
+		m.checkInitialCluster(),
 	)
 }
 
 func checkEtcdURL(key, value string) error {
-	if _, err := types.NewURLs([]string{value}); err != nil {
+	urls, err := types.NewURLs([]string{value})
+	if err != nil {
 		return fmt.Errorf("%s is %q, expected https://host:port: %w", key, value, err)
+	}
+	return checkPort(key, urls[0].Port(), 0)
+}
+
+func (m Metadata) checkInitialCluster() error {
+	if m.InitialCluster == "" {
+		return nil
+	}
+	if members, err := types.NewURLsMap(m.InitialCluster); err != nil || members[m.ID] == nil {
+		return errors.Join(fmt.Errorf("initial-cluster is %q, expected id=peer-url of each member, including %q", m.InitialCluster, m.ID), err)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"unicode"
 
 	"bitlark.example/bitlark/internal/credentials"
 )
@@ -37,14 +38,14 @@ func ReadSecretFile(key, path string) (credentials.Secrets, error) {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
 	var secrets credentials.Secrets
-	for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
+	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
 		secret := strings.TrimSpace(line)
 		if secret == "" {
 			continue
 		}
-		// A comment must not become a secret, and neither must text in another encoding.
-		if len(secret) < minSecretLength || strings.ContainsFunc(secret, func(character rune) bool { return character <= ' ' || character > '~' }) {
-			return nil, fmt.Errorf("%s %q: each line must be a secret of at least %d ASCII characters without spaces", key, path, minSecretLength)
+		if !isSecret(secret) {
+			return nil, fmt.Errorf("%s %q: line %d is no secret; expected at least %d ASCII characters without spaces, "+
+				"with a letter or digit, and no # or ; at the start", key, path, index+1, minSecretLength)
 		}
 		secrets = append(secrets, []byte(secret))
 	}
@@ -52,4 +53,11 @@ func ReadSecretFile(key, path string) (credentials.Secrets, error) {
 		return nil, fmt.Errorf("%s %q is empty", key, path)
 	}
 	return secrets, nil
+}
+
+// isSecret is false for a comment, a separator and text in another encoding, which others can guess.
+func isSecret(line string) bool {
+	return len(line) >= minSecretLength && !strings.ContainsAny(line[:1], "#;") &&
+		!strings.ContainsFunc(line, func(character rune) bool { return character <= ' ' || character > '~' }) &&
+		strings.ContainsFunc(line, func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) })
 }

@@ -17,15 +17,14 @@ const reloadInterval = 5 * time.Second
 type ReloadingCertificate struct {
 	certificatePath string
 	keyPath         string
-	host            string
+	verifier        Verifier
 	current         atomic.Pointer[checkedCertificate]
 	reloadError     atomic.Pointer[error]
 }
 
-// LoadCertificate reads the PEM files at certificatePath and keyPath. host is the name by which
-// clients verify the certificate, or "" if that is unknown.
-func LoadCertificate(certificatePath, keyPath, host string) (*ReloadingCertificate, error) {
-	certificate := &ReloadingCertificate{certificatePath: certificatePath, keyPath: keyPath, host: host}
+// LoadCertificate reads the PEM files at certificatePath and keyPath.
+func LoadCertificate(certificatePath, keyPath string, verifier Verifier) (*ReloadingCertificate, error) {
+	certificate := &ReloadingCertificate{certificatePath: certificatePath, keyPath: keyPath, verifier: verifier}
 	certificate.reloadError.Store(new(error))
 	return certificate, certificate.readFiles()
 }
@@ -35,8 +34,8 @@ func (c *ReloadingCertificate) GetCertificate(*tls.ClientHelloInfo) (*tls.Certif
 	return c.current.Load().Certificate, nil
 }
 
-// CheckUsability returns why clients reject the certificate in use, or nil. It cannot tell whether
-// they trust its authority.
+// CheckUsability returns why clients reject the certificate in use, or nil. Without Verifier.Authorities,
+// it cannot tell whether they trust its authority.
 func (c *ReloadingCertificate) CheckUsability() error {
 	return c.current.Load().checkUsability(time.Now())
 }
@@ -63,7 +62,7 @@ func (c *ReloadingCertificate) readFiles() error {
 	if err != nil {
 		return fmt.Errorf("load certificate %q with key %q: %w", c.certificatePath, c.keyPath, err)
 	}
-	loaded := newCheckedCertificate(&certificate, c.host)
+	loaded := newCheckedCertificate(&certificate, c.verifier)
 	if err := loaded.checkUsability(time.Now()); err != nil && c.current.Load() != nil && c.CheckUsability() == nil {
 		return fmt.Errorf("load certificate %q: %w", c.certificatePath, err)
 	}

@@ -40,7 +40,7 @@ func TestUnusableCertificateIsReportedAndReplacesNoUsableOne(t *testing.T) {
 				checkError(WriteKeyPair(path+".crt", path+".key", issued), "<nil>")
 			}
 			writeFiles(func(leaf, _ *x509.Certificate) { leaf.NotAfter = time.Now().Add(time.Minute) })
-			certificate, err := LoadCertificate(path+".crt", path+".key", "a.example.net")
+			certificate, err := LoadCertificate(path+".crt", path+".key", Verifier{Host: "a.example.net", Usages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}})
 			checkError(err, "<nil>")
 			go certificate.ReloadFiles(t.Context(), slog.New(slog.DiscardHandler))
 

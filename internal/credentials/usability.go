@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -17,23 +18,38 @@ type checkedCertificate struct {
 	defect error
 }
 
-func newCheckedCertificate(certificate *tls.Certificate, host string) *checkedCertificate {
+// Verifier describes how the other side of a connection verifies a certificate. Zero fields are unknown.
+type Verifier struct {
+	Host        string
+	Authorities *x509.CertPool
+	// Usages must all be permitted.
+	Usages []x509.ExtKeyUsage
+}
+
+func newCheckedCertificate(certificate *tls.Certificate, verifier Verifier) *checkedCertificate {
 	leaf := certificate.Leaf
 	checked := &checkedCertificate{Certificate: certificate, notBefore: leaf.NotBefore, notAfter: leaf.NotAfter}
-	if host != "" {
-		// With the leaf as its own root, Verify checks the host, the key usage and the extensions.
-		roots := x509.NewCertPool()
-		roots.AddCert(leaf)
-		_, checked.defect = leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: roots, CurrentTime: leaf.NotBefore})
+	options := x509.VerifyOptions{
+		DNSName: verifier.Host, Roots: verifier.Authorities, Intermediates: x509.NewCertPool(),
+		CurrentTime: timing.GetEarlier(timing.GetLater(time.Now(), leaf.NotBefore), leaf.NotAfter), // checkUsability judges the leaf's dates.
+	}
+	if options.Roots == nil { // With the leaf as its own root, Verify checks the host, the key usage and the extensions.
+		options.Roots = x509.NewCertPool()
+		options.Roots.AddCert(leaf)
 	}
 	// Only the direct issuer counts, because clients can replace the rest by a path of their own.
 	var issuerNotAfter time.Time
 	for index, encoded := range certificate.Certificate[1:] {
 		if issuer, err := x509.ParseCertificate(encoded); err != nil {
 			checked.defect = fmt.Errorf("certificate %d of the chain: %w", index+2, err)
-		} else if leaf.CheckSignatureFrom(issuer) == nil {
+		} else if options.Intermediates.AddCert(issuer); leaf.CheckSignatureFrom(issuer) == nil {
 			issuerNotAfter = timing.GetLater(issuerNotAfter, issuer.NotAfter)
 			checked.notAfter = timing.GetEarlier(leaf.NotAfter, issuerNotAfter)
+		}
+	}
+	for options.KeyUsages = range slices.Chunk(verifier.Usages, 1) { // Verify accepts a chain that permits any one of KeyUsages.
+		if _, err := leaf.Verify(options); err != nil {
+			checked.defect = err
 		}
 	}
 	return checked

@@ -177,7 +177,7 @@ func (s *Service) listUploadURLs(stream string, route *ingestpb.Route) []string 
 	backup, _ := roster.GetMember(cluster.NodeID(route.Backup))
 	fallback := selectServer(roster.ListMembers(cluster.RoleServer, owner.Region), stream, owner.ID, backup.ID)
 	for _, member := range []cluster.Member{owner, backup, fallback} {
-		if member.PublicURL != "" {
+		if member.PublicURL != "" && !member.CertificateUnusable {
 			urls = append(urls, member.PublicURL)
 		}
 	}

@@ -2,8 +2,10 @@ package node
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"strings"
 
@@ -46,7 +48,7 @@ func (k *keyring) addWarnings(err error) error {
 // loadCommonCredentials reads the files that every role has.
 func (k *keyring) loadCommonCredentials(settings config.Common, publicHost string) (err error) {
 	if k.secrets, err = settings.ReadSecrets(); err == nil && settings.PublicTLS.CertFile != "" {
-		k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, "", publicHost)
+		k.publicTLS, err = k.loadTLS("tls-", settings.PublicTLS, credentials.Verifier{Host: publicHost, Usages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}})
 	}
 	return err
 }
@@ -68,20 +70,20 @@ func (k *keyring) loadCredentials(settings config.Node) (err error) {
 		}
 	}
 	if !settings.PeerPlaintext {
-		if k.peerTLS, err = k.loadMutualTLS("peer-", settings.PeerTLS); err != nil {
+		peerHost, _, _ := net.SplitHostPort(settings.PeerAddress) // CheckSettings has validated it.
+		if k.peerTLS, err = k.loadMutualTLS("peer-", settings.PeerTLS, peerHost); err != nil {
 			return err
 		}
 	}
-	k.etcdTLS, err = k.loadMutualTLS("etcd-", settings.EtcdTLS)
+	k.etcdTLS, err = k.loadMutualTLS("etcd-", settings.EtcdTLS, "")
 	return err
 }
 
-// loadTLS returns a configuration that presents the certificate of files, and verifies the other
-// side against the authorities at authorityPath. keyPrefix names the settings in errors.
-func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath, host string) (*tls.Config, error) {
+// loadTLS returns a configuration that presents the certificate of files. keyPrefix names the settings in errors.
+func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, verifier credentials.Verifier) (*tls.Config, error) {
 	settings := &tls.Config{MinVersion: tls.VersionTLS12}
 	if files.CertFile != "" {
-		certificate, err := credentials.LoadCertificate(files.CertFile, files.KeyFile, host)
+		certificate, err := credentials.LoadCertificate(files.CertFile, files.KeyFile, verifier)
 		if err != nil {
 			return nil, fmt.Errorf("%scert-file: %w", keyPrefix, err)
 		}
@@ -94,21 +96,28 @@ func (k *keyring) loadTLS(keyPrefix string, files config.TLSFiles, authorityPath
 		}
 		k.certificates[keyPrefix+"cert-file"] = certificate
 	}
-	if authorityPath != "" {
-		pool, err := credentials.ReadAuthorities(authorityPath)
-		if err != nil {
-			return nil, fmt.Errorf("%sca-file: %w", keyPrefix, err)
-		}
-		settings.RootCAs, settings.ClientCAs, settings.ClientAuth = pool, pool, tls.RequireAndVerifyClientCert
-	}
 	return settings, nil
 }
 
 // loadMutualTLS returns the operator's configuration if files names an authority, and otherwise
-// the identity that is derived from the cluster secret.
-func (k *keyring) loadMutualTLS(keyPrefix string, files config.MutualTLSFiles) (*tls.Config, error) {
+// the identity that is derived from the cluster secret. serverHost is the name by which other nodes dial
+// this one with the same authority, or "" if the certificate only identifies a client.
+func (k *keyring) loadMutualTLS(keyPrefix string, files config.MutualTLSFiles, serverHost string) (*tls.Config, error) {
 	if files.CAFile == "" {
 		return k.secrets.NewClusterTLS()
 	}
-	return k.loadTLS(keyPrefix, files.TLSFiles, files.CAFile, "")
+	pool, err := credentials.ReadAuthorities(files.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("%sca-file: %w", keyPrefix, err)
+	}
+	verifier := credentials.Verifier{Usages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if serverHost != "" {
+		verifier = credentials.Verifier{Host: serverHost, Authorities: pool, Usages: append(verifier.Usages, x509.ExtKeyUsageServerAuth)}
+	}
+	settings, err := k.loadTLS(keyPrefix, files.TLSFiles, verifier)
+	if err != nil {
+		return nil, err
+	}
+	settings.RootCAs, settings.ClientCAs, settings.ClientAuth = pool, pool, tls.RequireAndVerifyClientCert
+	return settings, nil
 }

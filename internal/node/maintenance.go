@@ -17,7 +17,7 @@ func OpenMaintenance(settings config.EtcdAccess) (*metadata.Maintenance, error) 
 			return nil, err
 		}
 	}
-	etcdTLS, err := keys.loadMutualTLS("etcd-", settings.EtcdTLS)
+	etcdTLS, err := keys.loadMutualTLS("etcd-", settings.EtcdTLS, "")
 	if err != nil {
 		return nil, err
 	}

@@ -92,7 +92,7 @@ func (l *lookup) chooseReturnTarget() cluster.NodeID {
 	member, _ := l.topology.roster.GetMember(l.ExcludedServer)
 	if regions := l.topology.regionsByDistance[member.Region]; member.Live && !l.Forwarded && len(regions) > 0 {
 		if offer := regions[0].getOffer(l.now); offer != nil {
-			return offer.directory
+			return l.chooseOfferDirectory(offer)
 		}
 	}
 	return ""

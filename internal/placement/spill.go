@@ -111,7 +111,9 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 		return ""
 	}
 	if isViewerRegion && l.ExcludedServer == "" && l.EntryServer == "" && !l.Forwarded {
-		return offer.directory
+		if directory := l.chooseOfferDirectory(offer); directory != "" {
+			return directory
+		}
 	}
 	if !l.repeated {
 		server.pendingBps.Add(l.location.BitrateBps * int64(len(l.topology.directories)))
@@ -119,6 +121,24 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 		l.policy.activateStream(l.stream)
 	}
 	return server.id
+}
+
+// chooseOfferDirectory returns the sender of offer, or if that accepts no clients, another directory node of its region, or "".
+func (l *lookup) chooseOfferDirectory(offer *regionOffer) cluster.NodeID {
+	if sender, _ := l.topology.roster.GetMember(offer.directory); sender.AcceptsClients() {
+		return offer.directory
+	}
+	return l.drawNode(l.appendRedirectDirectories(nil, offer.region))
+}
+
+// appendRedirectDirectories appends the other directory nodes of region to which a viewer may be sent.
+func (l *lookup) appendRedirectDirectories(candidates []cluster.NodeID, region string) []cluster.NodeID {
+	for _, member := range l.topology.roster.ListMembers(cluster.RoleDirectory, region) {
+		if member.Live && member.AcceptsClients() && member.ID != l.policy.self.ID {
+			candidates = append(candidates, member.ID)
+		}
+	}
+	return candidates
 }
 
 // routeReturningViewer returns a server of a spilled viewer's own region, or "" if that lacks room.
@@ -169,7 +189,7 @@ func (l *lookup) hasUsableServer() bool {
 // chooseOtherDirectory returns a directory node for the viewers of an isolated node, or "". It
 // prefers other regions, because this node cannot tell whether its whole region is cut off.
 func (l *lookup) chooseOtherDirectory() cluster.NodeID {
-	return cmp.Or(l.drawNode(l.listFallbackDirectories()), l.drawNode(l.topology.directories[1:]))
+	return cmp.Or(l.drawNode(l.listFallbackDirectories()), l.drawNode(l.appendRedirectDirectories(nil, l.policy.self.Region)))
 }
 
 // listFallbackDirectories returns the live directory nodes of the nearest other regions.
@@ -177,12 +197,7 @@ func (l *lookup) listFallbackDirectories() (candidates []cluster.NodeID) {
 	regionCount := 0
 	for _, region := range l.topology.regionsByDistance[l.policy.self.Region][1:] {
 		previousCount := len(candidates)
-		for _, member := range l.topology.roster.ListMembers(cluster.RoleDirectory, region.name) {
-			if member.Live {
-				candidates = append(candidates, member.ID)
-			}
-		}
-		if len(candidates) > previousCount {
+		if candidates = l.appendRedirectDirectories(candidates, region.name); len(candidates) > previousCount {
 			if regionCount++; regionCount == fallbackRegionCount {
 				break
 			}

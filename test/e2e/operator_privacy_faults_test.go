@@ -1,13 +1,13 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
@@ -19,14 +19,24 @@ func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	startBroadcast(t, c, "paid-1", broadcastOptions{})
 	startBroadcast(t, c, "free", broadcastOptions{})
-	var etcdDelay atomic.Int64
 	proxyAddress := c.AllocateAddress()
-	startDelayProxy(t, proxyAddress, strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://"), &etcdDelay)
+	listener, err := net.Listen("tcp", proxyAddress)
+	requireNoError(t, err)
+	etcdLink, cutEtcdLink := context.WithCancel(t.Context())
+	defer cutEtcdLink()
+	etcdAddress := strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://")
+	relayConnections(t, listener, func() (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(etcdLink, "tcp", etcdAddress)
+		if err == nil {
+			context.AfterFunc(etcdLink, func() { connection.Close() })
+		}
+		return connection, err
+	})
 	c.DefineNode("isolated", "server-0-0", "--etcd-endpoints=https://"+proxyAddress)
 	c.RestartNodes("isolated")
 	streamsURL := c.GetNode("isolated").URL + "/v1/streams/"
 	waitForSuccess(t, streamsURL+"paid-1/segments/1")
-	etcdDelay.Store(int64(time.Hour))
+	cutEtcdLink()
 
 	secretFlag := "--playback-secret-file=" + writeTestFile(t, filepath.Join(t.TempDir(), "secret"), "the-playback-secret")
 	c.StopNodes("directory-0-0")

@@ -24,6 +24,13 @@ import (
 // with the certificate in certificateDirectory. One of its three directory nodes is down.
 func startProxy(t *testing.T, c *testcluster.Cluster, name, certificateDirectory string) (proxyURL string) {
 	t.Helper()
+	proxyURL, _ = startProxyProcess(t, c, name, certificateDirectory)
+	return proxyURL
+}
+
+// startProxyProcess is startProxy that also returns the process, whose output is the proxy's log.
+func startProxyProcess(t *testing.T, c *testcluster.Cluster, name, certificateDirectory string) (proxyURL string, process *externalProgram) {
+	t.Helper()
 	directory, address := t.TempDir(), c.AllocateAddress()
 	scheme, nodeAddress, _ := strings.Cut(c.DirectoryURLs[0], "://")
 	replacements := []string{
@@ -42,20 +49,20 @@ func startProxy(t *testing.T, c *testcluster.Cluster, name, certificateDirectory
 	}
 	replacer, settingsPath := strings.NewReplacer(replacements...), filepath.Join(directory, "settings")
 	if name == "haproxy" {
-		startExternalProgram(t, name, "-n", "100", "-f", writeTestFile(t, settingsPath, replacer.Replace(readRepositoryFile(t, "deploy/haproxy.cfg"))))
+		process = startExternalProgram(t, name, "-n", "100", "-f", writeTestFile(t, settingsPath, replacer.Replace(readRepositoryFile(t, "deploy/haproxy.cfg"))))
 	} else {
-		settings := "daemon off; user " + account.Username + "; pid nginx.pid; events {} http {\n"
+		settings := "daemon off; error_log stderr; user " + account.Username + "; pid nginx.pid; events {} http {\n"
 		for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 			settings += module + "_temp_path " + module + ";\n"
 		}
 		settings += replacer.Replace(readRepositoryFile(t, "deploy/nginx.conf")) + "}\n"
-		startExternalProgram(t, name, "-e", "stderr", "-p", directory, "-c", writeTestFile(t, settingsPath, settings))
+		process = startExternalProgram(t, name, "-e", "stderr", "-p", directory, "-c", writeTestFile(t, settingsPath, settings))
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		_, _, err := sendRequest(context.Background(), http.MethodGet, "https://"+address+"/healthz", "", nil)
 		return err
 	})
-	return "https://" + address
+	return "https://" + address, process
 }
 
 // waitForSegments returns the concatenated segments 1 to count of stream.
