@@ -353,6 +353,8 @@ type Message struct {
 	//	*Message_Fetched
 	//	*Message_Assignment
 	//	*Message_AssignmentQuery
+	//	*Message_JumpVoteRequest
+	//	*Message_JumpVote
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -528,6 +530,24 @@ func (x *Message) GetAssignmentQuery() *AssignmentQuery {
 	return nil
 }
 
+func (x *Message) GetJumpVoteRequest() *JumpVoteRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_JumpVoteRequest); ok {
+			return x.JumpVoteRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetJumpVote() *JumpVote {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_JumpVote); ok {
+			return x.JumpVote
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -588,6 +608,14 @@ type Message_AssignmentQuery struct {
 	AssignmentQuery *AssignmentQuery `protobuf:"bytes,16,opt,name=assignment_query,json=assignmentQuery,proto3,oneof"`
 }
 
+type Message_JumpVoteRequest struct {
+	JumpVoteRequest *JumpVoteRequest `protobuf:"bytes,17,opt,name=jump_vote_request,json=jumpVoteRequest,proto3,oneof"`
+}
+
+type Message_JumpVote struct {
+	JumpVote *JumpVote `protobuf:"bytes,18,opt,name=jump_vote,json=jumpVote,proto3,oneof"`
+}
+
 func (*Message_Ping) isMessage_Kind() {}
 
 func (*Message_Pong) isMessage_Kind() {}
@@ -616,12 +644,18 @@ func (*Message_Assignment) isMessage_Kind() {}
 
 func (*Message_AssignmentQuery) isMessage_Kind() {}
 
+func (*Message_JumpVoteRequest) isMessage_Kind() {}
+
+func (*Message_JumpVote) isMessage_Kind() {}
+
 type Ping struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Monotonic time since the start of the sender.
-	SentNanos     int64          `protobuf:"varint,2,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
-	Streams       []*StreamEpoch `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	SentNanos int64          `protobuf:"varint,2,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	Streams   []*StreamEpoch `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The epochs of the sender for which it needs a PairVote.
+	VoteRequests  []*StreamEpoch `protobuf:"bytes,4,rep,name=vote_requests,json=voteRequests,proto3" json:"vote_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +707,13 @@ func (x *Ping) GetSentNanos() int64 {
 func (x *Ping) GetStreams() []*StreamEpoch {
 	if x != nil {
 		return x.Streams
+	}
+	return nil
+}
+
+func (x *Ping) GetVoteRequests() []*StreamEpoch {
+	if x != nil {
+		return x.VoteRequests
 	}
 	return nil
 }
@@ -735,6 +776,7 @@ type Pong struct {
 	PingSentNanos int64                  `protobuf:"varint,2,opt,name=ping_sent_nanos,json=pingSentNanos,proto3" json:"ping_sent_nanos,omitempty"`
 	BootId        uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Streams       []*StreamStatus        `protobuf:"bytes,4,rep,name=streams,proto3" json:"streams,omitempty"`
+	Votes         []*PairVote            `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +839,165 @@ func (x *Pong) GetStreams() []*StreamStatus {
 	return nil
 }
 
+func (x *Pong) GetVotes() []*PairVote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+// PairVote is a voter's answer to a holder that may have lost its lease.
+type PairVote struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// True if the sender has sent no JumpVote for the epoch, and will send none for 10 s.
+	Granted       bool `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairVote) Reset() {
+	*x = PairVote{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairVote) ProtoMessage() {}
+
+func (x *PairVote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairVote.ProtoReflect.Descriptor instead.
+func (*PairVote) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PairVote) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *PairVote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PairVote) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+// JumpVoteRequest makes a voter refuse every further PairVote of an epoch.
+type JumpVoteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JumpVoteRequest) Reset() {
+	*x = JumpVoteRequest{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JumpVoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JumpVoteRequest) ProtoMessage() {}
+
+func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JumpVoteRequest.ProtoReflect.Descriptor instead.
+func (*JumpVoteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *JumpVoteRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// JumpVote answers a JumpVoteRequest once every PairVote that the sender has granted has expired.
+type JumpVote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JumpVote) Reset() {
+	*x = JumpVote{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JumpVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JumpVote) ProtoMessage() {}
+
+func (x *JumpVote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JumpVote.ProtoReflect.Descriptor instead.
+func (*JumpVote) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JumpVote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type StreamStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Stream         string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -804,7 +1005,7 @@ type StreamStatus struct {
 	State          EpochState             `protobuf:"varint,3,opt,name=state,proto3,enum=bitlark.ingest.EpochState" json:"state,omitempty"`
 	SavedNumber    uint64                 `protobuf:"varint,4,opt,name=saved_number,json=savedNumber,proto3" json:"saved_number,omitempty"`
 	ExpiredThrough uint64                 `protobuf:"varint,5,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
-	// True if the sender has not been isolated since it last verified the stream record.
+	// True if the sender excludes a jump, by its lease or by votes.
 	Verified      bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -812,7 +1013,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1025,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[7]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1038,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamStatus) GetStream() string {
@@ -892,7 +1093,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1105,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1118,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Append) GetSegment() *Segment {
@@ -937,7 +1138,7 @@ type AppendAck struct {
 
 func (x *AppendAck) Reset() {
 	*x = AppendAck{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1150,7 @@ func (x *AppendAck) String() string {
 func (*AppendAck) ProtoMessage() {}
 
 func (x *AppendAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1163,7 @@ func (x *AppendAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendAck.ProtoReflect.Descriptor instead.
 func (*AppendAck) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendAck) GetEpoch() uint64 {
@@ -989,7 +1190,7 @@ type Retain struct {
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1202,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[10]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1215,7 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{10}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Retain) GetNumber() uint64 {
@@ -1037,7 +1238,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1250,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[11]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1263,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{11}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prepare) GetTail() *Segment {
@@ -1101,7 +1302,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1314,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[12]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1327,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{12}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Prepared) GetRefused() bool {
@@ -1177,7 +1378,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1390,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[13]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1403,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{13}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Activate) GetStateId() uint64 {
@@ -1241,7 +1442,7 @@ type TailQuery struct {
 
 func (x *TailQuery) Reset() {
 	*x = TailQuery{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1454,7 @@ func (x *TailQuery) String() string {
 func (*TailQuery) ProtoMessage() {}
 
 func (x *TailQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[14]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1467,7 @@ func (x *TailQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailQuery.ProtoReflect.Descriptor instead.
 func (*TailQuery) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{14}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TailQuery) GetEpoch() uint64 {
@@ -1314,7 +1515,7 @@ type TailReport struct {
 
 func (x *TailReport) Reset() {
 	*x = TailReport{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1527,7 @@ func (x *TailReport) String() string {
 func (*TailReport) ProtoMessage() {}
 
 func (x *TailReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[15]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1540,7 @@ func (x *TailReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailReport.ProtoReflect.Descriptor instead.
 func (*TailReport) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TailReport) GetEpoch() uint64 {
@@ -1387,7 +1588,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1600,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[16]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1613,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Assignment) GetSegment() *Segment {
@@ -1432,7 +1633,7 @@ type AssignmentQuery struct {
 
 func (x *AssignmentQuery) Reset() {
 	*x = AssignmentQuery{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1645,7 @@ func (x *AssignmentQuery) String() string {
 func (*AssignmentQuery) ProtoMessage() {}
 
 func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[17]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1658,7 @@ func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentQuery.ProtoReflect.Descriptor instead.
 func (*AssignmentQuery) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{17}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AssignmentQuery) GetEpoch() uint64 {
@@ -1482,7 +1683,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1695,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[18]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1708,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{18}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -1555,7 +1756,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[19]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1768,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[19]
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1781,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{19}
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fetched) GetNumber() uint64 {
@@ -1655,7 +1856,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"Checkpoint\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +
 	"\fnumber_floor\x18\x02 \x01(\x04R\vnumberFloor\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xb7\x06\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xbf\a\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -1677,22 +1878,34 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0f \x01(\v2\x1a.bitlark.ingest.AssignmentH\x00R\n" +
 	"assignment\x12L\n" +
-	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQueryB\x06\n" +
-	"\x04kindJ\x04\b\x0e\x10\x0f\"u\n" +
+	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQuery\x12M\n" +
+	"\x11jump_vote_request\x18\x11 \x01(\v2\x1f.bitlark.ingest.JumpVoteRequestH\x00R\x0fjumpVoteRequest\x127\n" +
+	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVoteB\x06\n" +
+	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb7\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x02 \x01(\x03R\tsentNanos\x125\n" +
-	"\astreams\x18\x03 \x03(\v2\x1b.bitlark.ingest.StreamEpochR\astreams\";\n" +
+	"\astreams\x18\x03 \x03(\v2\x1b.bitlark.ingest.StreamEpochR\astreams\x12@\n" +
+	"\rvote_requests\x18\x04 \x03(\v2\x1b.bitlark.ingest.StreamEpochR\fvoteRequests\";\n" +
 	"\vStreamEpoch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa1\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd1\x01\n" +
 	"\x04Pong\x12 \n" +
 	"\fping_boot_id\x18\x01 \x01(\x06R\n" +
 	"pingBootId\x12&\n" +
 	"\x0fping_sent_nanos\x18\x02 \x01(\x03R\rpingSentNanos\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x126\n" +
-	"\astreams\x18\x04 \x03(\v2\x1c.bitlark.ingest.StreamStatusR\astreams\"\xd6\x01\n" +
+	"\astreams\x18\x04 \x03(\v2\x1c.bitlark.ingest.StreamStatusR\astreams\x12.\n" +
+	"\x05votes\x18\x05 \x03(\v2\x18.bitlark.ingest.PairVoteR\x05votes\"R\n" +
+	"\bPairVote\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\agranted\x18\x03 \x01(\bR\agranted\"'\n" +
+	"\x0fJumpVoteRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\" \n" +
+	"\bJumpVote\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd6\x01\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -1776,7 +1989,7 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(EpochState)(0),         // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),         // 1: bitlark.ingest.Segment
@@ -1786,50 +1999,57 @@ var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(*Ping)(nil),            // 5: bitlark.ingest.Ping
 	(*StreamEpoch)(nil),     // 6: bitlark.ingest.StreamEpoch
 	(*Pong)(nil),            // 7: bitlark.ingest.Pong
-	(*StreamStatus)(nil),    // 8: bitlark.ingest.StreamStatus
-	(*Append)(nil),          // 9: bitlark.ingest.Append
-	(*AppendAck)(nil),       // 10: bitlark.ingest.AppendAck
-	(*Retain)(nil),          // 11: bitlark.ingest.Retain
-	(*Prepare)(nil),         // 12: bitlark.ingest.Prepare
-	(*Prepared)(nil),        // 13: bitlark.ingest.Prepared
-	(*Activate)(nil),        // 14: bitlark.ingest.Activate
-	(*TailQuery)(nil),       // 15: bitlark.ingest.TailQuery
-	(*TailReport)(nil),      // 16: bitlark.ingest.TailReport
-	(*Assignment)(nil),      // 17: bitlark.ingest.Assignment
-	(*AssignmentQuery)(nil), // 18: bitlark.ingest.AssignmentQuery
-	(*Fetch)(nil),           // 19: bitlark.ingest.Fetch
-	(*Fetched)(nil),         // 20: bitlark.ingest.Fetched
+	(*PairVote)(nil),        // 8: bitlark.ingest.PairVote
+	(*JumpVoteRequest)(nil), // 9: bitlark.ingest.JumpVoteRequest
+	(*JumpVote)(nil),        // 10: bitlark.ingest.JumpVote
+	(*StreamStatus)(nil),    // 11: bitlark.ingest.StreamStatus
+	(*Append)(nil),          // 12: bitlark.ingest.Append
+	(*AppendAck)(nil),       // 13: bitlark.ingest.AppendAck
+	(*Retain)(nil),          // 14: bitlark.ingest.Retain
+	(*Prepare)(nil),         // 15: bitlark.ingest.Prepare
+	(*Prepared)(nil),        // 16: bitlark.ingest.Prepared
+	(*Activate)(nil),        // 17: bitlark.ingest.Activate
+	(*TailQuery)(nil),       // 18: bitlark.ingest.TailQuery
+	(*TailReport)(nil),      // 19: bitlark.ingest.TailReport
+	(*Assignment)(nil),      // 20: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil), // 21: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),           // 22: bitlark.ingest.Fetch
+	(*Fetched)(nil),         // 23: bitlark.ingest.Fetched
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
 	3,  // 1: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
 	5,  // 2: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
 	7,  // 3: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
-	9,  // 4: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
-	10, // 5: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
-	11, // 6: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
-	12, // 7: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
-	13, // 8: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
-	14, // 9: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
-	15, // 10: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
-	16, // 11: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	19, // 12: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	20, // 13: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	17, // 14: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
-	18, // 15: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
-	6,  // 16: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	8,  // 17: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	0,  // 18: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 19: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 20: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 21: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 22: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	1,  // 23: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 4: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
+	13, // 5: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
+	14, // 6: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
+	15, // 7: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
+	16, // 8: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
+	17, // 9: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
+	18, // 10: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
+	19, // 11: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
+	22, // 12: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	23, // 13: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	20, // 14: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
+	21, // 15: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
+	9,  // 16: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
+	10, // 17: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
+	6,  // 18: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	6,  // 19: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
+	11, // 20: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	8,  // 21: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
+	0,  // 22: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 23: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 24: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 25: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 26: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	1,  // 27: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }
@@ -1852,6 +2072,8 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 		(*Message_Fetched)(nil),
 		(*Message_Assignment)(nil),
 		(*Message_AssignmentQuery)(nil),
+		(*Message_JumpVoteRequest)(nil),
+		(*Message_JumpVote)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1859,7 +2081,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_messages_proto_rawDesc), len(file_internal_ingest_ingestpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

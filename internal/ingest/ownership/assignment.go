@@ -46,26 +46,35 @@ type observerCache struct {
 func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, regionCount, serversPerRegion int) []cluster.NodeID {
 	owner, _ := roster.GetMember(ownerID)
 	backup, _ := roster.GetMember(backupID)
-	holderHosts := []string{getHost(owner), getHost(backup)}
+	owner.ID = ownerID // A removed owner still determines the order.
 	var ids []cluster.NodeID
 	for _, region := range append([]string{owner.Region}, roster.ListNearestRegions(owner.Region)...) {
-		var preferred, others []cluster.NodeID
-		for _, member := range cluster.RankMembers(string(ownerID), roster.ListMembers(cluster.RoleServer, region)) {
-			switch {
-			case len(preferred) == serversPerRegion || !member.Live || member.ID == ownerID || member.ID == backupID:
-			case member.Draining || slices.Contains(holderHosts, getHost(member)):
-				others = append(others, member.ID)
-			default:
-				preferred = append(preferred, member.ID)
-			}
+		ranking := rankBystanders(roster, region, owner, backup)
+		for _, member := range ranking[:min(len(ranking), serversPerRegion)] {
+			ids = append(ids, member.ID)
 		}
-		ranking := append(preferred, others...)
-		ids = append(ids, ranking[:min(len(ranking), serversPerRegion)]...)
 		if regionCount -= min(len(ranking), 1); regionCount == 0 {
 			break
 		}
 	}
 	return ids
+}
+
+// rankBystanders returns the running servers of region other than the holders. Those that are draining
+// or on a holder's host come last.
+func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster.Member) []cluster.Member {
+	holderHosts := []string{getHost(owner), getHost(backup)}
+	var preferred, others []cluster.Member
+	for _, member := range cluster.RankMembers(string(owner.ID), roster.ListMembers(cluster.RoleServer, region)) {
+		switch {
+		case !member.Live || member.ID == owner.ID || member.ID == backup.ID:
+		case member.Draining || slices.Contains(holderHosts, getHost(member)):
+			others = append(others, member)
+		default:
+			preferred = append(preferred, member)
+		}
+	}
+	return append(preferred, others...)
 }
 
 // announceAssignment sends record to the observers. No save waits for them.
@@ -114,5 +123,6 @@ func (n *Node) expireAssignments() {
 		return
 	}
 	n.assignmentsScannedAt = n.now
+	n.expireBallots()
 	maps.DeleteFunc(n.assignments, func(_ assignmentKey, known assignment) bool { return n.now.After(known.expiresAt) })
 }

@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -58,10 +59,13 @@ func (n *Node) sendPings() {
 		if ping := openPing(s.getPartner().ID); ping != nil {
 			ping.Streams = append(ping.Streams, &ingestpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
 		}
-	}
-	for _, voter := range n.listVotersToPoll() {
-		for _, id := range voter {
-			openPing(id)
+		if !s.needsVotes() {
+			continue
+		}
+		for _, voter := range s.record.Voters {
+			if ping := openPing(voter.ID); ping != nil {
+				ping.VoteRequests = append(ping.VoteRequests, &ingestpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(pings)) {
@@ -96,6 +100,9 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 		}
 		pong.Streams = append(pong.Streams, status)
 	}
+	for _, request := range ping.VoteRequests {
+		pong.Votes = append(pong.Votes, n.voteForPair(request))
+	}
 	n.sendMessage(from, &ingestpb.Message{Kind: &ingestpb.Message_Pong{Pong: pong}}, nil)
 }
 
@@ -107,9 +114,14 @@ func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
 	p := n.openPeer(from)
 	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
 	p.roundTrip.observeDelay(n.now, n.now.Sub(sentAt))
+	for _, vote := range pong.Votes {
+		if s := n.findHeldStream(vote.Stream, vote.Epoch); s != nil {
+			s.handlePairVote(metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, vote, sentAt)
+		}
+	}
 	for _, status := range pong.Streams {
-		s := n.streamsByName[status.Stream]
-		if s == nil || s.role == roleNone || s.record.Epoch != status.Epoch {
+		s := n.findHeldStream(status.Stream, status.Epoch)
+		if s == nil {
 			continue
 		}
 		if cluster.BootID(pong.BootId) != s.getPartner().BootID {
@@ -119,6 +131,14 @@ func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
 		}
 		s.advanceState()
 	}
+}
+
+// findHeldStream returns nil unless this server is a holder of epoch.
+func (n *Node) findHeldStream(name string, epoch uint64) *stream {
+	if s := n.streamsByName[name]; s != nil && s.role != roleNone && s.record.Epoch == epoch {
+		return s
+	}
+	return nil
 }
 
 func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {

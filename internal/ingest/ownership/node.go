@@ -18,7 +18,7 @@ import (
 // Membership is the non-blocking view of the metadata store.
 type Membership interface {
 	cluster.RosterSource
-	// GetLastContact returns the last time at which the metadata store was provably reachable.
+	// GetLastContact returns when this process sent the last confirmed renewal of its lease, which lasts at least jumpDelay.
 	GetLastContact() time.Time
 }
 
@@ -58,8 +58,10 @@ type Node struct {
 	assignments          map[assignmentKey]assignment
 	assignmentsScannedAt time.Time
 	backups              backupCache
-	loopback             []envelope // Messages to this server, handled at the end of each event.
-	fetchCount           int        // Repair fetches in flight.
+	voters               voterCache
+	ballots              map[string]ballot // By stream.
+	loopback             []envelope        // Messages to this server, handled at the end of each event.
+	fetchCount           int               // Repair fetches in flight.
 	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
 	retainedEntries map[streamNumber]*entry
@@ -90,7 +92,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		assignments:     make(map[assignmentKey]assignment),
 		retainedEntries: make(map[streamNumber]*entry),
 		disk:            diskHealth{writes: make(map[segmentlog.Key]time.Time)},
-		isolation:       isolation{contactAt: now},
+		ballots:         make(map[string]ballot),
 	}
 	for _, stored := range options.Entries {
 		var header ingestpb.StoredSegment
@@ -155,6 +157,9 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, p
 	case *ingestpb.Message_AssignmentQuery:
 		n.handleAssignmentQuery(from, message.Stream, kind.AssignmentQuery)
 		return nil
+	case *ingestpb.Message_JumpVoteRequest:
+		n.handleJumpVoteRequest(from, message.Stream, kind.JumpVoteRequest)
+		return nil
 	}
 	s := n.openStream(message.Stream)
 	switch kind := message.Kind.(type) {
@@ -174,6 +179,8 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, p
 		s.handleTailQuery(from, kind.TailQuery)
 	case *ingestpb.Message_TailReport:
 		s.handleTailReport(from, kind.TailReport, payload)
+	case *ingestpb.Message_JumpVote:
+		s.handleJumpVote(from, kind.JumpVote)
 	case *ingestpb.Message_Fetch:
 		s.handleFetch(from, kind.Fetch)
 	case *ingestpb.Message_Fetched:

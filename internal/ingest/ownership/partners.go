@@ -24,6 +24,8 @@ type backupCandidates struct {
 	distant  []cluster.NodeID
 	local    []cluster.NodeID // In the owner's region.
 	expired  []cluster.NodeID // Without a lease.
+	// hasOtherHost is true if a candidate with a lease is not on the owner's host.
+	hasOtherHost bool
 }
 
 // rankBackups returns the candidates for the backup of stream, best first.
@@ -87,23 +89,47 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 	candidates.expired = selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
 		return !member.Live && isAllowed(member)
 	})
+	candidates.hasOtherHost = slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), func(member cluster.Member) bool {
+		return isLive(member) && getHost(member) != getHost(owner)
+	})
 	return candidates
 }
 
-// isRebalanceDue reports whether the owner should now move its backup out of its own region,
-// where a failover has put it. One region's outage would otherwise take both holders.
+// isRebalanceDue reports whether the owner should now replace a working backup, or the voters.
 func (s *stream) isRebalanceDue() bool {
 	n := s.node
-	if s.role != roleOwner || n.now.Before(s.rebalanceAt) {
+	if s.role != roleOwner {
 		return false
 	}
-	if roster := n.membership.GetRoster(); n.now.Sub(s.rebalanceAt) < rebalanceTimeout && shareRegion(roster, s.record.Backup.ID, n.self.ID) {
-		if ranking := n.backups.getCandidates(roster, n.self.ID).rankBackups(s.name); len(ranking) > 0 && !shareRegion(roster, ranking[0], n.self.ID) {
-			return true
-		}
+	if n.now.Sub(s.rebalanceAt) >= rebalanceTimeout {
+		s.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
 	}
-	s.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
-	return false
+	return s.isHostMoveDue() || s.isRegionMoveDue() || s.areVotersDue()
+}
+
+// isRebalanceTime reports whether a rebalance that is not urgent may run now.
+func (s *stream) isRebalanceTime() bool {
+	return !s.node.now.Before(s.rebalanceAt) && s.node.now.Sub(s.rebalanceAt) < rebalanceTimeout
+}
+
+// isRegionMoveDue reports whether the owner should now move its backup out of its own region,
+// where a failover has put it. One region's outage would otherwise take both holders.
+func (s *stream) isRegionMoveDue() bool {
+	n, roster := s.node, s.node.membership.GetRoster()
+	if !s.isRebalanceTime() || !shareRegion(roster, s.record.Backup.ID, n.self.ID) {
+		return false
+	}
+	ranking := n.backups.getCandidates(roster, n.self.ID).rankBackups(s.name)
+	return len(ranking) > 0 && !shareRegion(roster, ranking[0], n.self.ID)
+}
+
+// isHostMoveDue reports whether the backup is on the owner's host although a server of another host
+// runs, as after a drain of that host or its first start. Nothing is saved until the backup has moved.
+func (s *stream) isHostMoveDue() bool {
+	n, roster := s.node, s.node.membership.GetRoster()
+	owner, _ := roster.GetMember(n.self.ID)
+	backup, found := roster.GetMember(s.record.Backup.ID)
+	return found && getHost(backup) == getHost(owner) && n.backups.getCandidates(roster, n.self.ID).hasOtherHost
 }
 
 func shareRegion(roster *cluster.Roster, a, b cluster.NodeID) bool {

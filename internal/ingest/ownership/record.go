@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -73,7 +72,7 @@ func (s *stream) advanceRead() {
 		access.recheckAt, access.readNeeded = time.Time{}, true
 	}
 	if s.role != roleNone && !s.isVerified() && !access.reading {
-		access.readNeeded = true
+		s.scheduleRead(TickInterval)
 	}
 	if access.readNeeded && !access.reading && !now.Before(access.retryAt) {
 		access.readNeeded, access.reading, access.readStartedAt = false, true, now
@@ -121,7 +120,6 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 
 func (s *stream) handleMetadataAnswer(record metadata.StreamRecord, startedAt time.Time) {
 	s.access.answeredAt = s.node.now
-	s.node.isolation.contactAt = timing.GetLater(s.node.isolation.contactAt, startedAt)
 	s.adoptRecord(record, startedAt)
 	if s.role != roleNone && record.Epoch == s.record.Epoch {
 		s.proveByRecord(startedAt)

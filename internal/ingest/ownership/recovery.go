@@ -21,6 +21,9 @@ type recovery struct {
 	silentSince time.Time
 	nextAskAt   time.Time
 	answered    bool // A holder that has not restarted has answered.
+
+	jumpVoters        []cluster.NodeID // Those that have voted for a jump.
+	nextVoteRequestAt time.Time
 }
 
 type tailReport struct {
@@ -65,6 +68,7 @@ func (s *stream) advanceRecovery() {
 	if s.recovery == nil {
 		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), silentSince: now}
 	}
+	s.requestJumpVotes()
 	if now.Before(s.recovery.nextAskAt) {
 		return
 	}
@@ -154,12 +158,15 @@ func (s *stream) findRecoveryReason() Reason {
 		return reasonNone
 	case owner != nil || backup != nil: // One restart is enough to stop all saves and proofs.
 		return ReasonJump
-	}
-	roster := s.node.membership.GetRoster()
-	if isRunning(roster, s.record.Owner) || isRunning(roster, s.record.Backup) {
+	case s.hasRunningHolder() || !s.hasJumpQuorum():
 		return reasonNone
 	}
 	return ReasonJump
+}
+
+func (s *stream) hasRunningHolder() bool {
+	roster := s.node.membership.GetRoster()
+	return isRunning(roster, s.record.Owner) || isRunning(roster, s.record.Backup)
 }
 
 // HasLostHolder reports whether one of the processes that record names has no lease in roster.

@@ -143,7 +143,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		}
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() {
+	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() && !s.isHostMoveDue() {
 		s.rateLimit = s.chargeUpload(&request.Request)
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()

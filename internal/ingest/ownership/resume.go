@@ -24,6 +24,10 @@ func (n *Node) HandleResume(suspendedTotal time.Duration) {
 	}
 	for _, s := range n.streams {
 		backdateTimes(&s.confirmedAt, &s.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
+		backdateTimes(&s.votes.quorumAt)
+		for index := range s.votes.sentAt {
+			backdateTimes(&s.votes.sentAt[index])
+		}
 		if s.access.swap != nil {
 			backdateTimes(&s.access.swap.startedAt)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -28,6 +29,8 @@ type broadcaster struct {
 	index        uint64
 	variant      int
 	target       *server
+	// side, unless nil, has the only servers that the broadcaster reaches.
+	side []*server
 	// attempt identifies the request that the broadcaster waits for.
 	attempt int
 	// interruptedAt holds the first 503 broadcast-interrupted of each broadcast ID.
@@ -74,6 +77,9 @@ func (b *broadcaster) sendUpload() {
 		b.submitUpload(b.target, uint64(sim.random.Int64N(int64(b.index)+1)), 0, func(ownership.Outcome) {})
 	}
 	target := b.target
+	if b.side != nil && !slices.Contains(b.side, target) {
+		target = b.side[sim.random.IntN(len(b.side))]
+	}
 	b.target = sim.drawServer() // The target after a timeout.
 	b.scheduleUpload(clientTimeout)
 	attempt := b.attempt

@@ -16,6 +16,7 @@ type faults struct {
 	faultsEndAt       time.Time
 	metadataDownUntil time.Time
 	partitionEndsAt   time.Time
+	linksCutUntil     map[[2]*server]time.Time // By sender and receiver.
 	lossEndsAt        time.Time
 	lossProbability   float64
 	// A message takes up to maxDelay, and with probability lossProbability/4 up to 15 s.

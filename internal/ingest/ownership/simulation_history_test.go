@@ -40,12 +40,15 @@ type history struct {
 	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
 	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
 	provedAt            time.Time
+	// jumpedOwners has the owner of each epoch that a jump has closed while both holders were silent.
+	jumpedOwners map[uint64]metadata.Holder
 }
 
 func newHistory() history {
 	return history{
 		byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
 		writers: make(map[content][]cluster.NodeID), acknowledgedNumbers: make(map[string]uint64),
+		jumpedOwners: make(map[uint64]metadata.Holder),
 	}
 }
 

@@ -42,9 +42,12 @@ type server struct {
 	lastContact time.Time
 	// assignments holds what the current process has been told of the assigned numbers.
 	assignments []observedAssignment
+	// lastAssignedNumber is the highest number that the server has started to write.
+	lastAssignedNumber uint64
 
 	pausedUntil, diskFailsUntil, diskHangsUntil, metadataCutUntil time.Time
 	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
+	rosterFrozenUntil                                             time.Time
 	draining                                                      bool
 }
 
@@ -118,7 +121,9 @@ func (s *server) renewLease() {
 		}
 		sim.roster = cluster.NewRoster(members)
 	}
-	s.roster = sim.roster
+	if !sim.now.Before(s.rosterFrozenUntil) {
+		s.roster = sim.roster
+	}
 }
 
 func (s *server) GetRoster() *cluster.Roster { return s.roster }
@@ -152,7 +157,7 @@ func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 	}
 	// Servers on the cut side of a partition still reach each other.
 	isCut := func(a, b *server) bool { return sim.now.Before(a.sendCutUntil) && !sim.now.Before(b.sendCutUntil) }
-	if isCut(s, target) || (sim.now.Before(target.receiveCutUntil) && !sim.now.Before(s.receiveCutUntil)) || sim.drawChance(sim.lossProbability) {
+	if isCut(s, target) || sim.now.Before(sim.linksCutUntil[[2]*server{s, target}]) || (sim.now.Before(target.receiveCutUntil) && !sim.now.Before(s.receiveCutUntil)) || sim.drawChance(sim.lossProbability) {
 		return
 	}
 	isFromOwner := s.node != nil && s.node.GetRecord(streamName).Epoch == message.GetAssignment().GetSegment().GetEpoch()
@@ -184,6 +189,7 @@ func (s *server) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 func (s *server) WriteEntry(entry segmentlog.Entry) {
 	sim := s.sim
 	s.residue[entry.Key], sim.startedWrite = entry, content{entry.Number, string(entry.Body)}
+	sim.checkSingleOwner(s, entry)
 	s.recordEntryRevision(entry.Key)
 	sim.interruptSave(s)
 	s.scheduleCall(max(s.diskHangsUntil.Sub(sim.now), 0)+sim.drawDelay(), func(node *ownership.Node) {
@@ -243,7 +249,8 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 	var current metadata.StreamRecord
 	var swapped bool
 	s.callMetadata(func() {
-		if swapped = record.Revision == sim.record.Revision; swapped {
+		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(record.ExpiredHolders, sim.hasLease); swapped {
+			sim.recordJump(record)
 			s.storeRecord(record)
 			sim.checkRanges(record)
 			if last := len(record.Ranges) - 1; last >= 0 && record.Ranges[last].Unresolved {

@@ -76,11 +76,13 @@ type epochState struct {
 	confirmedAt time.Time
 	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
 	partnerVerifiedAt time.Time
+	votes             pairVotes
 
 	resolution         *resolution // Nil until a witness or a retried upload extends the known tail of an unresolved range.
 	nextWitnessQueryAt time.Time
 
 	rebalanceAt time.Time // Zero until it is drawn.
+	votersDueAt time.Time // Zero unless the voters must be replaced soon.
 	transition  *transition
 	recovery    *recovery
 }
@@ -162,6 +164,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 		return
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
+	record.ExpiredHolders = nil
 	previous, wasKnown := s.record, s.access.known
 	s.record, s.access.known = record, true
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())

@@ -68,7 +68,9 @@ const (
 	tailQueryInterval = time.Second
 	// voterPollDelay is the time without the metadata store after which a server pings voters.
 	voterPollDelay = 4 * time.Second
-	// isolationTimeout is the time without the metadata store and without a majority of voters
+	// Voters that leave a quorum without a spare are replaced after one to two voterRenewalDelay.
+	voterRenewalDelay = time.Second
+	// isolationTimeout is the time without a renewal of the lease and without a quorum of votes
 	// after which a server no longer vouches for its epochs.
 	isolationTimeout = 7 * time.Second
 	// jumpDelay is the silence of a holder after which its epoch may be closed without a seal.

@@ -167,7 +167,7 @@ func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) 
 		}
 	}
 	backups = append(backups, suspected...)
-	if s.findReason() == ReasonRebalance && s.isRebalanceDue() {
+	if s.findReason() == ReasonRebalance && s.isRegionMoveDue() {
 		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return shareRegion(t.roster, id, owner.holder.ID) })
 	}
 	if backup = s.selectCandidate(backups, tail); backup == nil {
@@ -200,6 +200,11 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next := previous
 	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
+	next.Voters = s.node.voters.getVoters(s.transition.roster, owner.ID, backup.ID)
+	next.JumpQuorum = countJumpQuorum(len(next.Voters))
+	if reason == ReasonJump && len(s.recovery.tailReports) == 0 {
+		next.ExpiredHolders = []metadata.Holder{previous.Owner, previous.Backup}
+	}
 	if unsaved != nil && reason != ReasonResolve {
 		next.Tail = unsaved.SegmentRecord
 	}
@@ -243,7 +248,7 @@ func (s *stream) buildRetiredRecord() metadata.StreamRecord {
 	retired := s.record
 	retired.Epoch++
 	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
-	retired.Ranges, retired.FormerHolders = nil, nil
+	retired.Ranges, retired.FormerHolders, retired.Voters = nil, nil, nil
 	return retired
 }
 

@@ -1,0 +1,128 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// The record names the voters of its epoch. A voter votes for the pair, which then continues without a
+// lease, or for a jump. The two quorums add up to more than the voters, so they intersect. A vote for a
+// jump is final, and waits until the voter's votes for the pair have expired.
+
+// ballot is how this process has voted on one stream.
+type ballot struct {
+	pairVoteAt time.Time
+	// closedEpoch is the highest epoch for which a jump was requested. It is kept until the process ends.
+	closedEpoch uint64
+}
+
+// pairVotes is what a holder knows about the voters of its epoch.
+type pairVotes struct {
+	// sentAt has, by the index in the record's Voters, the send time of the newest ping that got the vote.
+	sentAt [maxVoters]time.Time
+	// quorumAt is the newest time since which a quorum has voted.
+	quorumAt time.Time
+	// isRefused is true if a voter will never again vote for the pair.
+	isRefused bool
+}
+
+// countPairQuorum returns the least number of voters that includes one of each quorum for a jump. A record
+// of an earlier release has no voters and a JumpQuorum of 0, so its pair depends on its leases.
+func countPairQuorum(record metadata.StreamRecord) int {
+	return len(record.Voters) - record.JumpQuorum + 1
+}
+
+// getVotedAt returns the last time from which votes exclude a jump for jumpDelay.
+func (s *stream) getVotedAt() time.Time {
+	if countPairQuorum(s.record) <= 0 {
+		return s.node.now
+	}
+	return s.votes.quorumAt
+}
+
+// needsVotes also holds for a while after the lease has returned, so that the votes cover its return
+// even if the record is unreadable.
+func (s *stream) needsVotes() bool {
+	n := s.node
+	return n.now.Sub(n.isolation.contactAt) >= voterPollDelay || n.now.Sub(n.isolation.isolatedAt) < jumpDelay || !s.isVerified()
+}
+
+// voteForPair answers the request of a holder.
+func (n *Node) voteForPair(request *ingestpb.StreamEpoch) *ingestpb.PairVote {
+	cast := n.ballots[request.Stream]
+	isGranted := request.Epoch > cast.closedEpoch
+	if isGranted {
+		cast.pairVoteAt = n.now
+		n.ballots[request.Stream] = cast
+	}
+	return &ingestpb.PairVote{Stream: request.Stream, Epoch: request.Epoch, Granted: isGranted}
+}
+
+// handlePairVote ignores a restarted voter, which has forgotten its votes for jumps.
+func (s *stream) handlePairVote(voter metadata.Holder, vote *ingestpb.PairVote, sentAt time.Time) {
+	index, quorum := slices.Index(s.record.Voters, voter), countPairQuorum(s.record)
+	if index < 0 || quorum <= 0 {
+		return
+	}
+	if !vote.Granted {
+		s.votes.isRefused = true
+		return
+	}
+	s.votes.sentAt[index] = timing.GetLater(s.votes.sentAt[index], sentAt)
+	newestFirst := s.votes.sentAt
+	slices.SortFunc(newestFirst[:], func(a, b time.Time) int { return b.Compare(a) })
+	s.votes.quorumAt = newestFirst[quorum-1]
+}
+
+// requestJumpVotes asks the voters shortly before the jump is due, because a request ends their votes for the pair.
+func (s *stream) requestJumpVotes() {
+	r, now := s.recovery, s.node.now
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 0 || s.hasRunningHolder() {
+		return
+	}
+	r.nextVoteRequestAt = now.Add(pingInterval)
+	for _, voter := range s.record.Voters {
+		if !slices.Contains(r.jumpVoters, voter.ID) {
+			request := &ingestpb.JumpVoteRequest{Epoch: s.record.Epoch}
+			s.sendMessage(voter.ID, &ingestpb.Message{Kind: &ingestpb.Message_JumpVoteRequest{JumpVoteRequest: request}}, nil)
+		}
+	}
+}
+
+// handleJumpVoteRequest assumes that an earlier process of this server has voted for the pair until this one started.
+func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request *ingestpb.JumpVoteRequest) {
+	cast := n.ballots[stream]
+	cast.closedEpoch = max(cast.closedEpoch, request.Epoch)
+	n.ballots[stream] = cast
+	if n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay {
+		n.sendMessage(from, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_JumpVote{JumpVote: &ingestpb.JumpVote{Epoch: request.Epoch}}}, nil)
+	}
+}
+
+func (s *stream) handleJumpVote(from cluster.NodeID, vote *ingestpb.JumpVote) {
+	if r := s.recovery; r != nil && vote.Epoch == s.record.Epoch && !slices.Contains(r.jumpVoters, from) &&
+		slices.ContainsFunc(s.record.Voters, func(voter metadata.Holder) bool { return voter.ID == from }) {
+		r.jumpVoters = append(r.jumpVoters, from)
+	}
+}
+
+// hasJumpQuorum reports whether the pair can get no more votes. An operator who has removed both
+// holders has stated that they are stopped for good.
+func (s *stream) hasJumpQuorum() bool {
+	roster := s.node.membership.GetRoster()
+	_, hasOwner := roster.GetMember(s.record.Owner.ID)
+	_, hasBackup := roster.GetMember(s.record.Backup.ID)
+	return len(s.recovery.jumpVoters) >= s.record.JumpQuorum || (!hasOwner && !hasBackup)
+}
+
+func (n *Node) expireBallots() {
+	maps.DeleteFunc(n.ballots, func(_ string, cast ballot) bool {
+		return cast.closedEpoch == 0 && n.now.Sub(cast.pairVoteAt) > jumpDelay
+	})
+}
