@@ -18,6 +18,8 @@ const (
 	RouteHLSRewind    = "GET /hls/{stream}/rewind.m3u8"
 	RouteHLSSession   = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
 	RouteHLSLeave     = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"
+	// RouteHLSAnnouncement is open at a server while a directory node receives the file. Its body is empty.
+	RouteHLSAnnouncement = "POST " + RouteHLSIngest + "/arriving"
 )
 
 // Header names.

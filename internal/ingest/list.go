@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -16,15 +17,35 @@ import (
 // ListWindow returns the segments of the window in ascending order, across broadcasts. During a
 // repair the list may have holes. It returns cluster.ErrStreamUnknown if there is no window.
 func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info, error) {
+	records, err := s.listSegments(ctx, stream)
+	if err != nil {
+		return nil, err
+	}
+	infos := make([]segment.Info, len(records))
+	for index, record := range records {
+		infos[index] = record.Info
+	}
+	return infos, nil
+}
+
+// ListUploads is ListWindow with the upload of each segment. Like an upload, it starts the recovery
+// of a stream whose holders do not answer.
+func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error) {
+	inspection := time.AfterFunc(ownerCheckDelay, func() { s.inspectStream(stream) })
+	defer inspection.Stop()
+	return s.listSegments(ctx, stream)
+}
+
+func (s *Service) listSegments(ctx context.Context, stream string) ([]metadata.SegmentRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
 		if listing := s.requestListing(ctx, stream, route); listing != nil {
-			infos := make([]segment.Info, len(listing.Segments))
+			records := make([]metadata.SegmentRecord, len(listing.Segments))
 			for index, described := range listing.Segments {
-				infos[index] = ingestpb.DecodeSegment(described).Info
+				records[index] = ingestpb.DecodeSegment(described)
 			}
-			return infos, nil
+			return records, nil
 		}
 		record, err := s.lookUpRecord(ctx, stream)
 		if err == nil && (record.Revision == 0 || record.Retired) {

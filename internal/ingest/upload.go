@@ -16,6 +16,8 @@ type Upload struct {
 	BroadcastID string
 	// Index counts the uploads of the broadcast from 0.
 	Index uint64
+	// UnusedIndexCount is the number of indexes directly below Index that the encoder skips without a gap in the media.
+	UnusedIndexCount uint64
 	// Duration is the media duration of Body. 0 selects 2 s.
 	Duration time.Duration
 	// BitrateBps is the declared peak bitrate. 0 selects Options.MaxBitrateBps.

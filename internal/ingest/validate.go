@@ -48,7 +48,7 @@ func (s *Service) newUploadRequest(upload Upload) (*ingestpb.SubmitRequest, erro
 	if !isPrintable(upload.ContentType, maxContentTypeBytes) {
 		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters", len(upload.ContentType), maxContentTypeBytes)
 	}
-	request.Index, request.DurationNanos = upload.Index, int64(duration)
+	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
 	request.BitrateBps = cmp.Or(upload.BitrateBps, s.options.MaxBitrateBps)
 	request.ContentType = upload.ContentType
 	return request, nil

@@ -39,7 +39,7 @@ func (u *Upload) Close() {
 	close(u.closed)
 }
 
-// ReadBody reads a whole request body of at most maxBytes within 30 s. Its error is an
+// ReadBody reads a whole request body of at most maxBytes within getReadTimeout. Its error is an
 // *api.Problem, after which the caller must call Close without blocking.
 func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
 	if request.ContentLength > int64(maxBytes) {
@@ -47,7 +47,7 @@ func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, max
 	}
 	// The calls fail only for a closed connection, which the read reports, or a test recorder.
 	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(readTimeout))
+	_ = controller.SetReadDeadline(time.Now().Add(getReadTimeout(request)))
 	interruptRead := func() { _ = controller.SetReadDeadline(time.Now()) }
 	u.progressAt.Store(new(time.Now()))
 	u.setInterrupt(interruptRead)
@@ -62,6 +62,13 @@ func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, max
 	}
 	_ = controller.SetReadDeadline(time.Time{})
 	return body, nil
+}
+
+func getReadTimeout(request *http.Request) time.Duration {
+	if api.MayBeInitializationSection(request) {
+		return api.InitializationSectionTimeout
+	}
+	return readTimeout
 }
 
 func (u *Upload) setInterrupt(interruptRead func()) (isAborted bool) {
@@ -95,7 +102,7 @@ func (u *Upload) fillBuffer(request *http.Request, maxBytes int) ([]byte, error)
 			return body, nil
 		case errors.Is(err, os.ErrDeadlineExceeded): // A pause of this node or of the link must not reject the upload permanently.
 			return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"only %d bytes of the body have arrived within %v", len(body), readTimeout)
+				"only %d bytes of the body have arrived within %v", len(body), getReadTimeout(request))
 		case err != nil:
 			return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", len(body), err)
 		}

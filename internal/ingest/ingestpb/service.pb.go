@@ -157,8 +157,10 @@ type SubmitRequest struct {
 	ContentType   string                 `protobuf:"bytes,8,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	Body          []byte                 `protobuf:"bytes,9,opt,name=body,proto3" json:"body,omitempty"`
 	RequestId     uint64                 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The indexes directly below index that are skipped without a discontinuity.
+	UnusedIndexCount uint64 `protobuf:"varint,20,opt,name=unused_index_count,json=unusedIndexCount,proto3" json:"unused_index_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -257,6 +259,13 @@ func (x *SubmitRequest) GetBody() []byte {
 func (x *SubmitRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetUnusedIndexCount() uint64 {
+	if x != nil {
+		return x.UnusedIndexCount
 	}
 	return 0
 }
@@ -683,7 +692,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xa2\x02\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xd0\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -697,7 +706,8 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x04body\x18\t \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\x06R\trequestId\"y\n" +
+	" \x01(\x06R\trequestId\x12,\n" +
+	"\x12unused_index_count\x18\x14 \x01(\x04R\x10unusedIndexCount\"y\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +

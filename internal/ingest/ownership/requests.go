@@ -30,6 +30,8 @@ type Request struct {
 	ContentType string
 	Body        []byte
 	Digest      segment.Digest
+	// UnusedIndexCount is the number of indexes directly below Index that are skipped without a discontinuity.
+	UnusedIndexCount uint64
 	// Deadline is the time after which the request is answered with an unknown outcome.
 	Deadline time.Time
 	// Respond is called exactly once. It must not block or call the Node.

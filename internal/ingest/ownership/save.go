@@ -29,7 +29,7 @@ func (s *stream) getNextNumber() uint64 { return max(s.tail.Number+1, s.record.F
 // startSave assigns the next number to request and writes it to the owner's disk.
 func (s *stream) startSave(request *Request) {
 	number := s.getNextNumber()
-	continues := s.tail.BroadcastID == request.BroadcastID && s.tail.Index+1 == request.Index && s.tail.Number+1 == number
+	continues := s.tail.BroadcastID == request.BroadcastID && s.tail.Index+1+request.UnusedIndexCount == request.Index && s.tail.Number+1 == number
 	record := metadata.SegmentRecord{
 		Info: segment.Info{
 			Number:             number,
