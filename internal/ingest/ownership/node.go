@@ -32,6 +32,8 @@ type Options struct {
 	Entries []segmentlog.Entry
 	// HeldStreams is a result of ListHeldStreams in the previous process.
 	HeldStreams []HeldStream
+	// MaxBitrateBps is the highest bitrate that a broadcast may declare.
+	MaxBitrateBps int64
 }
 
 // Node is the ingest state of one server process. It is not safe for concurrent use. The now
@@ -41,6 +43,8 @@ type Node struct {
 	membership Membership
 	effects    Effects
 	random     *rand.Rand
+
+	maxBitrateBps int64
 
 	startedAt time.Time
 	now       time.Time
@@ -85,6 +89,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		membership:      options.Membership,
 		effects:         options.Effects,
 		random:          options.Random,
+		maxBitrateBps:   options.MaxBitrateBps,
 		startedAt:       now,
 		now:             now,
 		streamsByName:   make(map[string]*stream),

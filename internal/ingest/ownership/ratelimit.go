@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"net/http"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -13,6 +14,10 @@ const (
 	maxBurst      = 15 * time.Second
 	// maxUploadDelay bounds the backlog that a broadcast may send in addition after a stall or a fault.
 	maxUploadDelay = 45 * time.Second
+	// A stream may start maxStartBurst broadcasts at once, and then one in each startInterval. Each start
+	// rewrites and enlarges its record.
+	maxStartBurst = 64
+	startInterval = 5 * time.Second
 )
 
 // rateLimit charges each segment of a broadcast from the time at which a real-time encoder had it,
@@ -22,17 +27,45 @@ type rateLimit struct {
 	encodedAt time.Time
 	// paidUntil is when the permitted rate has carried all accepted bytes.
 	paidUntil time.Time
+	// streamPaidUntil is the same for all broadcasts of the stream, at the highest bitrate that one may declare.
+	streamPaidUntil time.Time
+}
+
+// checkRates returns the reason why request must wait, or nil.
+func (s *stream) checkRates(request *Request) *api.Problem {
+	now, charged := s.node.now, s.chargeUpload(request)
+	newProblem := func(excess time.Duration, format string, arguments ...any) *api.Problem {
+		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, format, arguments...).WithRetryAfter(excess)
+	}
+	if excess := charged.paidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
+		return newProblem(excess, "a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), s.getBitrate(request))
+	}
+	if excess := charged.streamPaidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
+		return newProblem(excess, "the broadcasts of stream %q together exceed the bitrate limit of %d bit/s", s.name, s.node.maxBitrateBps)
+	}
+	if excess := s.startsPaidUntil.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 && request.BroadcastID != s.record.BroadcastID {
+		return newProblem(excess, "stream %q may start %d broadcasts at once, and then one every %v", s.name, maxStartBurst, startInterval)
+	}
+	return nil
+}
+
+func (s *stream) chargeBroadcastStart() {
+	s.startsPaidUntil = timing.GetLater(s.startsPaidUntil, s.node.now).Add(startInterval)
 }
 
 // chargeUpload returns the state of the rate limit that includes request.
 func (s *stream) chargeUpload(request *Request) rateLimit {
 	now, limit := s.node.now, s.rateLimit
 	if request.BroadcastID != s.tail.BroadcastID {
-		limit = rateLimit{encodedAt: now}
+		limit.encodedAt, limit.paidUntil = now, time.Time{}
 	}
 	limit.encodedAt = timing.GetEarlier(timing.GetLater(limit.encodedAt.Add(request.Duration), now.Add(-maxUploadDelay)), now)
-	seconds := float64(8*len(request.Body)) / (rateTolerance * float64(s.getBitrate(request)))
-	limit.paidUntil = timing.GetLater(limit.paidUntil, limit.encodedAt).Add(time.Duration(seconds * float64(time.Second)))
+	getCost := func(bitrateBps int64) time.Duration {
+		return time.Duration(float64(8*len(request.Body)) / (rateTolerance * float64(bitrateBps)) * float64(time.Second))
+	}
+	bitrateBps := s.getBitrate(request)
+	limit.paidUntil = timing.GetLater(limit.paidUntil, limit.encodedAt).Add(getCost(bitrateBps))
+	limit.streamPaidUntil = timing.GetLater(limit.streamPaidUntil, now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
 	return limit
 }
 

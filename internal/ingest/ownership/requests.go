@@ -58,15 +58,18 @@ type Outcome struct {
 type queuedRequest struct {
 	Request
 	// assigned is the entry that this request created, if any.
-	assigned entryKey
+	assigned  entryKey
+	arrivedAt time.Time
+	// deferredEpoch is the epoch whose confirmation the request has last waited for.
+	deferredEpoch uint64
 }
 
 // SubmitRequest queues request. Concurrent uploads of one broadcast are saved in the order of Index.
 func (n *Node) SubmitRequest(now time.Time, request Request) {
 	n.beginEvent(now)
 	s := n.openStream(request.Stream)
-	if len(s.requests) >= maxQueuedRequests {
-		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, len(s.requests))})
+	if len(s.requests)+len(s.deferredRequests) >= maxQueuedRequests {
+		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, maxQueuedRequests)})
 		return
 	}
 	position := slices.IndexFunc(s.requests, func(queued *queuedRequest) bool {
@@ -76,7 +79,7 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 	if position < 0 {
 		position = len(s.requests)
 	}
-	s.requests = slices.Insert(s.requests, position, &queuedRequest{Request: request})
+	s.requests = slices.Insert(s.requests, position, &queuedRequest{Request: request, arrivedAt: now})
 	n.endEvent(s)
 }
 
@@ -88,10 +91,15 @@ func (s *stream) observeUpload(request *Request) {
 	}
 }
 
+func (s *stream) isExpired(request *queuedRequest) bool {
+	return s.node.now.After(request.Deadline) || s.isCutOff()
+}
+
 func (s *stream) advanceRequests() {
+	s.resumeRequests()
 	s.requests = slices.DeleteFunc(s.requests, func(request *queuedRequest) bool {
 		s.observeUpload(&request.Request)
-		expired := s.node.now.After(request.Deadline) || s.isCutOff()
+		expired := s.isExpired(request)
 		if expired {
 			request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has no working pair of servers yet", s.name)})
 		}
@@ -104,6 +112,10 @@ func (s *stream) advanceRequests() {
 			return
 		}
 		s.requests = slices.Delete(s.requests, 0, 1)
+		if s.needsConfirmation(request, outcome) {
+			s.deferRequest(request)
+			continue
+		}
 		outcome.Record = s.record
 		request.Respond(*outcome)
 	}
@@ -124,6 +136,8 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return nil // This server has restarted, and the next epoch is on its way.
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
+	case s.role == roleOwner && !s.isTrusted():
+		return nil
 	case request.End:
 		if request.BroadcastID != s.record.BroadcastID {
 			return &Outcome{}
@@ -145,7 +159,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		}
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && s.isTrusted() && !s.isHostMoveDue() {
+	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && !s.isHostMoveDue() {
 		s.rateLimit = s.chargeUpload(&request.Request)
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()
@@ -175,7 +189,6 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
 func (s *stream) checkUpload(request *Request) *api.Problem {
-	now := s.node.now
 	switch {
 	case s.isInterrupted(request):
 		return s.refuseInterrupted(request)
@@ -192,9 +205,8 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
 			"index %d of broadcast %q was passed over or has expired; the last index is %d", request.Index, request.BroadcastID, s.tail.Index)
 	}
-	if excess := s.chargeUpload(request).paidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
-		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
-			"a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), s.getBitrate(request)).WithRetryAfter(excess)
+	if problem := s.checkRates(request); problem != nil {
+		return problem
 	}
 	if len(s.window.entries) >= maxWindowEntries {
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,

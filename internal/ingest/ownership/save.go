@@ -149,6 +149,7 @@ func (s *stream) proveByRecord(validAt time.Time) {
 
 // publishProof states that s.tail was the newest segment at validAt.
 func (s *stream) publishProof(validAt time.Time) {
+	s.provedAt = timing.GetLater(s.provedAt, validAt)
 	if mayHaveNewerSegment(s.record, s.tail.Number) {
 		return
 	}

@@ -37,13 +37,17 @@ type stream struct {
 	window window
 	repair repair
 
-	requests       []*queuedRequest
-	stalledUploads stalledUploads
+	requests []*queuedRequest
+	// deferredRequests wait for a confirmation of the epoch.
+	deferredRequests []*queuedRequest
+	stalledUploads   stalledUploads
 	// lastUploadAt is the last time at which a holder had an unanswered upload of the current broadcast.
 	lastUploadAt time.Time
 	// idleSince is the same, plus the time in which this server could not have received an upload.
 	idleSince time.Time
 	rateLimit rateLimit
+	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
+	startsPaidUntil time.Time
 
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend  *unsavedSegment
@@ -77,6 +81,8 @@ type epochState struct {
 	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
 	partnerVerifiedAt time.Time
 	votes             pairVotes
+	// provedAt is the last time at which a holder has found the epoch current.
+	provedAt time.Time
 
 	resolution         *resolution // Nil until a witness or a retried upload extends the known tail of an unresolved range.
 	nextWitnessQueryAt time.Time
@@ -115,7 +121,7 @@ func (s *stream) advanceState() {
 // isIdle reports whether the state may be discarded.
 func (s *stream) isIdle() bool {
 	return s.role == roleNone && s.node.now.After(s.keepUntil) && len(s.window.entries) == 0 &&
-		len(s.requests) == 0 && s.transition == nil && s.recovery == nil &&
+		len(s.requests)+len(s.deferredRequests) == 0 && s.transition == nil && s.recovery == nil &&
 		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
 }
 
@@ -148,7 +154,7 @@ func (s *stream) sendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 // discountStall moves the timeouts that measure the silence of other servers.
 func (s *stream) discountStall(stall time.Duration) {
 	s.silentSince = s.silentSince.Add(stall)
-	s.idleSince = timing.GetEarlier(s.idleSince.Add(stall), s.node.now)
+	s.idleSince = timing.GetLater(s.idleSince, timing.GetEarlier(s.idleSince.Add(stall), s.node.now))
 	if s.pending != nil && s.pending.replicating {
 		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
 	}
@@ -204,6 +210,11 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 
 	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
 		s.idleSince = now
+	} else if previousRole == roleBackup && s.role == roleOwner {
+		s.idleSince = now.Add(publisherFailoverTime)
+	}
+	if record.BroadcastID != "" && record.BroadcastID != previous.BroadcastID {
+		s.chargeBroadcastStart()
 	}
 	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
 

@@ -84,6 +84,8 @@ const (
 	// interruptionGrace follows jumpDelay. Together they outlast a publisher's backlog limit, and
 	// still let a stream of 6 s segments return within 30 s.
 	interruptionGrace = 10 * time.Second
+	// publisherFailoverTime is how long an upload may wait for a failed owner before its publisher tries another server.
+	publisherFailoverTime = 6 * time.Second
 	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders.
 	resumeGrace = 30 * time.Second
 

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxEndedBroadcasts = 32
+	// maxEndedBroadcasts covers three windows at the highest rate of broadcast starts.
+	maxEndedBroadcasts = 256
 	maxFormerHolders   = 8
 )
 

@@ -19,13 +19,14 @@ type resolution struct {
 }
 
 // buildUnresolvedRange returns the numbers from first that the current epoch may have assigned.
+// The ceiling of a restored record may be outdated.
 func (s *stream) buildUnresolvedRange(first uint64) metadata.EpochRange {
 	hasReported := func(holder metadata.Holder) bool {
 		report := s.recovery.tailReports[holder.ID]
 		return report != nil && report.hasEntries
 	}
 	return metadata.EpochRange{
-		Epoch: s.record.Epoch, First: first, Last: s.record.Ceiling, Unresolved: true, BroadcastID: s.record.BroadcastID,
+		Epoch: s.record.Epoch, First: first, Last: max(s.record.Ceiling, s.node.numberFloor), Unresolved: true, BroadcastID: s.record.BroadcastID,
 		Owner: s.record.Owner.ID, Backup: s.record.Backup.ID,
 		Witnesses: slices.DeleteFunc([]metadata.Holder{s.record.Owner, s.record.Backup}, hasReported),
 	}

@@ -1,0 +1,42 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// getCurrentAt returns the last time at which the known record was provably current.
+func (s *stream) getCurrentAt() time.Time { return timing.GetLater(s.provedAt, s.access.verifiedAt) }
+
+// needsConfirmation reports whether outcome says that the broadcast of request is not the current one, and
+// the epoch may have ended before request arrived. A paused owner does not know its successor's broadcast.
+func (s *stream) needsConfirmation(request *queuedRequest, outcome *Outcome) bool {
+	isIgnoredEnd := request.End && !outcome.Redirected && !hasEnded(s.record, request.BroadcastID)
+	isCompetitor := outcome.Problem != nil && outcome.Problem.Type == api.ProblemStreamBusy
+	return (isIgnoredEnd || isCompetitor) && s.getCurrentAt().Before(request.arrivedAt)
+}
+
+// deferRequest asks for a confirmation of the epoch. Other requests do not wait for it.
+func (s *stream) deferRequest(request *queuedRequest) {
+	request.deferredEpoch = s.record.Epoch
+	s.deferredRequests = append(s.deferredRequests, request)
+	if s.isOpen() {
+		s.node.openPeer(s.getPartner().ID).nextPingAt = s.node.now // A silent partner starts a failover, which reads the record.
+	} else {
+		s.requestRead()
+	}
+}
+
+// resumeRequests queues the deferred requests that can be answered.
+func (s *stream) resumeRequests() {
+	s.deferredRequests = slices.DeleteFunc(s.deferredRequests, func(request *queuedRequest) bool {
+		isDue := request.deferredEpoch != s.record.Epoch || !s.getCurrentAt().Before(request.arrivedAt) || s.isExpired(request)
+		if isDue {
+			s.requests = append(s.requests, request)
+		}
+		return isDue
+	})
+}
