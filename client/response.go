@@ -84,8 +84,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 }
 
 // measureTransfer starts at the first read, because a body may wait at the server after its
-// headers. It extrapolates the time of that read's bytes.
+// headers. It extrapolates the time of that read's bytes, at most to that of the others, which may include an outage.
 func (r *bodyReader) measureTransfer(now time.Duration) api.TransferReport {
-	scale := float64(r.byteCount) / float64(max(r.byteCount-r.firstByteCount, 1))
+	scale := min(float64(r.byteCount)/float64(max(r.byteCount-r.firstByteCount, 1)), 2)
 	return api.TransferReport{Time: time.Duration(float64(now-r.firstReadAt) * scale), Size: r.byteCount}
 }

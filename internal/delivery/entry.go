@@ -26,7 +26,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	defer cancel()
 	source, err := options.Hub.AcquireReplica(ctx, s.Stream)
 	if errors.Is(err, cluster.ErrStreamUnknown) {
-		return api.NewOfflineProblem(s.Stream)
+		return s.newOfflineProblem()
 	} else if err != nil {
 		return causeStale
 	}
@@ -34,6 +34,14 @@ func (s *Session) admitViewer(ctx context.Context) error {
 		service.metrics.countAdmission(s)
 	}
 	return err
+}
+
+// newOfflineProblem is the answer for a stream that is not live, and has nothing for the viewer in its window.
+func (s *Session) newOfflineProblem() *api.Problem {
+	if s.Token != "" && s.service.options.Hub.IsTakenDown(s.Stream, s.after) {
+		return api.NewEndedProblem(s.Stream, s.after)
+	}
+	return api.NewOfflineProblem(s.Stream)
 }
 
 // routeEntry asks the directory whether this server, which has capacity, should start a replica for
@@ -46,6 +54,6 @@ func (s *Session) routeEntry(ctx context.Context) cluster.Member {
 	} else if s.isResume() && s.claims.Server != request.EntryServer {
 		request.ExcludedServer = s.claims.Server // The viewer may know of its failure before the directory.
 	}
-	target, _ := s.service.routeViewer(ctx, request, timeouts.PathAllowance)
+	target, _, _ := s.service.routeViewer(ctx, request, timeouts.PathAllowance)
 	return target
 }

@@ -2,11 +2,14 @@ package delivery
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 )
 
@@ -57,6 +60,10 @@ func TestOnlyTheFirstResponseNamesAStandby(t *testing.T) {
 func TestSpilledViewerReturnsToItsRegion(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.setRouteTarget("b")
+		synctest.Wait()
+		options := &f.servers["a"].options
+		options.Roster = cluster.NewRoster(append(slices.Clone(options.Roster.GetRoster().ListMembers(cluster.RoleServer, "east")),
+			cluster.Member{ID: "d", Role: cluster.RoleDirectory, Region: "west"}))
 		current, startedAt := f.expectSegment(formatJoinURL("a")+"?region=west", 1, ""), time.Now()
 		for current.Code != http.StatusTemporaryRedirect && time.Since(startedAt) < 20*time.Second {
 			current = f.sendRequest(http.MethodGet, current.next)

@@ -32,6 +32,21 @@ func (s *Session) followForward() error {
 	return s.redirectToSlot(target, api.RedirectReasonForward)
 }
 
+// selectArbiter returns a second server that learns where the viewer has resumed, or "" for any other request.
+// Every server chooses the same one, so a token has one slot even if the server that it names is down.
+func (s *Session) selectArbiter() cluster.NodeID {
+	if !s.isResume() {
+		return ""
+	}
+	roster := s.service.options.Roster.GetRoster()
+	issuer, _ := roster.GetMember(s.claims.Server)
+	regions := append([]string{issuer.Region}, roster.ListNearestRegions(issuer.Region)...)
+	if arbiters := SelectMembers(roster, cluster.RoleServer, regions, s.claims, 1); len(arbiters) > 0 {
+		return arbiters[0].ID
+	}
+	return ""
+}
+
 // relocateViewer records that the viewer's only slot is on server, or that the viewer has left if server
 // is "". It drops the slot here, and any other one that this server knows of.
 func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
@@ -41,7 +56,7 @@ func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 	if relocated := slots.getSlot(viewerID); relocated != nil {
 		relocated.mu.Lock()
 		otherServers = append(otherServers, relocated.lease.GetMoveTarget(now), relocated.formerServer)
-		slots.removeSlot(relocated)
+		slots.releaseSlot(now, relocated)
 		relocated.mu.Unlock()
 	}
 	if delete(slots.forwards, viewerID); server != "" {

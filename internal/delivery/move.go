@@ -79,7 +79,7 @@ func (s *Service) queueMoveStep(step func(context.Context)) {
 // requestMove asks the server that the directory names to reserve a slot for the viewer at address.
 func (s *Service) requestMove(move placement.RouteRequest, address netip.Addr) {
 	s.queueMoveStep(func(ctx context.Context) {
-		if target, _ := s.routeViewer(ctx, move, timeouts.PathAllowance); target.Role == cluster.RoleServer {
+		if target, _, _ := s.routeViewer(ctx, move, timeouts.PathAllowance); target.Role == cluster.RoleServer {
 			reserve := &deliverypb.Reserve{Stream: move.Stream, Urgent: move.Kind == placement.ViewerDisplaced, Address: address.AsSlice()}
 			s.sendMessage(target.ID, &deliverypb.SlotMessage{ViewerId: move.ViewerID, Kind: &deliverypb.SlotMessage_Reserve{Reserve: reserve}})
 		}

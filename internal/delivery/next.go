@@ -26,7 +26,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			return wait, err
 		}
 		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHoldDeadline(), p.deferredUntil), proven.expiresAt
-		hasNext := newest != nil && newest.Number > after && (after > 0 || !proven.Ended)
+		hasNext := newest != nil && newest.Number > after && (p.after > 0 || !proven.Ended)
+		// The viewer lacks a segment for which it has no credit. Only a later one can carry the marker.
+		isWithheld := !hasNext && newest != nil && newest.Number > p.after && (p.after > 0 || !proven.Ended)
 		var switchAt time.Time
 		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid { // A 204 ends the countdown.
 			switchAt, holdDeadline = notice.SwitchAt, timing.GetEarlier(holdDeadline, notice.SwitchAt)
@@ -48,10 +50,13 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			}
 			wakeAt = timing.GetEarlier(wakeAt, p.choice.Deadline)
 		case proven.Ended && !proven.IsEndUnconfirmed(p.receivedAt):
-			if after == 0 || newest == nil && p.Token == "" {
+			if isWithheld {
+				return wait, p.newCreditProblem(newest)
+			}
+			if p.after == 0 || newest == nil && p.Token == "" {
 				return wait, api.NewOfflineProblem(p.Stream)
 			}
-			return wait, api.NewProblem(http.StatusGone, api.ProblemBroadcastEnded, "the broadcast of stream %s has ended and has no segment after %d", p.Stream, after)
+			return wait, api.NewEndedProblem(p.Stream, p.after)
 		}
 		if p.body != nil {
 			limit := timing.GetEarlier(p.getHoldDeadline(), p.choice.LatestHeaders)
@@ -62,6 +67,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		}
 		needsHeaders := p.isResume() && !proven.Ended && p.deferredUntil.IsZero() // The viewer needs to know that this server runs.
 		if needsHeaders || time.Until(holdDeadline) <= 0 {
+			if isWithheld {
+				return wait, p.newCreditProblem(newest)
+			}
 			return wait, nil
 		}
 		wait.Changed, wait.Deadline = proven.Changed, timing.GetEarlier(wakeAt, holdDeadline)
@@ -104,6 +112,9 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
 		Estimate: p.estimate, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
 	}
+	if p.after > 0 && p.after == p.history.GetHighestNumber() { // The measured body was complete.
+		state.Estimate = p.estimate.BoundExtrapolation(p.previousEstimate, findLargestAbove(proven.Snapshot, after))
+	}
 	if self := &p.service.options.Self; state.IsNewPath && p.Region != self.Region {
 		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {
 			state.NewPathRoundTrip = cluster.EstimateRoundTrip(origin, self.Coordinates)
@@ -129,6 +140,16 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	}
 }
 
+// findLargestAbove returns the size of the largest retained segment above after.
+func findLargestAbove(snapshot *replica.Snapshot, after uint64) (size int) {
+	for _, retained := range snapshot.Segments {
+		if retained.Number > after {
+			size = max(size, len(retained.Body))
+		}
+	}
+	return size
+}
+
 func findOldestAbove(snapshot *replica.Snapshot, after uint64) *segment.Segment {
 	return snapshot.Segments[slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number > after })]
 }
@@ -149,6 +170,12 @@ func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, af
 	defer cancel()
 	successor, _ := p.FetchSegment(ctx, after+1) // After an error, a marker covers the segment.
 	return successor
+}
+
+func (p *poll) newCreditProblem(withheld *segment.Segment) *api.Problem {
+	p.service.metrics.refusals.WithLabelValues("repeat_limit").Inc()
+	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+		"the token has no credit for segment %d of stream %s after its repeats and switches", withheld.Number, p.Stream).WithRetryAfter(timeouts.ResumeAllowance)
 }
 
 // claimBody records that the slot receives p.body, or makes the response a 204 if the slot is no longer

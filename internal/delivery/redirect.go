@@ -77,13 +77,19 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	// A second stale replica indicates a cause that all share. So does a shortage, which handshakes would prolong.
 	mayRedirect := s.Hops < api.MaxHops && hasTime && (reason != causeStale || !s.FollowsStale && !isSaturated)
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
-	request.IsRefused = !mayRedirect && reason == causeFull && request.Kind == placement.ViewerDisplaced
+	// It also knows whether a stream without a replica here is offline.
+	isHeld := reason == causeFull && request.Kind == placement.ViewerDisplaced
+	request.IsRefused = !mayRedirect && (isHeld || reason == causeFull && !service.options.Hub.HasReplica(s.Stream))
+	request.AcceptsEnded = s.IsPlayer || s.after > 0
 	var target cluster.Member
 	var retryAfter time.Duration
 	if mayRedirect || request.IsRefused {
 		// After the whole wait for a replica, a lookup that times out must leave time for the response.
 		timeout := timeouts.PathAllowance/2 + min(max(time.Until(s.getReplicaDeadline()), 0), timeouts.PathAllowance/2)
-		target, retryAfter = service.routeViewer(ctx, request, timeout)
+		var isOffline bool
+		if target, retryAfter, isOffline = service.routeViewer(ctx, request, timeout); isOffline && reason != causeStale {
+			return s.newOfflineProblem()
+		}
 	}
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		return s.newRedirect(target, string(reason))
@@ -107,7 +113,7 @@ func (s *Session) newRouteRequest() placement.RouteRequest {
 }
 
 // routeViewer returns the zero Member if the Router refuses, fails or names this server.
-func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest, timeout time.Duration) (cluster.Member, time.Duration) {
+func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest, timeout time.Duration) (target cluster.Member, retryAfter time.Duration, isOffline bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target, retryAfter, err := s.options.Router.RouteViewer(ctx, request)
@@ -117,7 +123,7 @@ func (s *Service) routeViewer(ctx context.Context, request placement.RouteReques
 	if err != nil || target.ID == s.options.Self.ID {
 		target = cluster.Member{}
 	}
-	return target, retryAfter
+	return target, retryAfter, errors.Is(err, placement.ErrStreamOffline)
 }
 
 func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {

@@ -27,7 +27,8 @@ import (
 
 // Router finds another server for a viewer.
 type Router interface {
-	// RouteViewer returns a target with an empty ID, and a retry hint, for a refusal.
+	// RouteViewer returns a target with an empty ID, and a retry hint, for a refusal. Its error wraps
+	// placement.ErrStreamOffline if that is the cause.
 	RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error)
 	// IsIsolated reports whether the server's region is cut off from all others.
 	IsIsolated() bool
@@ -85,6 +86,7 @@ func New(options Options) *Service {
 	service.slots = &slotTable{
 		options: &service.options, budget: admission.NewBudget(options.Self.CapacityBps),
 		addresses: admission.AddressTable{}, audiences: map[string]*audience{}, forwards: map[uint64]forward{},
+		releasedSlots: map[uint64]releasedSlot{},
 	}
 	service.messenger = peer.NewMessenger(options.Network, slotProtocol, service)
 	service.metrics = newMetrics(options.Metrics, service.GetLoad)

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -131,14 +130,24 @@ func (s *Session) followsSwitch() bool { return s.after == 0 && s.Token != "" }
 // isResume reports whether the viewer has lost its slot, and has a valid token.
 func (s *Session) isResume() bool { return !s.hasSlot && s.kind == placement.ViewerDisplaced }
 
-func (s *Session) getRegion() string { return cmp.Or(s.Region, s.service.options.Self.Region) }
+// getRegion returns the viewer's region if a member has it, and otherwise this server's.
+func (s *Session) getRegion() string {
+	if _, isKnown := s.service.options.Roster.GetRoster().GetCoordinates(s.Region); isKnown {
+		return s.Region
+	}
+	return s.service.options.Self.Region
+}
 
 // getHoldDeadline returns when every wait of the request ends.
 func (s *Session) getHoldDeadline() time.Time { return s.receivedAt.Add(timeouts.HoldTime) }
 
 // GetRaidNotice returns the announced raid that applies to the viewer, if any.
 func (s *Session) GetRaidNotice() raid.Notice {
-	return s.service.options.Raids.GetNotice(s.Stream, s.slot.viewerID, s.slot.enteredAt)
+	notice := s.service.options.Raids.GetNotice(s.Stream, s.slot.viewerID, s.slot.enteredAt)
+	if notice.To != "" && s.slot.audience.replica.IsEndedByTakedown() { // The raid's cancellation may arrive later.
+		return raid.Notice{}
+	}
+	return notice
 }
 
 // CommitSlot makes the slot outlive the request, and makes it the viewer's only slot.
@@ -150,7 +159,7 @@ func (s *Session) CommitSlot() {
 		return
 	}
 	if otherServers, isCommitted := s.service.slots.commitSlot(s.slot); isCommitted {
-		s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.claims.Server, otherServers[0], otherServers[1])
+		s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.claims.Server, otherServers[0], otherServers[1], s.selectArbiter())
 	}
 }
 

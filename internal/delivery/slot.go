@@ -15,9 +15,10 @@ import (
 // slot is the reservation of one viewer for one stream. A channel switch that succeeds replaces it.
 type slot struct {
 	// Immutable after construction.
-	viewerID uint64
-	audience *audience
-	address  netip.Addr
+	viewerID  uint64
+	audience  *audience
+	address   netip.Addr
+	createdAt time.Time
 	// enteredAt is when the viewer joined the stream or switched to it, or zero if that was on another server.
 	enteredAt time.Time
 
@@ -47,9 +48,9 @@ type slot struct {
 
 // viewerProgress is what the choice of a segment knows of a viewer's earlier responses.
 type viewerProgress struct {
-	estimate  selection.Estimate
-	allowance selection.Allowance
-	history   selection.History
+	estimate, previousEstimate selection.Estimate
+	allowance                  selection.Allowance
+	history                    selection.History
 	// replayedUntil is that of the latest selection.Choice.
 	replayedUntil time.Time
 	// isRefused is true from a refusal for a slow link until the next body.
@@ -62,6 +63,22 @@ type viewerProgress struct {
 
 // discardEstimate makes the next body a first one, which measures the link again.
 func (p *viewerProgress) discardEstimate() { p.estimate, p.isRefused = selection.Estimate{}, true }
+
+// setEstimate records a measurement. A client repeats its report until the next body.
+func (p *viewerProgress) setEstimate(measured selection.Estimate) {
+	if measured != p.estimate {
+		p.previousEstimate, p.estimate = p.estimate, measured
+	}
+}
+
+// restartHistory charges a switch to the slot's stream. It requires exclusive access to s.
+func (s *slot) restartHistory() {
+	var newestNumber uint64
+	if newest := s.audience.replica.GetSnapshot().GetNewest(); newest != nil {
+		newestNumber = newest.Number
+	}
+	s.history.SwitchStream(time.Now(), newestNumber)
+}
 
 // applyUpdate calls update with s.mu held.
 func (s *slot) applyUpdate(update func(*slot)) {

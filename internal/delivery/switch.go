@@ -1,10 +1,6 @@
 package delivery
 
-import (
-	"time"
-
-	"bitlark.example/bitlark/internal/placement"
-)
+import "bitlark.example/bitlark/internal/placement"
 
 // pendingSwitch is a channel switch, or a rise in bitrate, that has had no 200 or 204 yet. The viewer keeps
 // its slot meanwhile, and the server reserves the larger of the two bitrates.
@@ -32,11 +28,7 @@ func (t *slotTable) beginSwitch(current, replacement *slot) error {
 	if current.slowStream == replacement.audience.stream {
 		replacement.discardEstimate()
 	}
-	var newestNumber uint64
-	if newest := replacement.audience.replica.GetSnapshot().GetNewest(); newest != nil {
-		newestNumber = newest.Number
-	}
-	replacement.history.SwitchStream(time.Now(), newestNumber)
+	replacement.restartHistory()
 	replacement.audience.pendingSwitchCount++
 	current.pendingSwitch = pendingSwitch{replacement, addedBps}
 	return nil

@@ -18,11 +18,12 @@ type slotTable struct {
 	// slots maps a viewer ID to its *slot. A request of an admitted viewer reads it without mu.
 	slots sync.Map
 
-	mu        sync.Mutex // Guards the fields below, and changes to slots.
-	budget    *admission.Budget
-	addresses admission.AddressTable
-	audiences map[string]*audience
-	forwards  map[uint64]forward // By viewer ID.
+	mu            sync.Mutex // Guards the fields below, and changes to slots.
+	budget        *admission.Budget
+	addresses     admission.AddressTable
+	audiences     map[string]*audience
+	forwards      map[uint64]forward      // By viewer ID.
+	releasedSlots map[uint64]releasedSlot // By viewer ID.
 }
 
 // getSlot returns nil if the viewer has no slot.
@@ -74,10 +75,10 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 	if session.attachSlot(current) { // A concurrent request has inserted it.
 		return nil
 	}
-	inserted := &slot{viewerID: session.claims.ViewerID, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate()}
+	inserted := &slot{viewerID: session.claims.ViewerID, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now()}
 	// After a redirect, the token of a switch names the new stream.
 	if session.claims.Stream != session.Stream || session.after == 0 && !session.IsPlayer && !session.isReservation {
-		inserted.enteredAt = time.Now()
+		inserted.enteredAt = inserted.createdAt
 	}
 	var err error
 	switch {
@@ -131,6 +132,7 @@ func (t *slotTable) admitSlot(admitted *slot, session *Session) error {
 	} else {
 		admitted.audience.admittedCount++
 	}
+	t.restoreCredit(admitted)
 	t.linkSlot(admitted)
 	return nil
 }

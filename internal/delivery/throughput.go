@@ -18,7 +18,7 @@ func (p *poll) loadProgress() error {
 	previous := p.slot.estimate
 	switch progress := &p.slot.viewerProgress; {
 	case p.report.Size > 0 && p.acceptsMeasurement(progress.estimate):
-		progress.estimate = selection.Estimate(p.report)
+		progress.setEstimate(selection.Estimate(p.report))
 	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused && p.after > 0:
 		progress.estimate = selection.Estimate{Time: p.claims.TransferTime, Size: p.claims.TransferBytes}
 	}
@@ -68,6 +68,7 @@ func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isI
 	lost := lostBodies{}
 	p.slot.mu.Lock()
 	isAnnounced := p.slot.lostKeys != nil // maintainSlots repeats the notice.
+	p.slot.previousEstimate = p.estimate  // One body may be measured several times.
 	p.slot.estimate, p.slot.lostKeys = selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}, nil
 	if isIncomplete && !p.slot.estimate.HasHeadroom(describeSegment(p.body)) {
 		// The client may or may not take the token of the incomplete response.

@@ -3,6 +3,7 @@
 package placement
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -88,12 +89,17 @@ type RouteRequest struct {
 	// IsLastAttempt is true if the viewer has no time for a target that may be down. An isolated
 	// node cannot tell whether it is cut off or the other regions have failed.
 	IsLastAttempt bool
-	// IsRefused is true if ExcludedServer has no capacity for a displaced viewer, and may not redirect
+	// IsRefused is true if ExcludedServer has no capacity for the viewer, and may not redirect
 	// it. The target is then ignored.
 	IsRefused bool
+	// AcceptsEnded is true if the window of an ended broadcast may have something for the viewer.
+	AcceptsEnded bool
 	// IsReturning is true if a ViewerMoving is served outside Region, and moves only to a server of Region.
 	IsReturning bool
 }
+
+// ErrStreamOffline indicates that a directory node has confirmed that no server could serve the viewer of a RouteRequest.
+var ErrStreamOffline = errors.New("stream is offline or unknown")
 
 // Decision is the answer to a RouteRequest.
 type Decision struct {
@@ -103,6 +109,8 @@ type Decision struct {
 	RetryAfter time.Duration
 	// LacksCapacity is true if the viewer is displaced and must be expected to wait for capacity.
 	LacksCapacity bool
+	// HasRoomInRegion is true with LacksCapacity if the viewer's region is another one, which has ample capacity.
+	HasRoomInRegion bool
 	// HasReplica is true if Target is known to have the stream, or gets it by Commands.
 	HasReplica bool
 	// Commands are sent at once, so a replica starts while the redirect is in flight.

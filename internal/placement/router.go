@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -57,6 +58,10 @@ func DrawRetryAfter(random *rand.Rand, kind ViewerKind) time.Duration {
 }
 
 func (l *lookup) chooseTarget() Decision {
+	if l.IsRefused {
+		lacksCapacity := l.Kind == ViewerDisplaced && l.hasCurrentReports() && l.isMostlyFull()
+		return Decision{LacksCapacity: lacksCapacity, HasRoomInRegion: lacksCapacity && l.hasRoomInViewerRegion()}
+	}
 	if l.EntryServer != "" {
 		if decision := l.routeEntry(); decision.Target != "" {
 			return decision
@@ -72,9 +77,6 @@ func (l *lookup) chooseTarget() Decision {
 		}
 		return Decision{}
 	case ViewerDisplaced:
-		if l.IsRefused {
-			return Decision{LacksCapacity: l.hasCurrentReports() && l.isMostlyFull()}
-		}
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
 		if l.policy.degraded.Load() || l.isOverflowOfSilentRegion() {
@@ -103,6 +105,16 @@ func (l *lookup) chooseTarget() Decision {
 		return l.routeDisplacedWithoutCapacity(hasSummary)
 	}
 	return decision
+}
+
+// hasRoomInViewerRegion reports whether the viewer's region is another one that offers a server with ample
+// capacity. The client chooses its region, so a full region's refusal says nothing about that one.
+func (l *lookup) hasRoomInViewerRegion() bool {
+	region := l.listRegions()[0]
+	offer := region.getOffer(l.now)
+	return region.name != l.policy.self.Region && offer != nil && slices.ContainsFunc(offer.servers, func(server *serverState) bool {
+		return float64(server.newViewerFreeBps.Load()) > ampleCapacityShare*float64(server.capacityBps.Load())
+	})
 }
 
 // routeToNearestRegion tries the regions in order of their distance from the viewer. The last

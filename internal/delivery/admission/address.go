@@ -21,7 +21,7 @@ type AddressUsage struct {
 // freeBps is Budget.GetFreeBps(kind). A maxSlotCount of 0 turns the rule off.
 //
 // An address may hold as much as it leaves free. So one address gets about half of the capacity
-// that the others do not use, on a server of any size, and an address without a slot is never
+// that the others do not use, on a server of any size, and an address that holds nothing is never
 // refused. journal/address-share.md has the alternatives.
 func (u AddressUsage) CanGrow(kind placement.ViewerKind, freeBps int64, maxSlotCount int) bool {
 	factor := 1
@@ -41,7 +41,7 @@ func (t AddressTable) GetUsage(address netip.Addr) AddressUsage { return t[getAd
 // AddUsage adds to the usage of address. Negative values release.
 func (t AddressTable) AddUsage(address netip.Addr, slotCount int, reservedBps int64) {
 	key := getAddressKey(address)
-	if usage := (AddressUsage{t[key].SlotCount + slotCount, t[key].ReservedBps + reservedBps}); key.IsValid() && usage.SlotCount > 0 {
+	if usage := (AddressUsage{t[key].SlotCount + slotCount, t[key].ReservedBps + reservedBps}); key.IsValid() && (usage.SlotCount > 0 || usage.ReservedBps > 0) {
 		t[key] = usage
 	} else {
 		delete(t, key)

@@ -21,7 +21,17 @@ func (h *Hub) ApplyTakedown(stream string, lastNumber uint64) {
 	})
 }
 
-func (r *Replica) isTakenDown(number uint64) bool {
-	lastNumber, found := r.hub.takedowns.Load(r.stream)
+// IsTakenDown reports whether a takedown covers segment number of stream.
+func (h *Hub) IsTakenDown(stream string, number uint64) bool {
+	lastNumber, found := h.takedowns.Load(stream)
 	return found && number != 0 && number <= lastNumber.(uint64)
 }
+
+// IsEndedByTakedown reports whether the stream has been taken down, and the replica has no later segment. It takes no lock.
+func (r *Replica) IsEndedByTakedown() bool {
+	_, found := r.hub.takedowns.Load(r.stream)
+	newest := r.GetSnapshot().GetNewest()
+	return found && (newest == nil || r.isTakenDown(newest.Number))
+}
+
+func (r *Replica) isTakenDown(number uint64) bool { return r.hub.IsTakenDown(r.stream, number) }

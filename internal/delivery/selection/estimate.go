@@ -23,6 +23,15 @@ func (e Estimate) PredictTransferTime(size int) time.Duration {
 	return latency + api.ExtrapolateTransferTime(e.Time-latency, e.Size, size)
 }
 
+// BoundExtrapolation returns the estimate for a body of size bytes, if e measures a complete one. A short outage
+// would be multiplied with the size, so the time grows only as far as the previous estimate agrees.
+func (e Estimate) BoundExtrapolation(previous Estimate, size int) Estimate {
+	if bound := max(e.Time, previous.PredictTransferTime(size)); e.Size > 0 && bound < e.PredictTransferTime(size) {
+		return Estimate{Time: bound, Size: size}
+	}
+	return e
+}
+
 // HasHeadroom reports whether the link may carry sent faster than it plays, and within timeouts.SegmentDuration.
 func (e Estimate) HasHeadroom(sent Candidate) bool {
 	return e.Size == 0 || e.PredictTransferTime(sent.Size) < min(sent.Duration, timeouts.SegmentDuration)

@@ -44,6 +44,9 @@ func (h *History) SwitchStream(now time.Time, newestNumber uint64) {
 // ClaimSwitch reports whether the slot may receive one segment of another stream.
 func (h *History) ClaimSwitch(now time.Time) bool { return h.spendCredit(now, switchCost) }
 
+// GetFullCreditTime returns when the credit has grown back to its maximum.
+func (h *History) GetFullCreditTime() time.Time { return h.creditEmptyAt.Add(maxExtraCredit) }
+
 // MergeCredit lowers the credit to that of other, which is a History of the same viewer.
 func (h *History) MergeCredit(other History) {
 	h.creditEmptyAt = timing.GetLater(h.creditEmptyAt, other.creditEmptyAt)

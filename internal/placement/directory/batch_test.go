@@ -27,7 +27,7 @@ func TestConcurrentRoutesShareMessagesAndGetTheirOwnAnswers(t *testing.T) {
 				target, _, err := server.RouteViewer(t.Context(), placement.RouteRequest{
 					Stream: stream, Kind: placement.ViewerDisplaced, ViewerID: 1, ExcludedServer: server.id,
 				})
-				if err != nil || string(target.ID) != expected {
+				if isOffline := errors.Is(err, placement.ErrStreamOffline); isOffline != (expected == "") || err != nil && !isOffline || string(target.ID) != expected {
 					t.Errorf("route for stream %q = %q, %v, expected %q", stream, target.ID, err, expected)
 				}
 			})

@@ -10,7 +10,7 @@ import (
 
 // CheckLive returns nil if stream is live, an *api.Problem if it is not, and another error if the node cannot tell.
 func (s *Service) CheckLive(ctx context.Context, stream string) error {
-	return s.checkRoutable(ctx, stream, false)
+	return s.checkRoutable(ctx, stream, false, 0)
 }
 
 // GetLocation returns the zero value for a stream that is neither live nor in the window.

@@ -90,6 +90,11 @@ func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
 	return m.err
 }
 
+// WatchTakedowns lists one takedown, of the stream "banned" up to number 100.
+func (m *fakeMetadata) WatchTakedowns(_ context.Context, observe func(map[string]metadata.Takedown)) {
+	observe(map[string]metadata.Takedown{"banned": {LastNumber: 100}})
+}
+
 func (m *fakeMetadata) GetStream(_ context.Context, stream string) (metadata.StreamRecord, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -27,7 +27,9 @@ func (s *Service) routeViewer(now time.Time, request placement.RouteRequest) (de
 		decision.Commands = nil
 	}
 	if decision.LacksCapacity {
-		refusalDelay = s.holdRegion(now, request.Region)
+		if !decision.HasRoomInRegion {
+			refusalDelay = s.holdRegion(now, request.Region)
+		}
 		// The capacity that a spilled viewer has lost returns in the region of its server.
 		if lost, found := s.options.Metadata.GetRoster().GetMember(request.ExcludedServer); found {
 			s.holdRegion(now, lost.Region)

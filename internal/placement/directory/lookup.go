@@ -76,7 +76,11 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	}
 	acceptsEnded := route.Kind == placement.ViewerDisplaced || query.Has(api.QueryAfter) ||
 		request.Pattern == api.RouteHLSRewind || request.Pattern == api.RouteHLSSession
-	if err := s.checkRoutable(request.Context(), route.Stream, acceptsEnded); err != nil {
+	var after uint64
+	if query.Has(api.QueryToken) {
+		after, _ = strconv.ParseUint(query.Get(api.QueryAfter), 10, 64) // parseLookup has rejected a malformed one.
+	}
+	if err := s.checkRoutable(request.Context(), route.Stream, acceptsEnded, after); err != nil {
 		return "", err
 	}
 	decision, refusalDelay := s.routeViewer(time.Now(), route)

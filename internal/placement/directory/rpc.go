@@ -50,24 +50,27 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 	if err := waitForClose(ctx, r.reported); err != nil {
 		return nil, err
 	}
-	isUnknown := func(request *directorypb.RouteRequest) bool {
-		return request.EntryServer == "" && r.findLocation(request.Stream) == nil
+	mayBeOffline := func(request *directorypb.RouteRequest) bool {
+		location := r.findLocation(request.Stream)
+		return request.EntryServer == "" && (location == nil || !location.Live && placement.ViewerKind(request.Kind) == placement.ViewerNew)
 	}
-	if isUnknown(request) || slices.ContainsFunc(request.Batch, isUnknown) {
+	var isConfirmed bool
+	if mayBeOffline(request) || slices.ContainsFunc(request.Batch, mayBeOffline) {
 		ctx, cancel := context.WithTimeout(ctx, routeBarrierTimeout)
 		defer cancel()
-		_ = r.options.Metadata.WaitForStreamWatch(ctx) // The viewers of a stream that stays unknown are refused.
+		isConfirmed = r.options.Metadata.WaitForStreamWatch(ctx) == nil // Otherwise the viewers of an unknown stream are refused.
 	}
 	now := time.Now()
-	response := r.answerRouteRequest(now, request)
+	response := r.answerRouteRequest(now, request, isConfirmed)
 	response.Batch = make([]*directorypb.RouteResponse, len(request.Batch))
 	for index, batched := range request.Batch {
-		response.Batch[index] = r.answerRouteRequest(now, batched)
+		response.Batch[index] = r.answerRouteRequest(now, batched, isConfirmed)
 	}
 	return response, nil
 }
 
-func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.RouteRequest) *directorypb.RouteResponse {
+// answerRouteRequest states that a stream is offline only if isConfirmed is true.
+func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.RouteRequest, isConfirmed bool) *directorypb.RouteResponse {
 	location := r.findLocation(request.Stream)
 	if request.EntryServer != "" && (location == nil || !location.Live) {
 		// The server finds out by LocateStream whether the stream is offline, which delays no other viewer of the batch.
@@ -91,6 +94,9 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 	}
 	response := &directorypb.RouteResponse{
 		Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter), RefusalDelayNanoseconds: int64(refusalDelay),
+	}
+	if isConfirmed && decision.Target == "" {
+		response.StreamUnknown, response.StreamEnded = location == nil, location != nil && !location.Live
 	}
 	for _, command := range decision.Commands {
 		r.metrics.commandCounts[command.Kind].Inc()

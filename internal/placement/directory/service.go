@@ -46,6 +46,7 @@ type Metadata interface {
 	cluster.RosterSource
 	WatchStreams(ctx context.Context, observer metadata.StreamObserver) error
 	WaitForStreamWatch(ctx context.Context) error
+	WatchTakedowns(ctx context.Context, observe func(map[string]metadata.Takedown))
 	RotateKey(ctx context.Context, stream string) (string, error)
 	VerifyKey(ctx context.Context, stream, key string) error
 }
@@ -81,6 +82,7 @@ type Service struct {
 	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
 	locations         sync.Map      // Stream name to *cluster.StreamLocation.
 	replicaListQueues sync.Map      // Region to *replicaListQueue.
+	takedowns         sync.Map      // Stream name to the last number of its takedown.
 	retries           retryLog
 	// ownHolds were set by this node. knownHolds also has those of other nodes.
 	ownHolds, knownHolds *admissionhold.Table
@@ -152,6 +154,10 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error { return s.options.Metadata.WatchStreams(groupContext, streamObserver{s}) })
+	group.Go(func() error {
+		s.options.Metadata.WatchTakedowns(groupContext, s.recordTakedowns)
+		return nil
+	})
 	group.Go(func() error {
 		cluster.RunPerKey(groupContext, s.options.Metadata, s.listSummaryRegions, s.followSummaries)
 		return nil

@@ -62,9 +62,16 @@ func (s *Service) confirmLocation(ctx context.Context, stream string) (*cluster.
 	return s.findLocation(stream), nil
 }
 
+func (s *Service) recordTakedowns(takedowns map[string]metadata.Takedown) {
+	for stream, takedown := range takedowns {
+		s.takedowns.Store(stream, takedown.LastNumber)
+	}
+}
+
 // checkRoutable returns nil if stream is live, or if it is in the window and acceptsEnded is true:
 // a viewer that resumes still needs the last segment and the 410, and one that rewinds the window.
-func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded bool) error {
+// after is the last segment of a viewer with a token, or 0.
+func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded bool, after uint64) error {
 	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (location.Live || acceptsEnded) }
 	if isRoutable(s.findLocation(stream)) {
 		return nil
@@ -75,6 +82,9 @@ func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded
 	}
 	if err != nil {
 		return err
+	}
+	if lastNumber, isTakenDown := s.takedowns.Load(stream); isTakenDown && after != 0 && after <= lastNumber.(uint64) {
+		return api.NewEndedProblem(stream, after)
 	}
 	return api.NewOfflineProblem(stream)
 }

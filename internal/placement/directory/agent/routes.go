@@ -34,7 +34,8 @@ type routeCall struct {
 // RouteViewer returns the node to which a viewer should be redirected. For a refusal the target's
 // ID is "" and retryAfter is the hint. A displaced viewer's refusal returns once other nodes have
 // the admission hold of its region. If the target is request.EntryServer, this server hosts the stream,
-// whose replica has started unless the stream is not live. Concurrent calls share one message. It needs Run.
+// whose replica has started unless the stream is not live. The error
+// wraps placement.ErrStreamOffline for a refusal with that cause. Concurrent calls share one message. It needs Run.
 func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
 	if request.EntryServer == "" {
 		notify.SendSignal(a.routed)
@@ -66,6 +67,9 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 	}
 	if err != nil {
 		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, err)
+	}
+	if call.response.StreamUnknown || call.response.StreamEnded && !request.AcceptsEnded {
+		return cluster.Member{}, 0, fmt.Errorf("route a viewer of stream %q: %w", request.Stream, placement.ErrStreamOffline)
 	}
 	if delay := time.Duration(call.response.RefusalDelayNanoseconds); delay > 0 {
 		timing.SleepFor(ctx, delay)

@@ -708,7 +708,10 @@ type RouteResponse struct {
 	// How long a refusal waits for the admission hold of its region to reach other nodes.
 	RefusalDelayNanoseconds int64 `protobuf:"varint,4,opt,name=refusal_delay_nanoseconds,json=refusalDelayNanoseconds,proto3" json:"refusal_delay_nanoseconds,omitempty"`
 	// The commands for the entry server, if it is the target. It executes them before it serves the viewer.
-	Commands      []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	// For a refusal, the state of the stream as etcd has confirmed it: neither live nor in the window, or only in the window.
+	StreamUnknown bool `protobuf:"varint,6,opt,name=stream_unknown,json=streamUnknown,proto3" json:"stream_unknown,omitempty"`
+	StreamEnded   bool `protobuf:"varint,7,opt,name=stream_ended,json=streamEnded,proto3" json:"stream_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +779,20 @@ func (x *RouteResponse) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *RouteResponse) GetStreamUnknown() bool {
+	if x != nil {
+		return x.StreamUnknown
+	}
+	return false
+}
+
+func (x *RouteResponse) GetStreamEnded() bool {
+	if x != nil {
+		return x.StreamEnded
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -1307,13 +1324,15 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\fentry_server\x18\b \x01(\tR\ventryServer\x12\x1c\n" +
 	"\treturning\x18\t \x01(\bR\treturning\x12\x19\n" +
 	"\bcan_move\x18\n" +
-	" \x01(\bR\acanMove\"\x80\x02\n" +
+	" \x01(\bR\acanMove\"\xca\x02\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
 	"\x05batch\x18\x03 \x03(\v2 .bitlark.directory.RouteResponseR\x05batch\x12:\n" +
 	"\x19refusal_delay_nanoseconds\x18\x04 \x01(\x03R\x17refusalDelayNanoseconds\x126\n" +
-	"\bcommands\x18\x05 \x03(\v2\x1a.bitlark.directory.CommandR\bcommands\"\x0e\n" +
+	"\bcommands\x18\x05 \x03(\v2\x1a.bitlark.directory.CommandR\bcommands\x12%\n" +
+	"\x0estream_unknown\x18\x06 \x01(\bR\rstreamUnknown\x12!\n" +
+	"\fstream_ended\x18\a \x01(\bR\vstreamEnded\"\x0e\n" +
 	"\fWatchRequest\"\xcb\x01\n" +
 	"\x0eAdmissionHolds\x12p\n" +
 	"\x15remaining_nanoseconds\x18\x01 \x03(\v2;.bitlark.directory.AdmissionHolds.RemainingNanosecondsEntryR\x14remainingNanoseconds\x1aG\n" +
