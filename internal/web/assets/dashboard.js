@@ -19,8 +19,12 @@ class UnauthorizedError extends Error {}
 
 /** @param {string} path */
 async function fetchAdminDocument(path) {
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
+  if (/[^!-~]/.test(token)) {
+    throw new UnauthorizedError(); // Tokens are ASCII, and fetch rejects other headers as it does a network error.
+  }
   const response = await fetch(`/v1/admin/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
   });
   if (!response.ok) {
@@ -78,6 +82,7 @@ class Dashboard {
   #showFailure(error) {
     if (error instanceof UnauthorizedError) {
       this.#setToken("", "The admin token is not valid.");
+      getElement("#token").focus();
       return;
     }
     getElement("main").classList.add("outdated");

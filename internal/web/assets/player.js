@@ -2,7 +2,7 @@
 
 import { buildConfig, buildLatencyConfig } from "./hls-config.js";
 import { RaidCountdown } from "./raid.js";
-import { openSession } from "./session.js";
+import { openSession, PLAYLIST_TIMEOUT_MS } from "./session.js";
 
 /** @import { default as HlsInstance } from "hls.js" */
 /** @import { EntrySelector } from "./entries.js" */
@@ -23,6 +23,8 @@ export class Player {
   /** Whether the player follows the live edge. A pause or a backward seek ends that. */
   isLive = true;
   hasAudio = true;
+  /** Whether the latest join of a player behind the live edge had to skip forward. */
+  hasExpiredPosition = false;
   raid = new RaidCountdown(
     (target) => this.#followRaid(target),
     (isLoading) => this.#setLoading(isLoading),
@@ -70,6 +72,7 @@ export class Player {
     video.addEventListener("error", () => this.#retryJoin(describeMediaError(video.error?.message ?? "")));
     video.addEventListener("ended", () => this.#waitForBroadcast("The broadcast has ended"));
     setInterval(() => this.#checkProgress(), 1000);
+    setInterval(() => this.#reloadEndedPlaylist(), OFFLINE_RETRY_MS);
     this.#awaitSession(initialSession);
   }
 
@@ -104,8 +107,8 @@ export class Player {
   }
 
   seekToLive() {
-    this.#resetPosition();
     this.#isPaused = false;
+    this.#resetPosition();
     this.joinStream();
   }
 
@@ -159,12 +162,13 @@ export class Player {
   async #followRaid(target) {
     const generation = this.#generation;
     this.#setLoading(false); // A request for the source would take the slot back.
-    const session = await openSession(this.#buildEntryUrl(target, true)).catch(() => undefined);
-    if (generation !== this.#generation) {
-      return;
+    let session;
+    try {
+      session = await openSession(this.#buildEntryUrl(target, true));
+    } catch (error) {
+      await this.#handleSwitchFailure(/** @type {Partial<StatusError>} */ (error), generation);
     }
-    if (!session) {
-      this.#setLoading(true);
+    if (!session || generation !== this.#generation) {
       return;
     }
     this.#resetPosition();
@@ -174,8 +178,52 @@ export class Player {
     this.#playSession(session);
   }
 
+  /**
+   * Only a target that is offline, private or full ends the raid. After any other failure, the source's next playlist announces it again.
+   * @param {Partial<StatusError>} error A network error has no response.
+   * @param {number} generation
+   */
+  async #handleSwitchFailure({ response }, generation) {
+    const problem = await response?.json().catch(() => undefined);
+    if (generation !== this.#generation) {
+      return;
+    }
+    if (!response) {
+      this.#retryJoin("Reconnecting");
+      return;
+    }
+    if (response.status < 500 || problem?.type === "urn:bitlark:no-capacity") {
+      this.raid.isRefused = true;
+    } else {
+      this.raid.cancelCountdown();
+    }
+    this.#setLoading(true);
+  }
+
+  /** hls.js reloads no playlist that has ended. The viewer may be far behind, and must learn of a takedown, a raid or a new broadcast. */
+  async #reloadEndedPlaylist() {
+    if (this.#hls?.latestLevelDetails?.live !== false) {
+      return;
+    }
+    const generation = this.#generation;
+    const response = await fetch(this.#playlistUrl, { signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) }).catch(() => undefined);
+    const playlist = await response?.text().catch(() => "");
+    if (generation !== this.#generation) {
+      return;
+    }
+    if (!response?.ok) {
+      this.#retryJoin("Reconnecting", response?.headers.get("Retry-After"));
+    } else if (playlist?.includes("#EXT-X-ENDLIST")) {
+      this.#setPlaylistUrl(response.url);
+      this.raid.readHeaders(response.url, (name) => response.headers.get(name));
+    } else {
+      this.#scheduleJoin(this.#status, 0, false);
+    }
+  }
+
   /** @param {Session} session */
   #playSession(session) {
+    this.hasExpiredPosition = session.hasExpiredPosition && !this.isLive;
     const hls = new Hls(buildConfig(session, this.isLive));
     this.#hls = hls;
     this.#progressAt = performance.now();
@@ -231,7 +279,8 @@ export class Player {
   #resetPosition() {
     this.#stopPlayback();
     this.#position = undefined;
-    this.isLive = true;
+    this.isLive = !this.#isPaused;
+    this.hasExpiredPosition = false;
   }
 
   /**
@@ -256,6 +305,8 @@ export class Player {
 
   /** @param {string} status */
   #waitForBroadcast(status) {
+    this.leaveStream(); // Retries with the token would keep its slot.
+    this.#playlistUrl = "";
     this.#resetPosition();
     this.#scheduleJoin(status, OFFLINE_RETRY_MS, false);
   }

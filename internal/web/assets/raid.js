@@ -11,11 +11,13 @@ const CONFIRMATION_LEAD_MS = 300;
 export class RaidCountdown {
   /** The announced stream, or "". */
   target = "";
-  /** Whether the switch to target has been attempted. A viewer that it refused stays. */
-  isAttempted = false;
+  /** Whether target has refused the viewer, who then stays. */
+  isRefused = false;
   /** The time of the switch, on the clock of performance.now. */
   switchAt = 0;
 
+  /** The ID of the announcement whose switch has been attempted. */
+  #attemptedId = /** @type {string | undefined} */ (undefined);
   #timer = 0;
   #switchStream;
   #setLoading;
@@ -35,7 +37,8 @@ export class RaidCountdown {
    */
   readHeaders(playlistUrl, getHeader) {
     const target = getHeader("Bitlark-Raid") ?? "";
-    if (target === this.target && this.isAttempted) {
+    const id = getHeader("Bitlark-Raid-Id") ?? "";
+    if (target === this.target && id === this.#attemptedId) {
       return;
     }
     this.cancelCountdown();
@@ -49,7 +52,7 @@ export class RaidCountdown {
       this.#timer = setTimeout(() => this.#confirmRaid(playlistUrl), delayMs - CONFIRMATION_LEAD_MS);
     } else {
       this.#timer = setTimeout(() => {
-        this.isAttempted = true;
+        this.#attemptedId = id;
         this.#switchStream(target);
       }, delayMs);
     }
@@ -59,7 +62,8 @@ export class RaidCountdown {
     clearTimeout(this.#timer);
     this.#timer = 0;
     this.target = "";
-    this.isAttempted = false;
+    this.#attemptedId = undefined;
+    this.isRefused = false;
   }
 
   #isImminent() {

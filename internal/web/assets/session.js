@@ -4,7 +4,7 @@
 /**
  * @typedef {{response: Response, data: string | ArrayBuffer}} Download
  * @typedef {{segmentNumber: number, offsetSeconds: number}} Position The offset may lie outside the segment.
- * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isResumed: boolean, downloads: Map<string, Promise<Download>>}} Session
+ * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isResumed: boolean, hasExpiredPosition: boolean, downloads: Map<string, Promise<Download>>}} Session
  */
 
 /** A directory node and a server may each hold a join for 8 s. */
@@ -59,8 +59,9 @@ function findStart(playlist, position) {
   const requestedSeconds = position
     ? (segments.find(({ uri }) => parseInt(uri) >= position.segmentNumber)?.start ?? end) + position.offsetSeconds
     : (segments.at(-2)?.start ?? 0);
-  const startSeconds = Math.max(Math.min(requestedSeconds, end - marginSeconds), marginSeconds);
-  return { startSeconds, uri: (segments.findLast(({ start }) => start <= startSeconds) ?? segments[0]).uri };
+  const hasExpiredPosition = position !== undefined && position.segmentNumber < parseInt(segments[0].uri);
+  const startSeconds = hasExpiredPosition ? marginSeconds : Math.max(Math.min(requestedSeconds, end - marginSeconds), marginSeconds);
+  return { startSeconds, hasExpiredPosition, uri: (segments.findLast(({ start }) => start <= startSeconds) ?? segments[0]).uri };
 }
 
 /**
@@ -81,10 +82,10 @@ export async function openSession(entryUrl, position) {
   const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl))).trim().split("\n").at(-1) ?? "";
   const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
   const playlist = await readPlaylist(variantUrl, playlistResponse);
-  const { startSeconds, uri } = findStart(playlist, position);
+  const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position);
   const url = new URL(uri, playlistResponse.url).href;
   const download = fetchResponse(url, SEGMENT_TIMEOUT_MS).then(async (response) => ({ response, data: await response.arrayBuffer() }));
   downloads.set(url, download);
   download.catch(() => downloads.delete(url));
-  return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isResumed: Boolean(position), downloads };
+  return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isResumed: Boolean(position), hasExpiredPosition, downloads };
 }

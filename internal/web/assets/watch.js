@@ -28,10 +28,13 @@ function setText(element, text) {
 }
 
 /** @param {Player} player */
-function formatNotice({ raid, server, hasAudio }) {
+function formatNotice({ raid, server, hasAudio, hasExpiredPosition }) {
   if (raid.target) {
-    const seconds = Math.ceil((raid.switchAt - performance.now()) / 1000);
-    return seconds >= 0 ? `Switching to ${raid.target} in ${seconds} s` : `The raid's target ${raid.target} has not admitted you`;
+    const seconds = Math.max(Math.ceil((raid.switchAt - performance.now()) / 1000), 0);
+    return raid.isRefused ? `The raid's target ${raid.target} has not admitted you` : `Switching to ${raid.target} in ${seconds} s`;
+  }
+  if (hasExpiredPosition) {
+    return "That position is no longer stored, so playback continues with the oldest video";
   }
   return server && !hasAudio ? "No sound: the stream has no audio that this browser can play" : "";
 }
@@ -56,7 +59,10 @@ function renderState(player) {
 if (Hls.isSupported()) {
   const player = new Player(video, stream, new EntrySelector([location.origin, ...fallbacks.split(" ").filter(Boolean)]), window.initialSession);
   rewindButton.addEventListener("click", () => player.rewindBy(REWIND_STEP_SECONDS));
-  liveButton.addEventListener("click", () => player.seekToLive());
+  liveButton.addEventListener("click", () => {
+    player.seekToLive();
+    video.focus(); // The button is about to be disabled.
+  });
   addEventListener("pagehide", () => player.leaveStream());
   addEventListener("pageshow", (event) => event.persisted && player.joinStream());
   setInterval(() => renderState(player), REFRESH_INTERVAL_MS);

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,4 +26,27 @@ func TestProxiesLogNoCredentialOfAFailedAttempt(t *testing.T) {
 		}
 		c.RestartNodes("directory-0-0")
 	}
+}
+
+func TestNginxExcludesNoRunningDirectoryNode(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true})
+	startBroadcast(t, c, "show", broadcastOptions{})
+	proxyURL := startProxy(t, c, "nginx", filepath.Dir(c.CAFile))
+	checkHealthy := func(cause string) {
+		t.Helper()
+		if response, _ := fetchURL(t, proxyURL+"/healthz"); response.StatusCode != http.StatusOK {
+			t.Fatalf("status after %s = %d, expected 200", cause, response.StatusCode)
+		}
+	}
+	for range 3 {
+		if response, _ := fetchURL(t, proxyURL+"/v1/streams/show/live?campaign="+strings.Repeat("a", 7000)); response.StatusCode == http.StatusBadGateway {
+			t.Error("status of a join with a long query = 502")
+		}
+	}
+	checkHealthy("long queries")
+	c.KillNode("directory-0-0")
+	fetchURL(t, proxyURL+"/healthz")
+	c.RestartNodes("directory-0-0")
+	checkHealthy("a restart")
 }

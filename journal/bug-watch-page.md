@@ -1,0 +1,18 @@
+# The watch page and the dashboard
+
+**Found by** an independent, model-run test of both pages in Chromium, at 074a7c2.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A paused or rewound page played taken-down video, missed a raid, and reported the end of a channel that had returned | hls.js reloads no playlist after `EXT-X-ENDLIST`, and the page asked nothing until its video ended | The page reloads an ended playlist every 3 s, and joins again when that fails or reopens |
+| A viewer whose server failed at the instant of a raid stayed, and read that the target had not admitted it | Every failure counted as a refusal. The notice tested only the clock | Only a 4xx or `no-capacity` is a refusal. After a network error the page joins the source elsewhere, which announces the raid again |
+| A viewer that was paused during a raid moved forward every 10 s | The switch marked the player as live, so hls.js sought to the edge | A paused player is never live |
+| **Back 30 s** from an expired position jumped forward silently | No message existed | A notice says so |
+| The page of an ended broadcast counted as a viewer for ever | Its retries carried the token | It releases the slot, and retries without one |
+| A token in curly quotes showed "This directory node does not answer" | `fetch` throws for such a header | It is reported as invalid |
+| A name of 64 characters widened the dashboard | The legend did not wrap | It wraps |
+| The focus moved to the body after **Go live** or a wrong token | The focused control was disabled or hidden | It moves to the video, or to the token's field |
+
+**Cost.** A page that is behind on an ended broadcast sends one request every 3 s. After a broadcast has ended, the page joins the next as a new viewer.
+
+**Tests.** `test/e2e/browser_faults_test.go`. The raid's test fails the one request in the page, because a kill 0.2 s before a timer would be a race.

@@ -1,0 +1,151 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+func (w *browserWindow) pauseLiveVideo() {
+	w.t.Helper()
+	w.waitForText("#status", "Live")
+	w.runScript(`document.querySelector("video").pause()`)
+	w.waitForText("#status", "Paused")
+}
+
+// waitForEndList returns once the server that the page uses has closed its playlist, and the page has had the time for a reload.
+func waitForEndList(t *testing.T, c *testcluster.Cluster, stream string) {
+	t.Helper()
+	playlistURL := openMediaPlaylist(t, c.DirectoryURLs[0]+"/hls/"+stream+"/rewind.m3u8")
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if _, playlist := fetchURL(t, playlistURL); !strings.Contains(playlist, "#EXT-X-ENDLIST") {
+			return fmt.Errorf("the playlist of %s is still open:\n%s", stream, playlist)
+		}
+		return nil
+	})
+	time.Sleep(5 * time.Second)
+}
+
+func TestWatchPageFollowsItsStreamAfterTheEndOfThePlaylist(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	startDemoWithHistory(t, c, "other", 4)
+	segments := encodeBrowserSegments(t, 20, "160x90", "-c:a", "aac")
+	pages, keys := make(map[string]*browserWindow), make(map[string]string)
+	publishSegments := func(stream string, segments []media.Segment) *client.Publisher {
+		publisher, err := client.NewPublisher(client.PublisherOptions{URLs: c.DirectoryURLs, Stream: stream, Key: keys[stream]})
+		requireNoError(t, err)
+		for _, segment := range segments {
+			_, err := publisher.PublishSegment(t.Context(), client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS})
+			requireNoError(t, err)
+		}
+		return publisher
+	}
+	for _, stream := range []string{"removed", "ended", "returning"} {
+		keys[stream] = c.CreateKey(stream)
+		publisher := publishSegments(stream, segments[:7])
+		pages[stream] = openWindow(t, browser, c.DirectoryURLs[0]+"/watch/"+stream)
+		if stream == "ended" {
+			pages[stream].waitForText("#status", "Waiting for the broadcaster")
+		} else {
+			pages[stream].waitForText("#details", "Server")
+			pages[stream].runScript(`document.querySelector("video").pause()`)
+			pages[stream].waitForText("#status", "Paused")
+		}
+		requireNoError(t, publisher.Close(t.Context()))
+	}
+	waitForEndList(t, c, "returning")
+
+	c.RunCommand("takedown", "removed")
+	pages["removed"].waitForText("#status", "The stream is offline")
+
+	publishSegments("returning", segments[7:])
+	announceRaid(t, c, "returning", "other", time.Second)
+	pages["returning"].waitForText("h1", "other")
+
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if slotCount := sumServerMetric(t, c, "bitlark_delivery_viewers"); slotCount != 1 {
+			return fmt.Errorf("%d slots are held, expected only that of the page that plays", slotCount)
+		}
+		return nil
+	})
+}
+
+func TestWatchPageFollowsARaidAfterItsServerFails(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
+	startDemoWithHistory(t, c, "show", 4)
+	startDemoWithHistory(t, c, "other", 4)
+	page := openWindow(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	page.waitForText("#status", "Live")
+	// The first request for the target fails as it does at a server that has just crashed.
+	page.runScript(`{
+		const sendRequest = window.fetch;
+		window.fetch = (url, options) => !window.hasFailed && String(url).includes("/hls/other/index.m3u8") && (window.hasFailed = true)
+			? Promise.reject(new TypeError("Failed to fetch")) : sendRequest(url, options);
+	}`)
+	announceRaid(t, c, "show", "other", 3*time.Second)
+	runInWindow(page, chromedp.Poll[bool]("window.hasFailed"))
+	page.waitForText("h1", "other")
+}
+
+func TestPausedWatchPageStaysWhereItSwitched(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	startDemoWithHistory(t, c, "show", 4)
+	segments := encodeBrowserSegments(t, 60, "160x90", "-c:a", "aac")
+	continueBroadcast := startSegmentBroadcast(t, c, "other", segments[:4], 4)
+	page := openWindow(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	page.pauseLiveVideo()
+	announceRaid(t, c, "show", "other", 0)
+	page.waitForText("h1", "other")
+	page.checkPausedAt(4)
+
+	if !runInWindow(page, chromedp.Evaluate[bool](`import("/assets/session.js")
+		.then(({ openSession }) => openSession(location.origin + "/hls/other/rewind.m3u8", { segmentNumber: 0, offsetSeconds: 0 }))
+		.then((session) => session.hasExpiredPosition === true)`, chromedp.EvalAwaitPromise)) {
+		t.Error("a join before the oldest segment does not report that its position has expired")
+	}
+
+	continueBroadcast(segments[4:], 10)
+	page.waitForLatency(24, 60)
+	page.checkPausedAt(4)
+	page.runScript(`document.querySelector("#live").focus()`)
+	runInWindow(page, chromedp.KeyEvent("\r"))
+	page.waitForText("#status", "Live")
+	if focused := runInWindow(page, chromedp.Evaluate[string]("document.activeElement.tagName")); focused == "BODY" {
+		t.Error("Go live has moved the focus to the body, expected a control")
+	}
+}
+
+func TestDashboardRejectsATokenOutsideASCIIAndFitsAPhone(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	stream := strings.Repeat("w", 64)
+	startBroadcast(t, c, stream, broadcastOptions{})
+	window := openWindow(t, startBrowser(t), c.DirectoryURLs[0]+"/dashboard")
+	for _, token := range []string{"\u201c" + c.AdminToken + "\u201d", "wrong"} {
+		signInToDashboard(window, token)
+		waitForMatch(window, "#notice", "The admin token is not valid")
+		if focused := runInWindow(window, chromedp.Evaluate[string]("document.activeElement.id")); focused != "token" {
+			t.Errorf("focus after the token %q is on %q, expected the token's field", token, focused)
+		}
+	}
+	signInToDashboard(window, c.AdminToken)
+	waitForMatch(window, "#legend", stream)
+	window.runScript(`document.querySelector("#legend").style.width = "320px"`)
+	if width := runInWindow(window, chromedp.Evaluate[int](`document.querySelector("#legend").scrollWidth`)); width > 320 {
+		t.Errorf("the legend needs %d px, expected at most 320", width)
+	}
+}
