@@ -23,7 +23,8 @@ type AdminOptions struct {
 }
 
 // Admin calls the admin API. Each call tries every directory node once, in order, until one
-// gives a final response. It is safe for concurrent use.
+// gives a final response. A call takes effect at most once, and never after a later call that changed
+// the same stream or node. It is safe for concurrent use.
 type Admin struct {
 	documentCaller
 }

@@ -3,10 +3,13 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
 )
 
 // documentCaller calls JSON endpoints. Each call tries every node once, in order, until one gives
@@ -15,7 +18,7 @@ type documentCaller struct {
 	baseURLs  []string
 	transport http.RoundTripper
 	token     string
-	timeout   time.Duration // Of one request at one node.
+	timeout   time.Duration // Of one call at one node.
 }
 
 func (c documentCaller) callEndpoint(ctx context.Context, method, path string, result any) error {
@@ -25,9 +28,10 @@ func (c documentCaller) callEndpoint(ctx context.Context, method, path string, r
 // sendDocument sends the JSON body, unless it is nil. With a nil result it ignores the response's body.
 func (c documentCaller) sendDocument(ctx context.Context, method, path string, body []byte, result any) error {
 	var failures []error
+	commandID := rand.Text()
 	for _, baseURL := range c.baseURLs {
 		target := joinURL(baseURL, path)
-		err := c.exchangeRequest(ctx, method, target, body, result)
+		err := c.callNode(ctx, method, target, commandID, body, result)
 		if err == nil {
 			return nil
 		}
@@ -40,12 +44,29 @@ func (c documentCaller) sendDocument(ctx context.Context, method, path string, b
 	return errors.Join(failures...)
 }
 
-func (c documentCaller) exchangeRequest(ctx context.Context, method, target string, body []byte, result any) error {
+// callNode makes a change depend on the version that the node has just reported. A copy of the request that
+// a proxy or a paused node delivers after a later change then has no effect.
+func (c documentCaller) callNode(ctx context.Context, method, target, commandID string, body []byte, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	for command := (api.Command{ID: commandID, IfVersion: api.UnknownVersion}); ; {
+		err := c.exchangeRequest(ctx, method, target, command, body, result)
+		problem, isProblem := errors.AsType[*Problem](err)
+		if !isProblem || problem.Type != api.ProblemVersionConflict || problem.Version == "" {
+			return err
+		}
+		command.IfVersion = problem.Version
+	}
+}
+
+func (c documentCaller) exchangeRequest(ctx context.Context, method, target string, command api.Command, body []byte, result any) error {
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return err
+	}
+	if method != http.MethodGet {
+		request.Header.Set(api.HeaderCommand, command.ID)
+		request.Header.Set(api.HeaderIfVersion, command.IfVersion)
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")

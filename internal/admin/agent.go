@@ -16,6 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/initialwindow"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 // Protocol is the peer protocol of the internal routes. They carry JSON over HTTP.
@@ -29,6 +30,9 @@ const (
 	pathUploads = "/uploads"
 	pathStreams = "/streams"
 )
+
+// queryVersion limits a request of pathDrain to one process of the server.
+const queryVersion = "version"
 
 // Node is the condition of a server or a directory node.
 type Node interface {
@@ -55,6 +59,9 @@ func NewServerHandler(self cluster.Member, server Server, uploads *health.Tracke
 	mux.Handle("GET "+pathNode, api.NewJSONHandler(getStatus))
 	mux.Handle("GET "+pathUploads, newUploadsHandler(uploads))
 	mux.Handle("POST "+pathDrain, api.NewJSONHandler(func(request *http.Request) (api.ServerStatus, error) {
+		if err := (api.Command{IfVersion: request.URL.Query().Get(queryVersion)}).CheckVersion(metadata.FormatMemberVersion(self)); err != nil {
+			return api.ServerStatus{}, err
+		}
 		server.StartDrain()
 		return getStatus(request)
 	}))

@@ -146,6 +146,10 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 	if err != nil {
 		return api.ServerStatus{}, err
 	}
+	version := metadata.FormatMemberVersion(server)
+	if err := api.GetCommand(request.Context()).CheckVersion(version); err != nil {
+		return api.ServerStatus{}, err
+	}
 	otherCount := 0
 	for _, other := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
 		if other.Live && !other.Draining && other.ID != server.ID {
@@ -158,7 +162,7 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
 	defer cancel()
-	return callNode[api.ServerStatus](ctx, s.options.Transport, http.MethodPost, server.ID, pathDrain)
+	return callNode[api.ServerStatus](ctx, s.options.Transport, http.MethodPost, server.ID, pathDrain+"?"+queryVersion+"="+version)
 }
 
 func (s *Service) removeNode(request *http.Request) (struct{}, error) {

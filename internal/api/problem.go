@@ -30,6 +30,8 @@ const (
 	ProblemStaleReplica    ProblemType = "urn:bitlark:stale-replica"
 	ProblemSlowLink        ProblemType = "urn:bitlark:slow-link"
 	ProblemUnavailable     ProblemType = "urn:bitlark:unavailable"
+	// ProblemVersionConflict is the 409 of an admin call whose HeaderIfVersion is not the current version.
+	ProblemVersionConflict ProblemType = "urn:bitlark:version-conflict"
 	// ProblemBroadcastInterrupted is the 503 of an upload that may be saved in a broadcast that has ended.
 	ProblemBroadcastInterrupted ProblemType = "urn:bitlark:broadcast-interrupted"
 )
@@ -40,6 +42,8 @@ type Problem struct {
 	Title  string      `json:"title"`
 	Status int         `json:"status"`
 	Detail string      `json:"detail"`
+	// Version is the current version in a ProblemVersionConflict.
+	Version string `json:"version,omitempty"`
 	// RetryAfter is sent as the Retry-After header, rounded up to whole seconds.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -8,14 +9,17 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/api"
 )
 
-// restoringGenerationValue has no valid format, so no node starts during a restore or after one that
-// was interrupted.
-const restoringGenerationValue = `"a restore is running or was interrupted"`
+// newRestoringValue returns the value of generationKey during one restore, on which all of its writes depend. It
+// has no valid format, so no node starts during a restore or after one that was interrupted.
+func newRestoringValue(generation Generation) string {
+	return fmt.Sprintf(`"a restore is running or was interrupted (%s)"`, generation.ID)
+}
 
 // Backup holds the contents of etcd that cannot be recomputed. It has no stream records: they are
 // out of date one segment later, and a restore replaces them with a number floor.
@@ -97,10 +101,11 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 			return Generation{}, err
 		}
 	}
-	if err := m.clearRecords(ctx, isFenced); err != nil {
+	restoringValue := newRestoringValue(generation)
+	if err := m.clearRecords(ctx, current.Responses[0], restoringValue, isFenced); err != nil {
 		return Generation{}, err
 	}
-	takedowns, err := m.client.mergeTakedowns(ctx, backup.Takedowns, restoringGenerationValue)
+	takedowns, err := m.client.mergeTakedowns(ctx, backup.Takedowns, restoringValue)
 	if err != nil {
 		return Generation{}, fmt.Errorf("restore takedowns; repeat the restore: %w", err)
 	}
@@ -109,38 +114,52 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 			writes = append(writes, newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest))))
 		}
 	}
-	writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
-		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpPut(generationKey, encodeValue(generation)),
-	}, nil))
-	if err := m.client.endpoints.commitInBatches(ctx, writes); err != nil {
-		return Generation{}, fmt.Errorf("write stream records, keys and generation; repeat the restore: %w", err)
+	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
+		return Generation{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
+	}
+	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),
+		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()))
+	if err == nil && !stored {
+		err = errGenerationChanged
+	}
+	if err != nil {
+		return Generation{}, fmt.Errorf("write the generation; repeat the restore: %w", err)
 	}
 	return generation, nil
 }
 
-func (m *Maintenance) clearRecords(ctx context.Context, isFenced bool) error {
-	var conditions []clientv3.Cmp
+// replaceGeneration applies writes and stores the unique value in generationKey, if conditions hold. It reports
+// whether the key then has value, which another copy of the transaction may have stored.
+func (m *Maintenance) replaceGeneration(ctx context.Context, conditions []clientv3.Cmp, value string, writes ...clientv3.Op) (bool, error) {
+	response, err := m.client.endpoints.commitOperations(ctx,
+		clientv3.OpTxn(conditions, append(writes, clientv3.OpPut(generationKey, value)), nil), clientv3.OpGet(generationKey))
+	return err == nil && getValue(response.Responses[1]) == value, err
+}
+
+// clearRecords starts a restore, unless generationKey has changed since it was read as previous.
+func (m *Maintenance) clearRecords(ctx context.Context, previous *etcdserverpb.ResponseOp, restoringValue string, isFenced bool) error {
+	conditions := compareSameGeneration(previous)
 	writes := []clientv3.Op{
-		clientv3.OpPut(generationKey, restoringGenerationValue),
 		clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(writerPrefix, clientv3.WithPrefix()), // No node requires a checkpoint of an earlier generation.
 		clientv3.OpDelete(horizonKey),
 	}
 	if !isFenced {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(leasePrefix), "=", 0).WithPrefix())
+		conditions = append(conditions, compareRevision(leasePrefix, 0).WithPrefix())
 		writes = append(writes, clientv3.OpDelete(memberPrefix, clientv3.WithPrefix()))
 	}
-	response, err := callEtcd(ctx, m.client.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		return client.Txn(ctx).If(conditions...).Then(writes...).Else(clientv3.OpGet(leasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))).Commit()
-	})
+	isStarted, err := m.replaceGeneration(ctx, conditions, restoringValue, writes...)
 	if err != nil {
-		return fmt.Errorf("delete stream records: %w", err)
+		return fmt.Errorf("delete stream records; repeat the restore: %w", err)
 	}
-	if !response.Succeeded {
-		leases := response.Responses[0].GetResponseRange()
-		return fmt.Errorf("%d nodes, such as %q, use this etcd; stop all servers and directory nodes and wait %d s: %w",
-			leases.Count, strings.TrimPrefix(string(leases.Kvs[0].Key), leasePrefix), leaseTTLSeconds, ErrMemberLive)
+	if isStarted {
+		return nil
 	}
-	return nil
+	leases, err := m.client.endpoints.readKey(ctx, leasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1))
+	if err != nil || isFenced || leases.Count == 0 {
+		return fmt.Errorf("start the restore; repeat it: %w", cmp.Or(err, errGenerationChanged))
+	}
+	return fmt.Errorf("%d nodes, such as %q, use this etcd; stop all servers and directory nodes and wait %d s: %w",
+		leases.Count, strings.TrimPrefix(string(leases.Kvs[0].Key), leasePrefix), leaseTTLSeconds, ErrMemberLive)
 }

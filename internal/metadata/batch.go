@@ -13,7 +13,7 @@ import (
 const (
 	// batchDelay collects the takeovers that one timeout or one burst of replies starts.
 	batchDelay = 5 * time.Millisecond
-	// maxBatchSize requests of up to two operations stay below etcd's default limit of 128.
+	// maxBatchSize pairs of operations stay below etcd's default limit of 128.
 	maxBatchSize = 32
 	// maxBatchesInFlight covers all streams of a server at full scale.
 	maxBatchesInFlight = 4
@@ -45,7 +45,7 @@ func newBatcher(client *Client, mode accessMode) *batcher {
 // commitOperations applies operations in a transaction that starts after the call. Writes with
 // one key never share a transaction.
 func (b *batcher) commitOperations(ctx context.Context, key string, operations ...clientv3.Op) (transactionResult, error) {
-	request := batching.Request[[]clientv3.Op]{Input: operations, Size: 1}
+	request := batching.Request[[]clientv3.Op]{Input: operations, Size: (len(operations) + 1) / 2}
 	if b.mode == writeAccess {
 		request.ComparedKeys, request.WrittenKeys = []string{key}, []string{key}
 	}

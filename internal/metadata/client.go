@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/batching"
@@ -25,6 +24,7 @@ const (
 	nodePrefix        = keyRoot + "nodes/"
 	memberPrefix      = nodePrefix + "member/" // Kept until the node is removed.
 	leasePrefix       = nodePrefix + "lease/"  // Bound to the node's lease.
+	removalPrefix     = keyRoot + "removals/"  // Empty values, never deleted; see RemoveMember.
 	activePrefix      = keyRoot + "streams/"   // Live and in-window streams.
 	retiredPrefix     = keyRoot + "retired/"
 	digestPrefix      = keyRoot + "keys/"
@@ -64,7 +64,7 @@ type Client struct {
 	endpoints *endpointSet
 	// A transaction of reads alone needs no write to etcd's log, so reads have their own batches.
 	reads, swaps *batcher
-	replacements *batching.Queue[keyReplacement, *etcdserverpb.ResponseOp]
+	replacements *batching.Queue[streamWrite, bool]
 	isRunning    func(context.Context, cluster.Member) bool
 	dialMember   func(context.Context, cluster.Member, string) (net.Conn, error)
 

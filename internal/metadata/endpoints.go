@@ -84,7 +84,7 @@ func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[
 
 // callEtcdFrom sends request to member firstIndex, and to one more member after each error and
 // each hedge delay. A member without a leader holds the request until the election ends, so nothing
-// polls. It returns the first success, so request must be safe to repeat.
+// polls. It returns the first success, so a write must obey the rule in write.go.
 func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -154,7 +154,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 	}
 }
 
-// commitOperations applies operations in one unconditional transaction.
+// commitOperations applies operations in one transaction. Each write must have its own condition.
 func (s *endpointSet) commitOperations(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
 		return client.Txn(ctx).Then(operations...).Commit()
@@ -178,7 +178,9 @@ func (s *endpointSet) readKey(ctx context.Context, key string, options ...client
 	})
 }
 
-// newConditionalWrite applies writes if key was last changed at revision, which is 0 for an absent key.
-func newConditionalWrite(key string, revision int64, writes ...clientv3.Op) clientv3.Op {
-	return clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", revision)}, writes, nil)
+// grantLease returns a lease of lifetime, rounded down to seconds. A further copy of the request only grants a lease without keys.
+func (s *endpointSet) grantLease(ctx context.Context, lifetime time.Duration) (*clientv3.LeaseGrantResponse, error) {
+	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.LeaseGrantResponse, error) {
+		return client.Grant(ctx, int64(lifetime.Seconds()))
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
@@ -35,6 +36,12 @@ type fence struct {
 
 // GetFenceID returns "" unless etcd is fenced. A further loss changes the result.
 func (c *Client) GetFenceID() string { return c.history.getHistory().fence.ID }
+
+// IsHistoryLost reports whether etcd is fenced, or a restore is running or was interrupted.
+func (c *Client) IsHistoryLost() bool {
+	known := c.history.getHistory()
+	return known.loss != nil || known.fence.ID != ""
+}
 
 // joinGeneration returns true once etcd is known to continue this node's position, or is fenced.
 func (c *Client) joinGeneration(ctx context.Context) bool {
@@ -150,9 +157,19 @@ func (c *Client) updateGeneration(ctx context.Context, replace func(current fenc
 		if next == nil {
 			return current, nil
 		}
-		write := newConditionalWrite(generationKey, current.revision, clientv3.OpPut(generationKey, encodeValue(next)))
+		write := clientv3.OpTxn(compareSameGeneration(response.Responses[0]), []clientv3.Op{clientv3.OpPut(generationKey, encodeValue(next))}, nil)
 		if _, err := c.endpoints.commitOperations(ctx, write); err != nil {
 			return fence{}, err
 		}
 	}
+}
+
+// compareSameGeneration returns conditions that hold until generationKey differs from read. They include
+// the value, because another history of etcd can have the same revision.
+func compareSameGeneration(read *etcdserverpb.ResponseOp) []clientv3.Cmp {
+	conditions := []clientv3.Cmp{compareRevision(generationKey, getModRevision(read))}
+	if getModRevision(read) != 0 {
+		conditions = append(conditions, compareGeneration(getValue(read)))
+	}
+	return conditions
 }

@@ -117,13 +117,13 @@ func (c *Client) revokeLease(ctx context.Context, lease clientv3.LeaseID) {
 func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publishedRevision *int64) error {
 	self := c.self.Load()
 	memberKey, leaseKey := memberPrefix+string(self.ID), leasePrefix+string(self.ID)
-	current, err := c.commitMembership(ctx, readAccess, clientv3.OpGet(memberKey), clientv3.OpGet(leaseKey))
+	current, err := c.readRegistration(ctx, self.ID)
 	if err != nil {
 		return err
 	}
-	leaseRevision := getModRevision(current.responses[1])
+	leaseRevision := getModRevision(current[leaseKey])
 	if leaseRevision != 0 {
-		holder, err := decodeRead[cluster.Member](current.responses[0])
+		holder, err := decodeRead[cluster.Member](current[memberKey])
 		if err != nil {
 			return err
 		}
@@ -133,9 +133,10 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 			return fmt.Errorf("id %q is in use by the %s at %s: %w", self.ID, holder.Role, holder.PeerAddress, ErrDuplicateID)
 		}
 	}
-	result, err := c.commitMembership(ctx, writeAccess, newConditionalWrite(leaseKey, leaseRevision,
+	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{
 		clientv3.OpPut(memberKey, encodeValue(self)),
-		clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease))))
+		clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease)),
+	}, nil))
 	if err != nil {
 		return err
 	}
@@ -144,4 +145,11 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 	}
 	*publishedRevision = result.revision
 	return nil
+}
+
+// readRegistration reads the keys on which a change of the registration of id depends. A restore may delete it.
+func (c *Client) readRegistration(ctx context.Context, id cluster.NodeID) (readSet, error) {
+	return readKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
+		return c.commitMembership(ctx, readAccess, reads...)
+	}, memberPrefix+string(id), leasePrefix+string(id), removalPrefix+string(id), generationKey)
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
@@ -59,19 +61,42 @@ func (c *Client) updateSelf(update func(self *cluster.Member)) {
 }
 
 // RemoveMember deletes the registration of a node that has left the cluster for good. It returns
-// ErrMemberLive while the node holds its lease.
+// ErrMemberLive while the node holds its lease. It obeys the api.Command of ctx.
 func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
-	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-		hasNoLease := clientv3.Compare(clientv3.ModRevision(leasePrefix+string(id)), "=", 0)
-		return client.Txn(ctx).If(hasNoLease).Then(clientv3.OpDelete(memberPrefix + string(id))).Commit()
-	})
-	if err == nil && !response.Succeeded {
-		err = ErrMemberLive
-	}
-	if err != nil {
+	if err := c.deleteRegistration(ctx, id); err != nil {
 		return fmt.Errorf("remove member %q: %w", id, err)
 	}
 	return nil
+}
+
+func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) error {
+	memberKey := memberPrefix + string(id)
+	for {
+		current, err := c.readRegistration(ctx, id)
+		if err != nil || getModRevision(current[memberKey]) == 0 {
+			return err
+		}
+		if getModRevision(current[leasePrefix+string(id)]) != 0 {
+			return ErrMemberLive
+		}
+		member, err := decodeRead[cluster.Member](current[memberKey])
+		if err != nil {
+			return err
+		}
+		if err := api.GetCommand(ctx).CheckVersion(FormatMemberVersion(member)); err != nil {
+			return err
+		}
+		writes := []clientv3.Op{clientv3.OpDelete(memberKey), clientv3.OpPut(removalPrefix+string(id), "")}
+		result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), writes, nil))
+		if err != nil || result.responses[0].GetResponseTxn().Succeeded {
+			return err
+		}
+	}
+}
+
+// FormatMemberVersion returns the version of member for an api.Command. It changes with each restart.
+func FormatMemberVersion(member cluster.Member) string {
+	return strconv.FormatUint(uint64(member.BootID), 16)
 }
 
 // followMembers rebuilds the roster after each batch of membership changes.

@@ -12,14 +12,23 @@ import (
 
 const raidPrefix = keyRoot + "raids/" // Each is bound to a lease of its own.
 
-// StoreRaid replaces the raid of stream. etcd deletes it after lifetime.
+// StoreRaid replaces the raid of stream. etcd deletes it after lifetime. The error is an *api.Problem if
+// a takedown has ended the stream's last broadcast.
 func (c *Client) StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error {
-	lease, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.LeaseGrantResponse, error) {
-		return client.Grant(ctx, int64(lifetime.Seconds())+1)
+	_, err := c.commitCommand(ctx, stream, commandStoreRaid, func(readSet) (streamChange, error) {
+		record, err := c.GetStream(ctx, stream)
+		if err != nil {
+			return streamChange{}, err
+		}
+		if record.NeedsKey {
+			return streamChange{}, api.NewOfflineProblem(stream)
+		}
+		lease, err := c.endpoints.grantLease(ctx, lifetime+time.Second)
+		if err != nil {
+			return streamChange{}, err
+		}
+		return streamChange{writes: []clientv3.Op{clientv3.OpPut(raidPrefix+stream, encodeValue(raid), clientv3.WithLease(lease.ID))}}, nil
 	})
-	if err == nil {
-		_, err = c.endpoints.commitOperations(ctx, clientv3.OpPut(raidPrefix+stream, encodeValue(raid), clientv3.WithLease(lease.ID)))
-	}
 	if err != nil {
 		return fmt.Errorf("store raid of stream %q: %w", stream, err)
 	}
@@ -28,7 +37,10 @@ func (c *Client) StoreRaid(ctx context.Context, stream string, raid api.Raid, li
 
 // DeleteRaid deletes the raid of stream, if it has one.
 func (c *Client) DeleteRaid(ctx context.Context, stream string) error {
-	if _, err := c.endpoints.commitOperations(ctx, clientv3.OpDelete(raidPrefix+stream)); err != nil {
+	_, err := c.commitCommand(ctx, stream, commandDeleteRaid, func(readSet) (streamChange, error) {
+		return streamChange{writes: []clientv3.Op{clientv3.OpDelete(raidPrefix + stream)}}, nil
+	})
+	if err != nil {
 		return fmt.Errorf("delete raid of stream %q: %w", stream, err)
 	}
 	return nil

@@ -5,8 +5,6 @@ import (
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"bitlark.example/bitlark/internal/timing"
 )
 
 // takedownPrefix is never deleted from, because a node may be cut off for any length of time.
@@ -23,33 +21,29 @@ type Takedown struct {
 // TakeDownStream deletes the key and the raid of stream, replaces its record by the result of
 // retireRecord, and stores a Takedown, all in one transaction.
 func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord func(StreamRecord) StreamRecord) error {
-	for {
+	_, err := c.commitCommand(ctx, stream, commandTakeDown, func(readSet) (streamChange, error) {
 		current, err := c.GetStream(ctx, stream)
 		if err != nil {
-			return err
+			return streamChange{}, err
 		}
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey = c.getWriter(), true
-		isUnchanged := []clientv3.Cmp{
-			clientv3.Compare(clientv3.ModRevision(activePrefix+stream), "<", current.Revision+1),
-			clientv3.Compare(clientv3.ModRevision(retiredPrefix+stream), "<", current.Revision+1),
-		}
-		result, err := c.commitVerified(ctx, writeAccess, clientv3.OpTxn(isUnchanged, []clientv3.Op{
-			clientv3.OpDelete(digestPrefix + stream),
-			clientv3.OpPut(revocationKey, encodeValue(stream)),
-			clientv3.OpDelete(raidPrefix + stream),
-			clientv3.OpDelete(activePrefix + stream),
-			clientv3.OpPut(retiredPrefix+stream, encodeValue(retired)),
-			clientv3.OpPut(takedownPrefix+stream, encodeValue(Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough})),
-		}, nil))
-		if err != nil {
-			return fmt.Errorf("take down stream %q: %w", stream, err)
-		}
-		if result.responses[0].GetResponseTxn().Succeeded {
-			timing.SleepFor(ctx, revocationDelay)
-			return nil
-		}
+		return streamChange{
+			conditions: []clientv3.Cmp{compareNotChangedAfter(activePrefix+stream, current.Revision), compareNotChangedAfter(retiredPrefix+stream, current.Revision)},
+			writes: []clientv3.Op{
+				clientv3.OpDelete(digestPrefix + stream),
+				clientv3.OpDelete(raidPrefix + stream),
+				clientv3.OpDelete(activePrefix + stream),
+				clientv3.OpPut(retiredPrefix+stream, encodeValue(retired)),
+				clientv3.OpPut(takedownPrefix+stream, encodeValue(Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough})),
+			},
+			revokesKey: true,
+		}, nil
+	})
+	if err != nil {
+		return fmt.Errorf("take down stream %q: %w", stream, err)
 	}
+	return nil
 }
 
 // WatchTakedowns calls observe with all takedowns, by stream, at first and after each change until ctx ends.
@@ -74,24 +68,15 @@ func (c *Client) mergeTakedowns(ctx context.Context, takedowns map[string]Takedo
 		var writes []clientv3.Op
 		for stream, takedown := range takedowns {
 			if takedown.Epoch > stored[stream].Epoch {
-				writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{
-					clientv3.Compare(clientv3.Value(generationKey), "=", generationValue),
-					clientv3.Compare(clientv3.ModRevision(takedownPrefix+stream), "<", revision+1),
-				}, []clientv3.Op{clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)), clientv3.OpDelete(digestPrefix + stream)}, nil))
+				writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(takedownPrefix+stream, revision)},
+					[]clientv3.Op{clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)), clientv3.OpDelete(digestPrefix + stream)}, nil))
 			}
 		}
 		if len(writes) == 0 {
 			return stored, nil
 		}
-		if err := c.endpoints.commitInBatches(ctx, writes); err != nil {
+		if err := c.endpoints.commitInGeneration(ctx, generationValue, writes); err != nil {
 			return nil, fmt.Errorf("write %d takedowns: %w", len(writes), err)
-		}
-		response, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
-		if err != nil {
-			return nil, err
-		}
-		if entries := response.Responses[0].GetResponseRange().Kvs; len(entries) == 0 || string(entries[0].Value) != generationValue {
-			return nil, fmt.Errorf("write %d takedowns: %w", len(writes), ErrHistoryLost)
 		}
 	}
 }

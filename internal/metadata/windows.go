@@ -16,17 +16,17 @@ import (
 // a restore this leads fetches to the server. It never proves that a segment is absent.
 func (c *Client) PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error {
 	for chunk := range slices.Chunk(streams, maxBatchSize) {
-		_, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
-			lease, err := client.Grant(ctx, int64(lifetime.Seconds()))
-			if err != nil {
-				return nil, err
-			}
+		lease, err := c.endpoints.grantLease(ctx, lifetime)
+		if err == nil {
 			var writes []clientv3.Op
 			for _, stream := range chunk {
-				writes = append(writes, clientv3.OpPut(windowPrefix+stream+"/"+string(c.self.Load().ID), "", clientv3.WithLease(lease.ID)))
+				key := windowPrefix + stream + "/" + string(c.self.Load().ID)
+				// Only the expiry of a lease deletes the key, and a write with an expired lease fails.
+				writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(key, lease.Revision)},
+					[]clientv3.Op{clientv3.OpPut(key, "", clientv3.WithLease(lease.ID))}, nil))
 			}
-			return client.Txn(ctx).Then(writes...).Commit()
-		})
+			_, err = c.endpoints.commitOperations(ctx, writes...)
+		}
 		if err != nil {
 			return fmt.Errorf("publish the windows of %d streams: %w", len(streams), err)
 		}

@@ -50,7 +50,7 @@ func (c *Client) pruneWriters(ctx context.Context, retainedCount int) error {
 			deletions = append(deletions, newConditionalWrite(key, writer.ModRevision, clientv3.OpDelete(key)))
 		}
 	}
-	raiseHorizon := clientv3.OpTxn([]clientv3.Cmp{compareHorizonAbove(horizon)}, nil, []clientv3.Op{clientv3.OpPut(horizonKey, encodeHorizon(horizon))})
+	raiseHorizon := clientv3.OpTxn([]clientv3.Cmp{compareHorizonAbove(horizon - 1)}, nil, []clientv3.Op{clientv3.OpPut(horizonKey, encodeHorizon(horizon))})
 	for batch := range slices.Chunk(deletions, maxBatchSize) {
 		if _, err := c.commitVerified(ctx, writeAccess, append(batch, raiseHorizon)...); err != nil {
 			return fmt.Errorf("delete writers below revision %d: %w", horizon, err)

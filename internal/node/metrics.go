@@ -28,8 +28,7 @@ func (m *member) registerMetrics() {
 	m.addGauge("info", "Always 1; the labels describe the node.", labels, func() float64 { return 1 })
 	m.addGauge("etcd_contact_age_seconds", "Time since etcd last confirmed this node's lease.", nil,
 		func() float64 { return time.Since(m.metadata.GetLastContact()).Seconds() })
-	m.addFlagGauge("etcd_history_lost", "1 from the detection of an emptied or rolled-back etcd until its restore.",
-		func() bool { return m.metadata.GetFenceID() != "" })
+	m.addFlagGauge("etcd_history_lost", "1 from the detection of an emptied or rolled-back etcd until its restore.", m.metadata.IsHistoryLost)
 	if m.self.Role == cluster.RoleServer {
 		m.addGauge("capacity_bps", "Configured egress capacity in bit/s.", nil, func() float64 { return float64(m.self.CapacityBps) })
 	}

@@ -8,7 +8,7 @@ const etcdContactWarningAge = 10 * time.Second
 // ListWarnings implements admin.Node. It adds the state of etcd to the warnings of the keyring.
 func (m *member) ListWarnings() []string {
 	warnings := m.keyring.ListWarnings()
-	if m.metadata.GetFenceID() != "" {
+	if m.metadata.IsHistoryLost() {
 		return append(warnings, "etcd has lost its history; new broadcasts fail until `bitlark etcd restore`")
 	}
 	if time.Since(m.metadata.GetLastContact()) > etcdContactWarningAge {

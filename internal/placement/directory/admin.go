@@ -21,7 +21,7 @@ const (
 	listReplicasTimeout = 1500 * time.Millisecond
 )
 
-// RequireAdmin returns a handler that calls next only for requests with the admin token.
+// RequireAdmin returns a handler that calls next only for requests with the admin token, and attaches their api.Command.
 func (s *Service) RequireAdmin(next http.Handler) http.Handler {
 	expected := sha256.Sum256([]byte(s.options.AdminToken)) // Digests also hide the token's length.
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -30,7 +30,7 @@ func (s *Service) RequireAdmin(next http.Handler) http.Handler {
 			api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the admin token is missing or invalid"))
 			return
 		}
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(writer, api.AttachCommand(request))
 	})
 }
 

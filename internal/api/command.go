@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"net/http"
+)
+
+// Request headers of the admin calls that change something. Both are optional.
+const (
+	// HeaderCommand has a random ID that all attempts of one call share.
+	HeaderCommand = "Bitlark-Command"
+	// HeaderIfVersion has the version that the stream or node must have.
+	HeaderIfVersion = "Bitlark-If-Version"
+)
+
+// UnknownVersion matches no stream or node. The resulting problem names the current version.
+const UnknownVersion = "unknown"
+
+// Command makes an admin call harmless when a copy of its request arrives late or twice.
+type Command struct {
+	ID, IfVersion string
+}
+
+type commandContextKey struct{}
+
+// AttachCommand returns a copy of request whose context has the Command of its headers.
+func AttachCommand(request *http.Request) *http.Request {
+	command := Command{ID: request.Header.Get(HeaderCommand), IfVersion: request.Header.Get(HeaderIfVersion)}
+	return request.WithContext(WithCommand(request.Context(), command))
+}
+
+// WithCommand returns a context for which GetCommand returns command.
+func WithCommand(ctx context.Context, command Command) context.Context {
+	return context.WithValue(ctx, commandContextKey{}, command)
+}
+
+// GetCommand returns the zero Command if ctx has none.
+func GetCommand(ctx context.Context) Command {
+	command, _ := ctx.Value(commandContextKey{}).(Command)
+	return command
+}
+
+// CheckVersion returns a *Problem if c requires another version than current.
+func (c Command) CheckVersion(current string) error {
+	if c.IfVersion == "" || c.IfVersion == current {
+		return nil
+	}
+	problem := NewProblem(http.StatusConflict, ProblemVersionConflict, "%s is %.80q, but the version is %q", HeaderIfVersion, c.IfVersion, current)
+	problem.Version = current
+	return problem
+}

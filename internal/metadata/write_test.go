@@ -1,0 +1,218 @@
+package metadata_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+type streamCommand func(ctx context.Context, client *metadata.Client, stream string) error
+
+func listStreamCommands() map[string]streamCommand {
+	return map[string]streamCommand{
+		"key": func(ctx context.Context, client *metadata.Client, stream string) error {
+			_, err := client.RotateKey(ctx, stream)
+			return err
+		},
+		"takedown": func(ctx context.Context, client *metadata.Client, stream string) error {
+			return client.TakeDownStream(ctx, stream, ownership.BuildTakedownRecord)
+		},
+		"raid": func(ctx context.Context, client *metadata.Client, stream string) error {
+			return client.StoreRaid(ctx, stream, api.Raid{To: "target"}, time.Hour)
+		},
+		"cancel": func(ctx context.Context, client *metadata.Client, stream string) error {
+			return client.DeleteRaid(ctx, stream)
+		},
+	}
+}
+
+func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
+	t.Parallel()
+	for _, repeats := range []bool{false, true} {
+		t.Run(fmt.Sprint("each write is repeated at once: ", repeats), func(t *testing.T) {
+			t.Parallel()
+			h := newReplayHarness(t)
+			h.repeats.Store(repeats)
+			t.Run("process whose writer key is pruned", func(t *testing.T) {
+				options := h.etcd.NewOptions(t, newMember("a"))
+				options.Self.BootID = 1000
+				metadatatest.StartClient(t, options)
+			})
+			client, stop := h.startNode("a", metadata.Position{})
+			writeStreams(t, h, client)
+			writeMembers(t, h, client)
+			stop()
+			writeRestores(t, h, client.GetPosition())
+			checkAllKeysWereWritten(t, h)
+		})
+	}
+}
+
+func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
+	commands := listStreamCommands()
+	for _, step := range strings.Fields("key swap cancel raid cancel raid raid key takedown key swap retire swap takedown takedown key") {
+		if command := commands[step]; command != nil {
+			requireSuccess(t, command(t.Context(), client, "s"))
+		} else {
+			record, err := client.GetStream(t.Context(), "s")
+			requireSuccess(t, err)
+			record.Retired, record.Epoch = step == "retire", record.Epoch+1
+			swapRecord(t, client, record)
+		}
+		h.checkReplay(step)
+	}
+	for range 2 {
+		requireSuccess(t, client.PublishWindows(t.Context(), []string{"s"}, time.Hour))
+		h.checkReplay("the publication of a window")
+	}
+}
+
+func writeMembers(t *testing.T, h *replayHarness, client *metadata.Client) {
+	for range 2 {
+		other, stop := h.startNode("b", metadata.Position{})
+		other.SetDraining()
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if member, _ := other.GetRoster().GetMember("b"); !member.Draining {
+				return errors.New("member b is not draining")
+			}
+			return nil
+		})
+		h.checkReplay("a registration")
+		stop()
+		h.checkReplay("a stop")
+		requireSuccess(t, client.RemoveMember(t.Context(), "b"))
+		h.checkReplay("a removal")
+	}
+	// The predecessor keeps its lease, so only the removal can stop a copy of its first registration.
+	predecessor := h.etcd.NewOptions(t, newMember("c"))
+	first, err := metadata.NewClient(predecessor)
+	requireSuccess(t, err)
+	first.WrapKV(h.wrapKV)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _ = first.WaitForRegistration(ctx); cancel() }()
+	requireSuccess(t, first.Run(ctx))
+	h.lastBootID += predecessor.Self.BootID
+	_, stop := h.startNode("c", metadata.Position{})
+	stop()
+	requireSuccess(t, client.RemoveMember(t.Context(), "c"))
+	h.checkReplay("the removal of a successor")
+
+	restarted, stop := h.startNode("d", metadata.Position{})
+	defer stop()
+	requireSuccess(t, restarted.PruneWriters(t.Context(), 1))
+	if h.readContents()["/bitlark/writer-horizon"] == "" {
+		t.Fatal("no writer key was pruned")
+	}
+	h.checkReplay("pruning")
+}
+
+func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
+	backup, err := h.maintenance.CreateBackup(t.Context(), time.Now())
+	requireSuccess(t, err)
+	backup.KeyDigests["lost"] = make([]byte, 32)
+	position.Revision += 1000
+	witness, stop := h.startNode("a", position)
+	h.checkReplay("a fence")
+	for epoch := range uint64(2) {
+		requireSuccess(t, witness.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "held", Epoch: epoch + 1}}))
+		requireSuccess(t, witness.RepublishTakedowns(t.Context(), map[string]metadata.Takedown{"removed": {Epoch: epoch + 1}}))
+		h.checkReplay("a write-back")
+	}
+	stop()
+	for _, step := range []string{"the restore of a fenced etcd", "the restore of an intact etcd"} {
+		restore := func() error {
+			_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), backup)
+			return err
+		}
+		h.withholdWrite(restore)
+		requireSuccess(t, restore())
+		h.checkReplay(step)
+		client, stop := h.startNode("a", position)
+		for _, stream := range []string{"lost", "removed"} {
+			requireSuccess(t, listStreamCommands()["takedown"](t.Context(), client, stream))
+		}
+		record, err := client.GetStream(t.Context(), "held")
+		requireSuccess(t, err)
+		swapRecord(t, client, record)
+		h.checkReplay("writes after " + step)
+		if step == "the restore of an intact etcd" {
+			writeRelays(t, h, client)
+		}
+		stop()
+	}
+}
+
+func writeRelays(t *testing.T, h *replayHarness, client *metadata.Client) {
+	direct := metadatatest.StartClient(t, h.etcd.NewOptions(t, newMember("unrecorded")))
+	requireSuccess(t, direct.RegisterLargeFleet(t.Context()))
+	for failedRevision := range int64(2) {
+		if failedRevision != 0 {
+			failedRevision = client.GetPosition().Revision
+		}
+		client.ClaimRelay(t.Context(), failedRevision)
+		h.checkReplay("the claim of a relay")
+	}
+}
+
+// checkAllKeysWereWritten fails if the package defines a key that the recorded writes lack.
+func checkAllKeysWereWritten(t *testing.T, h *replayHarness) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var written []string
+	for _, write := range h.writes {
+		written = append(written, listWrittenKeys(write)...)
+	}
+	paths, err := filepath.Glob("*.go")
+	requireSuccess(t, err)
+	definedCount := 0
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		for _, match := range regexp.MustCompile(`keyRoot \+ "([^"]+)"`).FindAllStringSubmatch(string(source), -1) {
+			definedCount++
+			if !slices.ContainsFunc(written, func(key string) bool { return strings.HasPrefix(key, "/bitlark/"+match[1]) }) {
+				t.Errorf("no step of the test writes the key %q of %s", match[1], path)
+			}
+		}
+	}
+	if definedCount == 0 {
+		t.Error("the source defines no key under keyRoot")
+	}
+}
+
+func TestFailedCommandCannotFollowALaterOne(t *testing.T) {
+	t.Parallel()
+	h := newReplayHarness(t)
+	client, _ := h.startNode("a", metadata.Position{})
+	for failedName, failed := range listStreamCommands() {
+		for laterName, later := range listStreamCommands() {
+			stream := failedName + "-" + laterName
+			h.withholdWrite(func() error { return failed(t.Context(), client, stream) })
+			requireSuccess(t, later(t.Context(), client, stream))
+			h.checkReplay(stream)
+		}
+	}
+}
+
+func TestNoRaidFollowsATakedown(t *testing.T) {
+	t.Parallel()
+	client, commands := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("a")), listStreamCommands()
+	requireSuccess(t, commands["takedown"](t.Context(), client, "s"))
+	err := commands["raid"](t.Context(), client, "s")
+	if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Type != api.ProblemStreamOffline {
+		t.Errorf("raid after a takedown = %v, expected %s", err, api.ProblemStreamOffline)
+	}
+}
