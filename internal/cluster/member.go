@@ -52,7 +52,7 @@ func (m Member) AcceptsClients() bool { return !m.Draining && !m.CertificateUnus
 
 // PrivacySettings are the private streams that one node process declares for the whole cluster.
 type PrivacySettings struct {
-	// DeclaredAt is the start of the process in Unix microseconds.
+	// DeclaredAt is the start of the process in Unix microseconds, or just above the declarations that it found then.
 	DeclaredAt int64 `json:"declared_at"`
 	// Patterns are the values of private-streams, separated by spaces.
 	Patterns string `json:"patterns,omitempty"`

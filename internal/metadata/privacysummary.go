@@ -2,8 +2,8 @@ package metadata
 
 import "bitlark.example/bitlark/internal/cluster"
 
-// SetPrivacySummary publishes cluster.Member.PrivacySummary in the background. Before Run, it makes
-// summary part of the first registration.
-func (c *Client) SetPrivacySummary(summary string) {
-	c.updateSelf(func(self *cluster.Member) { self.PrivacySummary = summary })
+// SetPrivacy publishes cluster.Member.Privacy and PrivacySummary in the background. Before Run, it makes
+// them part of the first registration.
+func (c *Client) SetPrivacy(declared cluster.PrivacySettings, summary string) {
+	c.updateSelf(func(self *cluster.Member) { self.Privacy, self.PrivacySummary = declared, summary })
 }

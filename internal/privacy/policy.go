@@ -25,8 +25,8 @@ type Metadata interface {
 	GetLastContact() time.Time
 	// GetFenceID returns "" unless etcd has lost data and awaits a restore.
 	GetFenceID() string
-	// SetPrivacySummary publishes cluster.Member.PrivacySummary.
-	SetPrivacySummary(summary string)
+	// SetPrivacy publishes cluster.Member.Privacy and PrivacySummary.
+	SetPrivacy(declared cluster.PrivacySettings, summary string)
 }
 
 // Options configures a Policy.
@@ -56,6 +56,8 @@ type Policy struct {
 	declarations declarationTable
 	// published is the summary in this node's member record.
 	published declarationTable
+	// isRegistered is true once a roster has had this process.
+	isRegistered bool
 }
 
 // rules is the immutable result of merging one roster.
@@ -109,6 +111,9 @@ func (p *Policy) updateRules() {
 	merged := &rules{roster: p.options.Metadata.GetRoster()}
 	members := listMembers(merged.roster)
 	p.mergeMembers(members)
+	isRedeclared := !p.isRegistered && p.advanceDeclarationTime()
+	registered, isMember := merged.roster.GetMember(p.options.Self.ID)
+	p.isRegistered = p.isRegistered || (isMember && registered.BootID == p.options.Self.BootID)
 	if p.options.Metadata.GetFenceID() == "" { // A fenced etcd lacks nodes that were never removed.
 		p.forgetRemovedNodes(merged.roster, members)
 	}
@@ -122,9 +127,9 @@ func (p *Policy) updateRules() {
 	merged.declarations, merged.secrets = maps.Clone(p.declarations), p.selectSecrets()
 	summary := p.declarations.buildSummary()
 	merged.summary = encodeSummary(summary)
-	if !p.isPublishedEquivalent(summary) {
+	if isRedeclared || !p.isPublishedEquivalent(summary) {
 		p.published = summary
-		p.options.Metadata.SetPrivacySummary(merged.summary)
+		p.options.Metadata.SetPrivacy(p.options.Self.Privacy, merged.summary)
 	}
 	if !slices.Equal(merged.patterns, p.current.Load().patterns) {
 		p.options.Logger.Info("private streams have changed", "patterns", merged.patterns, "declared_by", p.declarations.listDeclaringNodes())
@@ -156,6 +161,18 @@ func (p *Policy) mergeMembers(members []cluster.Member) {
 	}
 }
 
+// advanceDeclarationTime makes the declaration of a starting node the newest, whatever the clocks of the
+// earlier nodes showed. It reports whether it had to change the time.
+func (p *Policy) advanceDeclarationTime() bool {
+	own, newestFirst := &p.options.Self.Privacy, p.declarations.listNewestFirst()
+	if len(newestFirst) == 0 || p.declarations[newestFirst[0]].DeclaredAt <= own.DeclaredAt {
+		return false
+	}
+	own.DeclaredAt = p.declarations[newestFirst[0]].DeclaredAt + 1
+	p.declarations.mergeDeclaration(p.options.Self.ID, *own)
+	return true
+}
+
 // forgetRemovedNodes withdraws the declaration of each former member whose patterns are all in the
 // newest declarations of current members. Otherwise a replaced node would keep them private for ever.
 func (p *Policy) forgetRemovedNodes(roster *cluster.Roster, members []cluster.Member) {
@@ -181,6 +198,11 @@ func (p *Policy) forgetRemovedNodes(roster *cluster.Roster, members []cluster.Me
 func (p *Policy) isPublishedEquivalent(summary declarationTable) bool {
 	for id, declared := range p.published {
 		if declared.Patterns != p.declarations[id].Patterns {
+			return false
+		}
+	}
+	for id, declared := range summary {
+		if declared.DeclaredAt > max(p.published[id].DeclaredAt, time.Now().UnixMicro()) { // The next starting node must exceed this time.
 			return false
 		}
 	}

@@ -33,6 +33,7 @@ type testNode struct {
 	fenceID        string
 	isEtcdSilent   bool
 	summaryHistory []string
+	declared       cluster.PrivacySettings
 }
 
 func (n *testNode) GetFenceID() string { return n.fenceID }
@@ -44,15 +45,22 @@ func (n *testNode) GetLastContact() time.Time {
 	return time.Now()
 }
 
-func (n *testNode) SetPrivacySummary(summary string) {
+func (n *testNode) SetPrivacy(declared cluster.PrivacySettings, summary string) {
+	n.declared = declared
 	n.summaryHistory = append(n.summaryHistory, summary)
 }
 
 func newTestNode(t *testing.T, dataDirectory string, members ...cluster.Member) *testNode {
+	node := newTestNodeAs(t, declareMember("self", time.Now().Unix()), dataDirectory, members...)
+	node.policy.isRegistered = true
+	return node
+}
+
+func newTestNodeAs(t *testing.T, self cluster.Member, dataDirectory string, members ...cluster.Member) *testNode {
 	node := &testNode{Roster: cluster.NewRoster(members)}
 	var err error
 	node.policy, err = NewPolicy(Options{
-		Self: declareMember("self", 1), Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
+		Self: self, Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		ClusterSecrets: credentials.Secrets{[]byte("next cluster secret"), []byte(testClusterSecret)},
 	})
 	if err != nil {

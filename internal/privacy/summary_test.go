@@ -100,6 +100,20 @@ func TestReplacedPlaybackSecretStaysInvalid(t *testing.T) {
 	}
 }
 
+func TestNodeThatStartsLaterReplacesADeclarationFromAClockThatWasAhead(t *testing.T) {
+	now := time.Now()
+	for _, id := range []cluster.NodeID{"a", "successor"} {
+		server := newTestNode(t, "", declareMember("a", now.Unix()-60, "paid-*"))
+		server.checkJoin(t, signJoin(testSecret), http.StatusOK, declareMember("a", now.Unix()+7200, "paid-*"))
+
+		rotated := declareMember(id, now.Unix())
+		rotated.Privacy = DeclareSettings(now, []string{"paid-*"}, credentials.Secrets{[]byte("new-secret")}, credentials.Secrets{[]byte(testClusterSecret)})
+		rotated.Privacy = newTestNodeAs(t, rotated, "", rotated, server.getMember("server")).declared
+		server.checkJoin(t, signJoin(testSecret), http.StatusForbidden, rotated)
+		server.checkJoin(t, signJoin("new-secret"), http.StatusOK, rotated)
+	}
+}
+
 func TestRestartWithUnchangedSettingsCausesNoRegistration(t *testing.T) {
 	node := newTestNode(t, "", declareMember("a", 2, "paid-*"))
 	node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 3, "paid-*"), declareMember("b", 4, "paid-*"))
