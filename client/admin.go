@@ -18,7 +18,7 @@ type AdminOptions struct {
 	// DirectoryURLs are base URLs in order of preference.
 	DirectoryURLs []string
 	Token         string
-	// Transport defaults to http.DefaultTransport.
+	// Transport defaults to a clone of http.DefaultTransport that tries each address of a host name.
 	Transport http.RoundTripper
 }
 

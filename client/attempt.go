@@ -27,6 +27,7 @@ type attempt struct {
 	request *http.Request
 	// transferValue is the value of api.HeaderTransfer in request.
 	transferValue [1]string
+	preferences   [2]string
 	body          bodyReader
 }
 
@@ -42,6 +43,9 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 	}
 	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)
 	started.request.URL, started.request.Host = target, target.Host
+	if started.request.Header["Prefer"] = started.preferences[:1]; step.SkipsHold {
+		started.request.Header["Prefer"] = started.preferences[:]
+	}
 	v.idleAttempt, v.round.attempts = nil, append(v.round.attempts, started)
 	return started
 }
@@ -55,7 +59,7 @@ func (v *Viewer) releaseIdleAttempt() {
 // newAttempt returns an attempt whose connections and interim responses are reported to the policy.
 func (v *Viewer) newAttempt() *attempt {
 	ctx, cancel := context.WithCancel(v.round.ctx)
-	a := &attempt{viewer: v, cancel: cancel}
+	a := &attempt{viewer: v, cancel: cancel, preferences: [...]string{"processing", api.PreferNoHold}}
 	if reflect.ValueOf(v.round.ctx).Comparable() {
 		a.parent = v.round.ctx
 	}
@@ -78,7 +82,7 @@ func (v *Viewer) newAttempt() *attempt {
 			return nil
 		},
 	})
-	a.request = newRequest(ctx, http.MethodGet, &url.URL{}, http.Header{api.HeaderTransfer: a.transferValue[:], "Prefer": {"processing"}})
+	a.request = newRequest(ctx, http.MethodGet, &url.URL{}, http.Header{api.HeaderTransfer: a.transferValue[:]})
 	return a
 }
 
@@ -190,6 +194,7 @@ func isEndStatus(status int) bool { return status == http.StatusNotFound || stat
 // returnToServer ends the round after a failed switch. The next request goes to the viewer's server after delay.
 func (v *Viewer) returnToServer(now, delay time.Duration) {
 	v.interruptRound()
+	v.policy.ClearUnansweredTime()
 	v.policy.ReturnToServer(now, now+delay)
 }
 

@@ -41,10 +41,13 @@ func joinURL(baseURL, path string) string {
 }
 
 func selectTransport(transport http.RoundTripper) http.RoundTripper {
-	if transport == nil {
-		return http.DefaultTransport
+	if transport != nil {
+		return transport
 	}
-	return transport
+	if base, isStandard := http.DefaultTransport.(*http.Transport); isStandard {
+		return newRotatingTransport(base)
+	}
+	return http.DefaultTransport
 }
 
 // discardBody reads a short body to its end, which keeps the connection reusable.

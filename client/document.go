@@ -29,7 +29,7 @@ func (c documentCaller) callEndpoint(ctx context.Context, method, path string, r
 func (c documentCaller) sendDocument(ctx context.Context, method, path string, body []byte, result any) error {
 	var failures []error
 	commandID := rand.Text()
-	for _, baseURL := range c.baseURLs {
+	for baseURL := range listNodeURLs(ctx, c.transport, c.baseURLs) {
 		target := joinURL(baseURL, path)
 		err := c.callNode(ctx, method, target, commandID, body, result)
 		if err == nil {

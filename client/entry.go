@@ -28,7 +28,7 @@ type EntryListOptions struct {
 	URLs []string
 	// Region overrides the region that the cluster derives from the caller's address.
 	Region string
-	// Transport defaults to http.DefaultTransport.
+	// Transport defaults to a clone of http.DefaultTransport that tries each address of a host name.
 	Transport http.RoundTripper
 }
 
@@ -39,6 +39,7 @@ func FetchEntryList(ctx context.Context, options EntryListOptions) (*EntryList, 
 		return nil, err
 	}
 	caller := documentCaller{baseURLs: options.URLs, transport: selectTransport(options.Transport), timeout: timeouts.SilenceTimeout}
+	defer closeDefaultTransport(caller.transport)
 	path, list := api.PathEntryList, &EntryList{}
 	if options.Region != "" {
 		path += "?" + url.Values{api.QueryRegion: {options.Region}}.Encode()

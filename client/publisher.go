@@ -45,7 +45,8 @@ type PublisherOptions struct {
 	// continues for as long as its body makes progress.
 	// Default: DefaultMaxBacklog.
 	MaxBacklog time.Duration
-	// Transport must allow concurrent calls. Default: http.DefaultTransport.
+	// Transport must allow concurrent calls. Default: a clone of http.DefaultTransport that tries each address
+	// of a host name.
 	Transport http.RoundTripper
 	// OnRetry, if set, is called by PublishSegment with each failure that it handles itself.
 	OnRetry func(cause error)
@@ -170,6 +171,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 
 // Close ends the broadcast. If it fails, the cluster ends the broadcast after 90 s.
 func (p *Publisher) Close(ctx context.Context) error {
+	defer closeDefaultTransport(p.options.Transport)
 	wasClosed := p.isClosed
 	p.isClosed = true
 	if wasClosed || p.nextIndex == 0 {

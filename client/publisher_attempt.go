@@ -29,6 +29,8 @@ type uploadAttempt struct {
 	progress    bodyProgress
 	connection  *net.TCPConn // Nil if the transport has none yet, or does not report it.
 	sendCounter int
+	// isBodyClosed fails further reads of the body, so that progress.isRead is final.
+	isBodyClosed bool
 }
 
 // bodyProgress describes the transfer of a request body.
@@ -62,6 +64,15 @@ func (a *uploadAttempt) getActivityTime() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return timing.GetLater(a.startedAt, a.progress.advancedAt)
+}
+
+// closeBody reports whether the transport has taken the whole body. If it has not, it never will, although it
+// may outlive the cancellation of the attempt.
+func (a *uploadAttempt) closeBody() (isRead bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.isBodyClosed = true
+	return a.progress.isRead
 }
 
 // abortExchange also discards the socket's send buffer, which would keep the uplink busy.
@@ -126,9 +137,12 @@ type progressReader struct {
 }
 
 func (p *progressReader) Read(buffer []byte) (int, error) {
-	count, err := p.reader.Read(buffer)
 	p.attempt.mu.Lock()
 	defer p.attempt.mu.Unlock()
+	if p.attempt.isBodyClosed {
+		return 0, context.Canceled
+	}
+	count, err := p.reader.Read(buffer)
 	p.attempt.progress = bodyProgress{advancedAt: time.Now(), isRead: p.attempt.progress.isRead || p.reader.Len() == 0}
 	return count, err
 }

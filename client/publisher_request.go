@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ type hedgedRequest struct {
 	backoffEnd                               time.Time
 	failureCount, refusalCount, timeoutCount int
 	lastErr                                  error
-	final                                    *uploadAttempt // Gave the final response.
+	first, final                             *uploadAttempt // The latter gave the final response.
 	isHedged                                 bool           // Two attempts have been in flight at once.
 	// hasUnknownOutcome is true if an attempt sent the whole body and got no final response.
 	hasUnknownOutcome bool
@@ -136,7 +137,8 @@ func (r *hedgedRequest) reviewAttempts() time.Time {
 }
 
 // planAttempt returns the first node with the fewest attempts, and when to try it. The node of the
-// attempt in flight is tried again only if there is no other, since its connection may be broken.
+// attempt in flight is tried again only if there is no other: a new connection may reach another node
+// behind its name or its proxy.
 func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 	nodeIndex = -1
 	for index, node := range r.nodes {
@@ -145,13 +147,10 @@ func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 			nodeIndex = index
 		}
 	}
-	idleTime := r.hedgeDelay
-	if nodeIndex < 0 {
-		nodeIndex, idleTime = 0, uploadIdleTimeout
-	}
+	nodeIndex = max(nodeIndex, 0)
 	startAt = timing.GetLater(r.backoffEnd, r.nodes[nodeIndex].retryAt)
 	if len(r.inFlight) > 0 {
-		startAt = timing.GetLater(startAt, r.inFlight[0].getActivityTime().Add(idleTime))
+		startAt = timing.GetLater(startAt, r.inFlight[0].getActivityTime().Add(r.hedgeDelay))
 	}
 	return nodeIndex, startAt
 }
@@ -161,6 +160,7 @@ func (r *hedgedRequest) addAttempt(ctx context.Context, nodeIndex int, finished 
 	ctx, cancel := context.WithCancel(ctx)
 	attempt := &uploadAttempt{nodeIndex: nodeIndex, startedAt: time.Now(), cancel: cancel}
 	r.nodes[nodeIndex].attemptCount++
+	r.first = cmp.Or(r.first, attempt)
 	r.inFlight = append(r.inFlight, attempt)
 	r.isHedged = r.isHedged || len(r.inFlight) > 1
 	return func() {
@@ -182,7 +182,9 @@ func (r *hedgedRequest) abortAttempt(attempt *uploadAttempt) {
 func (r *hedgedRequest) removeAttempt(attempt *uploadAttempt) {
 	attempt.cancel()
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *uploadAttempt) bool { return other == attempt })
-	r.hasUnknownOutcome = r.hasUnknownOutcome || (attempt != r.final && attempt.pollProgress().isRead)
+	if attempt != r.final && attempt.closeBody() {
+		r.hasUnknownOutcome = true
+	}
 }
 
 // recordFailure schedules the next attempt. A refusal has cost the cluster a whole upload, so
@@ -205,8 +207,7 @@ func (r *hedgedRequest) recordFailure(nodeIndex int, err error) {
 // wait for that acknowledgement, and falls by at most a sixteenth at a time. It exceeds
 // maxUploadHedgeDelay only for the upload after one that the first node acknowledged late.
 func (r *hedgedRequest) adaptHedgeDelay() time.Duration {
-	isFirstAttemptFinal := r.final.nodeIndex == 0 && r.nodes[0].attemptCount == 1
-	if wait := time.Since(r.startedAt); isFirstAttemptFinal && wait > maxUploadHedgeDelay {
+	if wait := time.Since(r.startedAt); r.final == r.first && wait > maxUploadHedgeDelay {
 		return min(wait+wait/2, slowUploadHedgeDelay) // Other nodes only forward to the same slow owner.
 	}
 	if r.isHedged {

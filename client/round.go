@@ -63,6 +63,9 @@ func (v *Viewer) runDueAttempts() {
 			return
 		}
 	}
+	if v.round.ctx != nil { // Its context has ended.
+		v.policy.RecordUnansweredTime(v.readClock(), true)
+	}
 	v.interruptRound()
 }
 

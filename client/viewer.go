@@ -49,7 +49,7 @@ type ViewerOptions struct {
 	FollowRaids bool
 	// Transport receives one RoundTrip call per HTTP exchange, and at most three at a time. The Viewer
 	// observes its handshakes through net/http/httptrace, and reuses a request after closing its response.
-	// Default: NewViewerTransport of http.DefaultTransport.
+	// Default: NewViewerTransport of a clone of http.DefaultTransport that tries each address of a host name.
 	Transport http.RoundTripper
 	// StallTimeout is how long a server may send no byte before the Viewer also asks another.
 	// Raise it on links with a round trip above 400 ms. Default: DefaultStallTimeout.
@@ -96,11 +96,11 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		return nil, err
 	}
 	closeTransport := func() {}
-	if base, isStandard := http.DefaultTransport.(*http.Transport); isStandard && options.Transport == nil {
-		options.Transport = NewViewerTransport(base)
+	options.Transport = selectTransport(options.Transport)
+	if base, isDefault := options.Transport.(rotatingTransport); isDefault {
+		options.Transport = NewViewerTransport(base.Transport)
 		closeTransport = options.Transport.(viewerTransport).CloseIdleConnections
 	}
-	options.Transport = selectTransport(options.Transport)
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
@@ -155,6 +155,7 @@ func (v *Viewer) SwitchStream(stream string) error {
 		return ErrClosed
 	}
 	v.pendingStream = stream
+	v.policy.RecordUnansweredTime(v.readClock(), false)
 	v.interruptRound()
 	return nil
 }

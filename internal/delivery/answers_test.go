@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -196,4 +197,15 @@ func TestTokenOfAStoppedServerIsOneSlot(t *testing.T) {
 			f.expectViewerCounts(0, 0, 1)
 		})
 	}
+}
+
+func TestRequestWithoutHoldIsAnsweredAtOnce(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		request, response := httptest.NewRequest(http.MethodGet, f.joinViewers("a", 1)[0], nil), httptest.NewRecorder()
+		request.Header.Set("Prefer", "processing, "+api.PreferNoHold)
+		startedAt := time.Now()
+		if f.servers["a"].mux.ServeHTTP(response, request); response.Code != http.StatusNoContent || time.Since(startedAt) != 0 {
+			t.Errorf("status %d after %v, expected 204 at once", response.Code, time.Since(startedAt))
+		}
+	})
 }

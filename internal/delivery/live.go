@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -36,6 +37,8 @@ type poll struct {
 	// acceptsProcessing is true if the client takes a 102, which extends the hold to deferredUntil.
 	acceptsProcessing bool
 	deferredUntil     time.Time
+	// skipsHold is true if the client needs to know at once that this server runs.
+	skipsHold bool
 	// hasFetched is true once findSuccessor has asked another server.
 	hasFetched bool
 	// body is the chosen segment, or nil for a 204.
@@ -86,6 +89,7 @@ func (p *poll) openPoll(request *http.Request) error {
 	// Some proxies take a 102 for the final response.
 	isDirect := request.TLS != nil && request.ProtoAtLeast(1, 1) && request.Header["X-Forwarded-For"] == nil
 	p.acceptsProcessing = isDirect && slices.Contains(request.Header["Prefer"], "processing")
+	p.skipsHold = slices.ContainsFunc(request.Header["Prefer"], func(value string) bool { return strings.Contains(value, api.PreferNoHold) })
 	var joinAddress netip.Addr
 	if p.Token == "" && request.Header[api.HeaderTransfer] == nil {
 		joinAddress = p.service.options.GetClientAddress(request)
@@ -171,7 +175,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 		header[api.HeaderGap] = []string{strconv.FormatUint(p.after+1, 10) + "-" + strconv.FormatUint(p.body.Number-1, 10)}
 		p.service.metrics.gaps.Inc()
 	}
-	if hasGap || p.isResume() { // These headers have an earlier deadline than the body.
+	if hasGap || p.isResume() || p.skipsHold { // These headers have an earlier deadline than the body.
 		transfer.FlushAt = p.receivedAt
 	}
 	if hasGap || p.body.Discontinuity || p.followsSwitch() {

@@ -65,7 +65,7 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			}
 			continue
 		}
-		needsHeaders := p.isResume() && !proven.Ended && p.deferredUntil.IsZero() // The viewer needs to know that this server runs.
+		needsHeaders := (p.isResume() || p.skipsHold) && !proven.Ended && p.deferredUntil.IsZero() // The viewer needs to know that this server runs.
 		if needsHeaders || time.Until(holdDeadline) <= 0 {
 			if isWithheld {
 				return wait, p.newCreditProblem(newest)

@@ -51,6 +51,9 @@ func (r *Replica) startLocate(now time.Time) *locateCall {
 		r.applyUpdate(func(r *Replica) {
 			r.locateCall = nil
 			if err == nil {
+				if !r.isStarted() { // A viewer whose wait has ended asks again.
+					r.lingersUntil = time.Now().Add(lingerDuration)
+				}
 				r.applyDirectoryAnswer(location, sources, time.Now())
 			} else if errors.Is(err, cluster.ErrStreamUnknown) && r.holdsLastSegment() {
 				// A retired stream has no origin that could prove that no broadcast has followed.

@@ -188,7 +188,7 @@ func (r *Replica) handleTick(now time.Time) {
 	if !r.isStarted() {
 		r.rejectWaitingSubscribers(now)
 	}
-	if !r.isOrigin && !r.isInUse(now) && !now.Before(r.lingersUntil) {
+	if !r.isOrigin && !r.isInUse(now) && !now.Before(r.lingersUntil) && (r.isStarted() || r.locateCall == nil) {
 		r.removeFromHub(now)
 		return
 	}

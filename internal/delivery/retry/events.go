@@ -66,6 +66,7 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 	if delayed := p.findAttempt(id); delayed != nil {
 		p.RecordHandshake(now, id, true)
+		p.ClearUnansweredTime()
 		delayed.overdueAt, p.candidates.index = now+2*p.silence.getTimeout(), 0
 	}
 }
@@ -79,6 +80,7 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 		return
 	}
 	p.state, p.node, redirected.node, redirected.isMoved = stateSearching, redirected.node, target, isMove
+	p.ClearUnansweredTime()
 	p.beginRequest(now, redirected)
 	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)
@@ -109,6 +111,7 @@ func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
 		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silence.getTimeout()
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
+		p.ClearUnansweredTime()
 		p.slotServer, p.attempts = winner.node, append(p.attempts[:0], *winner)
 	}
 }
@@ -119,7 +122,7 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 	if !isFound {
 		return
 	}
-	p.server, p.attempts, p.firstRefusedAt = completed.node, p.attempts[:0], Never
+	p.server, p.slotServer, p.attempts, p.firstRefusedAt = completed.node, completed.node, p.attempts[:0], Never
 	if p.notBefore = now; isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
 		p.notBefore = completed.startedAt + timeouts.ProofInterval // Limits the rate of polls that are not held.
 	}
@@ -136,6 +139,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 		return
 	}
 	p.silence.recordResponse(now - max(refused.startedAt, refused.answeredAt))
+	p.ClearUnansweredTime()
 	// A refusal costs about as much CPU time as a segment, so waiting viewers could sustain an overload.
 	// A displaced viewer that lacks capacity keeps asking, because that keeps new viewers out.
 	if p.firstRefusedAt = min(p.firstRefusedAt, now); isGeneral && p.server == *new(Node) || !isGeneral && p.budget.hasBackedOff() {
@@ -202,6 +206,9 @@ func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
 // accepts connections, so only the response shows that the node is running.
 func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
 	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
+		if sent.node == p.unansweredNode {
+			return now + max(p.silence.getTimeout()-p.unansweredTime, p.getPathAllowance())
+		}
 		return now + p.silence.getTimeout()
 	}
 	return max(now+p.getPathAllowance(), p.minOverdueAt)

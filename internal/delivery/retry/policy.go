@@ -75,6 +75,8 @@ type Step[Node comparable] struct {
 	IsPoll bool
 	// ForbidsRedirect is true if the request must have the hop count api.MaxHops.
 	ForbidsRedirect bool
+	// SkipsHold is true if Node has not answered the canceled attempts, so the request asks for a prompt response.
+	SkipsHold bool
 	// TimedOutNode has an attempt that has become overdue or has missed a deadline.
 	TimedOutNode Node
 }
@@ -91,6 +93,9 @@ type Policy[Node comparable] struct {
 	node, server Node
 	// slotServer is server until that fails, and outlasts EndSession.
 	slotServer Node
+	// unansweredTime is how long canceled attempts have waited for unansweredNode since any node has answered.
+	unansweredNode Node
+	unansweredTime time.Duration
 	// attempts are in flight, the oldest first.
 	attempts  []attempt[Node]
 	lastID    AttemptID
@@ -149,7 +154,8 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	}
 	p.lastID++
 	p.addAttempt(started)
-	return Step[Node]{Attempt: started.id, Node: started.node, IsPoll: started.state == stateServed, ForbidsRedirect: p.forbidsRedirect}
+	return Step[Node]{Attempt: started.id, Node: started.node, IsPoll: started.state == stateServed, ForbidsRedirect: p.forbidsRedirect,
+		SkipsHold: started.node == p.unansweredNode}
 }
 
 // GetWakeTime returns when Advance is due if no event occurs. It can be in the past.
@@ -167,11 +173,33 @@ func (p *Policy[Node]) IsInFlight(id AttemptID) bool { return p.findAttempt(id) 
 // SetStandbys sets the nodes that a resume tries before the candidates. The Policy keeps the slice.
 func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = standbys }
 
+// RecordUnansweredTime precedes CancelAttempts. The time for which the last node that answered has been silent counts
+// towards the timeout of its next attempt, so an application that cancels each attempt early still leaves a paused
+// node. A poll counts only with includesPoll, since a server holds it, and may also need time for a switch.
+func (p *Policy[Node]) RecordUnansweredTime(now time.Duration, includesPoll bool) {
+	for index := range p.attempts {
+		waiting := &p.attempts[index]
+		if waiting.node != p.node || waiting.state == stateServed && !includesPoll {
+			continue
+		}
+		if p.unansweredNode != waiting.node {
+			p.unansweredNode, p.unansweredTime = waiting.node, 0
+		}
+		if p.unansweredTime += now - max(waiting.startedAt, waiting.answeredAt); p.unansweredTime >= p.silence.getTimeout()+p.getPathAllowance() {
+			p.avoidNode(waiting)
+		}
+		return
+	}
+}
+
+// ClearUnansweredTime notes an answer for which no other method is called.
+func (p *Policy[Node]) ClearUnansweredTime() { p.unansweredNode, p.unansweredTime = *new(Node), 0 }
+
 // CancelAttempts cancels the attempts in flight at the application's request, as for a channel
-// switch. A served viewer continues at its server at once.
+// switch. A served viewer continues at its server at once, unless that has failed.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
 	isAtServer := len(p.attempts) > 0 && (p.attempts[0].stage == stageReceiving || p.attempts[0].state != stateSearching)
-	if none := *new(Node); p.server != none && (p.state == stateServed || isAtServer) {
+	if p.HasSlotServer() && p.server == p.slotServer && (p.state == stateServed || isAtServer) {
 		p.state, p.node, p.notBefore = stateRepeating, p.server, now
 	}
 	p.attempts, p.minOverdueAt = p.attempts[:0], -Never
