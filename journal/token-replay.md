@@ -31,7 +31,7 @@ sent back to that dead server. The claim is sent only with a first successful re
 wakes from a pause with old requests and stale replicas evicts nobody.
 
 If the token's server is down, no one arbitrates, and a replay can hold one slot on each server that it
-reaches within the token's 30 s.
+reaches within the token's 30 s. [bug-token-holds-several-slots.md](bug-token-holds-several-slots.md) adds a second arbiter for that.
 
 ## Expiry and clocks
 

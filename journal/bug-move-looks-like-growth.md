@@ -1,0 +1,12 @@
+# A moving viewer made an audience look as if it grew
+
+**Found by** a failed CI run of `TestEntryServersPackSingleViewersAndHostARaid`: four viewers stayed on two servers. The first guess, that moves pause
+while a server is congested, was wrong. A model-run review traced it with instrumented runs.
+
+**Cause.** The target of a move counted the reserved slot while the source still counted the viewer. Three viewers and one reservation passed the threshold of
+a growing audience, so the fourth viewer's replica was kept for `ShrinkDelay`.
+
+**Fix.** A reserved slot counts only from its first response. Two servers report at different instants, so the directory node also raises its count of the
+audience only by admissions, which exclude moves.
+
+**Tests.** `TestViewerOnTwoServersIsNoGrowth`, `TestMovingViewerCountsOnOneServer`. The end-to-end test is unchanged.
