@@ -105,10 +105,13 @@ func (s *Service) readBody(key segmentlog.Key) ([]byte, bool) {
 func (e effects) WriteEntry(entry segmentlog.Entry) {
 	s := e.service
 	s.tasks.Go(func() {
+		var err error
 		if s.options.SaveRecord != nil {
-			s.options.SaveRecord(entry.Stream, entry.Epoch)
+			err = s.options.SaveRecord(entry.Stream, entry.Epoch)
 		}
-		err := s.options.Log.AppendEntries(entry)
+		if err == nil {
+			err = s.options.Log.AppendEntries(entry)
+		}
 		if err != nil {
 			s.options.Logger.Error("segment write failed", "stream", entry.Stream, "number", entry.Number, "error", err)
 		}

@@ -370,7 +370,7 @@ func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		owner, backup := c.getHolders()
-		owner.disk.FlipBit(owner.disk.GetUsedBytes()*8 - 100)
+		owner.disk.FlipBit(backup.disk.GetUsedBytes()*8/5 - 100) // The body of the first segment. The backup stores no receipts.
 		owner.expectWindow(t, 4)
 		if owner.options.Log.GetDamageCount() == 0 {
 			t.Fatal("the flipped bit damaged no record")
@@ -440,7 +440,7 @@ func TestRepairAndFetchesProceedOnASaturatedLink(t *testing.T) {
 		time.Sleep(time.Second)
 		owner.stop()
 		time.Sleep(10 * time.Second)
-		if actual := len(successor.options.Log.ListEntries()); actual != 41 {
+		if actual := successor.countSegments(); actual != 41 {
 			t.Fatalf("the new backup has %d segments, expected 41", actual)
 		}
 		backup.expectWindow(t, 40)

@@ -38,8 +38,8 @@ func TestAnyServerSavesOnTwoRegionsAndRecognizesRetries(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for _, server := range []*testServer{owner, backup} {
 			newest, proof := server.origin.getState()
-			if len(server.options.Log.ListEntries()) != 4 || newest.Number != 4 || proof.NewestNumber != 4 || time.Since(proof.ValidAt) > 600*time.Millisecond {
-				t.Fatalf("holder has %d entries, segment %d and proof %+v, expected 4 and a fresh proof", len(server.options.Log.ListEntries()), newest.Number, proof)
+			if server.countSegments() != 4 || newest.Number != 4 || proof.NewestNumber != 4 || time.Since(proof.ValidAt) > 600*time.Millisecond {
+				t.Fatalf("holder has %d entries, segment %d and proof %+v, expected 4 and a fresh proof", server.countSegments(), newest.Number, proof)
 			}
 		}
 		if actual := owner.GetCopyBps(); actual != testBitrateBps {

@@ -24,7 +24,7 @@ func (s *testServer) failOperations(failed ...memfs.Operation) {
 
 func (s *testServer) expectStoredCount(t *testing.T, expected int) {
 	t.Helper()
-	if actual, summary := len(s.options.Log.ListEntries()), s.getSummary(); actual != expected || summary.UnrepairedCount > 0 {
+	if actual, summary := s.countSegments(), s.getSummary(); actual != expected || summary.UnrepairedCount > 0 {
 		t.Fatalf("%s stores %d segments and has %d unrepaired, expected %d and 0", s.options.Self.ID, actual, summary.UnrepairedCount, expected)
 	}
 }

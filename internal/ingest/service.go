@@ -81,8 +81,8 @@ type Options struct {
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams []ownership.HeldStream
 	// SaveRecord, unless nil, precedes each write of a segment. It makes ListHeldStreams durable, unless the
-	// durable record of stream has reached epoch.
-	SaveRecord      func(stream string, epoch uint64)
+	// durable record of stream has reached epoch. Its error fails the write of the segment.
+	SaveRecord      func(stream string, epoch uint64) error
 	MaxSegmentBytes int
 	UploadBudget    *requestbody.Budget
 	Uploads         *health.Tracker

@@ -60,35 +60,36 @@ func newStateFile[State any](path string, getState func() State, logger *slog.Lo
 // saveChanges writes the state whenever it has changed, and a last time when ctx ends.
 func (f *stateFile[State]) saveChanges(ctx context.Context) error {
 	isCurrent := func(saved State) bool { return reflect.DeepEqual(saved, f.getState()) }
-	defer f.saveUnless(isCurrent)
+	defer func() { _ = f.saveUnless(isCurrent) }()
 	for ok := true; ok; ok = timing.WaitForTick(ctx, stateSaveInterval) {
-		f.saveUnless(isCurrent)
+		_ = f.saveUnless(isCurrent) // The failure is logged, and the next tick tries again.
 	}
 	return nil
 }
 
-// saveUnless writes the state if isSufficient rejects the saved one. Concurrent calls share a write. A failure is only logged.
-func (f *stateFile[State]) saveUnless(isSufficient func(saved State) bool) {
+// saveUnless writes the state if isSufficient rejects the saved one. Concurrent calls share a write.
+func (f *stateFile[State]) saveUnless(isSufficient func(saved State) bool) error {
 	rejected := f.saved.Load()
 	if rejected != nil && isSufficient(*rejected) {
-		return
+		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if saved := f.saved.Load(); saved != rejected && isSufficient(*saved) {
-		return
+		return nil
 	}
 	current := f.getState()
 	if err := jsonfile.WriteValue(f.path, current); err != nil {
 		f.failureLog.Do(func() { f.logger.Warn("state file not saved", "path", f.path, "error", err) })
-		return
+		return fmt.Errorf("save %s: %w", f.path, err)
 	}
 	f.saved.Store(&current)
+	return nil
 }
 
 // saveRecord implements ingest.Options.SaveRecord.
-func (s *server) saveRecord(stream string, epoch uint64) {
-	s.heldStreamsFile.saveUnless(func(saved []ownership.HeldStream) bool {
+func (s *server) saveRecord(stream string, epoch uint64) error {
+	return s.heldStreamsFile.saveUnless(func(saved []ownership.HeldStream) bool {
 		for index := range saved {
 			if record := &saved[index].Record; record.Stream == stream {
 				return record.Epoch >= epoch

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -16,16 +15,12 @@ const (
 	// A query covers more regions and servers, because others may have returned since the assignment.
 	queriedRegionCount      = 6
 	queriedServersPerRegion = 3
-	// maxAssignments bounds Node.assignments. While it is full, further epochs are not recorded.
-	maxAssignments = 65_536
+	// An observer keeps the newest maxObservedEpochs of each of maxObservedStreams, so no stream displaces another.
+	maxObservedStreams = 65_536
+	maxObservedEpochs  = 8
 	// assignmentLifetime covers a jump that is late by a whole window, and its unresolved range.
 	assignmentLifetime = 2 * Retention
 )
-
-type assignmentKey struct {
-	stream string
-	epoch  uint64
-}
 
 // assignment is the newest number of one epoch that an observer knows, with the upload that it
 // was assigned to. That upload may be unsaved, but the number can have no other content, and all
@@ -35,7 +30,8 @@ type assignment struct {
 	expiresAt time.Time
 }
 
-// observerCache holds the result of listObservers for roster and the holders of one epoch.
+// observerCache holds the results of listObservers for all rosters of one epoch, up to roster. An observer
+// stays one, because its outdated assignment would suggest that later uploads have no number.
 type observerCache struct {
 	roster *cluster.Roster
 	ids    []cluster.NodeID
@@ -80,7 +76,9 @@ func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster
 // announceAssignment sends record to the observers. No save waits for them.
 func (s *stream) announceAssignment(record metadata.SegmentRecord) {
 	if roster := s.node.membership.GetRoster(); roster != s.observers.roster {
-		s.observers = observerCache{roster, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)}
+		ids := append(s.observers.ids, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)...)
+		slices.Sort(ids)
+		s.observers = observerCache{roster, slices.Compact(ids)}
 	}
 	for _, id := range s.observers.ids {
 		s.node.sendAssignment(id, s.name, record)
@@ -94,10 +92,13 @@ func (n *Node) sendAssignment(to cluster.NodeID, stream string, record metadata.
 
 // handleAssignment records the announcement of an owner, or an observer's answer to a query.
 func (n *Node) handleAssignment(stream string, record metadata.SegmentRecord) {
-	key := assignmentKey{stream, record.Epoch}
-	if known, found := n.assignments[key]; record.Number > known.Number && (found || len(n.assignments) < maxAssignments) {
-		n.assignments[key] = assignment{record, n.now.Add(assignmentLifetime)}
+	known := n.assignments[stream]
+	if record.Number <= n.getAssignment(stream, record.Epoch).Number || (known == nil && len(n.assignments) >= maxObservedStreams) {
+		return
 	}
+	known = slices.DeleteFunc(known, func(other assignment) bool { return other.Epoch == record.Epoch })
+	known = append(known, assignment{record, n.now.Add(assignmentLifetime)})
+	n.assignments[stream] = slices.Delete(known, 0, max(len(known)-maxObservedEpochs, 0))
 }
 
 // queryObservers asks for the newest assignment of the epoch of the unresolved range r.
@@ -108,14 +109,19 @@ func (s *stream) queryObservers(r metadata.EpochRange) {
 }
 
 func (n *Node) handleAssignmentQuery(from cluster.NodeID, stream string, query *ingestpb.AssignmentQuery) {
-	if known, found := n.assignments[assignmentKey{stream, query.Epoch}]; found {
-		n.sendAssignment(from, stream, known.SegmentRecord)
+	if known := n.getAssignment(stream, query.Epoch); known.Number > 0 {
+		n.sendAssignment(from, stream, known)
 	}
 }
 
 // getAssignment returns the newest known assignment of epoch, or the zero record.
-func (s *stream) getAssignment(epoch uint64) metadata.SegmentRecord {
-	return s.node.assignments[assignmentKey{s.name, epoch}].SegmentRecord
+func (n *Node) getAssignment(stream string, epoch uint64) metadata.SegmentRecord {
+	for _, known := range n.assignments[stream] {
+		if known.Epoch == epoch {
+			return known.SegmentRecord
+		}
+	}
+	return metadata.SegmentRecord{}
 }
 
 func (n *Node) expireAssignments() {
@@ -124,5 +130,9 @@ func (n *Node) expireAssignments() {
 	}
 	n.assignmentsScannedAt = n.now
 	n.expireBallots()
-	maps.DeleteFunc(n.assignments, func(_ assignmentKey, known assignment) bool { return n.now.After(known.expiresAt) })
+	for stream, known := range n.assignments {
+		if n.assignments[stream] = slices.DeleteFunc(known, func(a assignment) bool { return n.now.After(a.expiresAt) }); len(n.assignments[stream]) == 0 {
+			delete(n.assignments, stream)
+		}
+	}
 }

@@ -52,13 +52,16 @@ func (s *stream) storeEntry(added *entry, body []byte) {
 		s.window.addEntry(added)
 	}
 	added.isWriting = true
+	s.writeEntry(s.getLogKey(added.getKey()), added, body)
+}
+
+func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 	header, err := proto.Marshal(&ingestpb.StoredSegment{
 		Segment: ingestpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint()),
 	})
 	if err != nil {
 		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.Number, s.name, err))
 	}
-	key := s.getLogKey(added.getKey())
 	s.node.disk.writes[key] = s.node.now
 	s.node.effects.WriteEntry(segmentlog.Entry{Key: key, Metadata: header, Body: body})
 }
@@ -68,12 +71,19 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	n.beginEvent(now)
 	delete(n.disk.writes, key)
 	s := n.streamsByName[key.Stream]
+	if err != nil {
+		n.disk.recordFailure(now)
+	}
+	if key.Epoch == receiptEpoch {
+		s.handleReceiptResult(key)
+		n.endEvent(s)
+		return
+	}
 	written := s.window.entries[entryKey{key.Epoch, key.Number}]
 	if written.isWriting = false; err == nil {
 		written.readFailure, written.isUnsynced = readFailureNone, false
 		s.window.markDurable(written)
 	} else {
-		n.disk.recordFailure(now)
 		s.replaceEntry(written)
 	}
 	if written.durable {
@@ -140,7 +150,7 @@ func (s *stream) replaceEntry(lost *entry) {
 func (s *stream) deleteEntry(deleted *entry) {
 	s.window.removeEntry(deleted)
 	if s.node.retainedEntries[streamNumber{s.name, deleted.Number}] != deleted {
-		s.node.effects.DeleteEntry(s.getLogKey(deleted.getKey()))
+		s.node.deleteFromLog(s.name, deleted)
 	}
 }
 

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
@@ -70,7 +69,7 @@ func (n *Node) expireRetainedEntries() {
 	}
 	for key, e := range n.retainedEntries {
 		if s := n.streamsByName[key.stream]; s == nil || s.window.entries[e.getKey()] == nil {
-			n.effects.DeleteEntry(segmentlog.Key{Stream: key.stream, Epoch: e.Epoch, Number: e.Number})
+			n.deleteFromLog(key.stream, e)
 		}
 	}
 	n.retainedEntries = nil

@@ -96,7 +96,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 			status.State = ingestpb.EpochState_EPOCH_STATE_OPEN
 			status.SavedNumber, status.ExpiredThrough, status.Verified = s.tail.Number, s.window.expiredThrough, s.isVerified()
 		case s.role != roleNone:
-			status.State = ingestpb.EpochState_EPOCH_STATE_SEALED
+			status.State, status.ExpiredThrough = ingestpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
 		}
 		pong.Streams = append(pong.Streams, status)
 	}
@@ -143,6 +143,9 @@ func (n *Node) findHeldStream(name string, epoch uint64) *stream {
 
 func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 	now := s.node.now
+	if s.role == roleBackup {
+		s.expireThrough(status.ExpiredThrough)
+	}
 	switch status.State {
 	case ingestpb.EpochState_EPOCH_STATE_OPEN:
 		// A round trip above the lifetime of a confirmation is as useless as silence.
@@ -153,9 +156,7 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)
 		}
-		if s.role == roleBackup {
-			s.expireThrough(status.ExpiredThrough)
-		} else if s.pending != nil && s.pending.Number == status.SavedNumber {
+		if s.role == roleOwner && s.pending != nil && s.pending.Number == status.SavedNumber {
 			s.commitPending()
 		}
 		s.proveByPartner(sentAt)

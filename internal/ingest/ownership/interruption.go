@@ -28,14 +28,17 @@ func isSameUpload(record metadata.SegmentRecord, request *Request) bool {
 	return record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
 }
 
-// mayHaveNumber reports whether the tail or an observer's assignment leaves open that request has a
-// number. Neither covers a resolved broadcast that a later one has followed.
+// mayHaveNumber reports whether request may have a number. Only the last assignment of its broadcast shows
+// that it has none: an observer's while its range is unresolved, and otherwise the tail. Silence shows nothing.
 func (s *stream) mayHaveNumber(request *Request) bool {
 	coversRequest := func(record metadata.SegmentRecord) bool {
 		return isSameUpload(record, request) || (record.BroadcastID == request.BroadcastID && request.Index < record.Index)
 	}
-	r, isUnresolved := s.findInterruptedRange(request.BroadcastID)
-	return coversRequest(s.tail) || coversRequest(s.getAssignment(r.Epoch)) || (!isUnresolved && !hasEndedLast(s.record, request.BroadcastID))
+	last := s.tail
+	if r, isUnresolved := s.findInterruptedRange(request.BroadcastID); isUnresolved {
+		last = s.node.getAssignment(s.name, r.Epoch)
+	}
+	return last.BroadcastID != request.BroadcastID || coversRequest(last) || coversRequest(s.tail)
 }
 
 // observeRetry adds request to the series, and returns the duration of the series if request has

@@ -59,7 +59,7 @@ type Node struct {
 	streamsByName        map[string]*stream
 	streams              []*stream // Ascending by name.
 	peers                map[cluster.NodeID]*peer
-	assignments          map[assignmentKey]assignment
+	assignments          map[string][]assignment // By stream, oldest first.
 	assignmentsScannedAt time.Time
 	backups              backupCache
 	voters               voterCache
@@ -94,18 +94,26 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		now:             now,
 		streamsByName:   make(map[string]*stream),
 		peers:           make(map[cluster.NodeID]*peer),
-		assignments:     make(map[assignmentKey]assignment),
+		assignments:     make(map[string][]assignment),
 		retainedEntries: make(map[streamNumber]*entry),
 		disk:            diskHealth{writes: make(map[segmentlog.Key]time.Time)},
 		ballots:         make(map[string]ballot),
 	}
+	var receipts []func()
 	for _, stored := range options.Entries {
 		var header ingestpb.StoredSegment
 		if err := proto.Unmarshal(stored.Metadata, &header); err != nil {
 			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
 		}
+		if stored.Epoch == receiptEpoch {
+			receipts = append(receipts, func() { n.openStream(stored.Stream).restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number}) })
+			continue
+		}
 		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved)
 		n.effects.RequireCheckpoint(ingestpb.DecodeCheckpoint(header.Checkpoint))
+	}
+	for _, restoreReceipt := range receipts {
+		restoreReceipt()
 	}
 	for _, held := range options.HeldStreams {
 		if s := n.streamsByName[held.Record.Stream]; s != nil {

@@ -131,7 +131,10 @@ func (n *Node) GetCopyBps() (copyBps int64) {
 
 // GetSummary returns the current counts.
 func (n *Node) GetSummary() Summary {
-	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.retainedEntries), AssignmentCount: len(n.assignments)}
+	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.retainedEntries)}
+	for _, known := range n.assignments {
+		summary.AssignmentCount += len(known)
+	}
 	for _, s := range n.streams {
 		summary.EntryCount += len(s.window.entries)
 		if missingCount := s.repair.countMissing(); missingCount > 0 {

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -8,8 +9,8 @@ import (
 
 const (
 	// A reservation of numbers lasts about reservedTime, and is renewed when half of it is used.
-	reservedTime     = time.Hour
-	minReservedCount = 2000
+	reservedTime = 48 * time.Hour
+	// maxReservedCount keeps jumps and takedowns below the million numbers a second that a restore assumes.
 	maxReservedCount = 100_000
 )
 
@@ -150,8 +151,5 @@ func (s *stream) extendCeiling() {
 }
 
 func countReservedNumbers(segmentDuration time.Duration) uint64 {
-	if segmentDuration <= 0 {
-		return minReservedCount
-	}
-	return min(max(uint64(reservedTime/segmentDuration), minReservedCount), maxReservedCount)
+	return min(uint64(reservedTime/cmp.Or(segmentDuration, DefaultDuration)), maxReservedCount)
 }

@@ -136,7 +136,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return nil // This server has restarted, and the next epoch is on its way.
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
-	case s.role == roleOwner && !s.isTrusted():
+	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
 		return nil
 	case request.End:
 		if request.BroadcastID != s.record.BroadcastID {

@@ -123,6 +123,9 @@ func (s *stream) commitPending() {
 	s.pending, s.tail = nil, saved.SegmentRecord
 	s.window.markSaved(s.node.now, saved.getKey())
 	s.publishSegment(saved)
+	if stored := s.window.byNumber[saved.Number]; stored != nil && s.role == roleOwner {
+		s.storeReceipt(stored)
+	}
 }
 
 func (s *stream) publishSegment(saved *unsavedSegment) {

@@ -188,7 +188,7 @@ func (sim *simulation) checkRecovery() {
 	isSaving := func() bool {
 		return sim.newestNumber > endNumber+1 && sim.acknowledgedAt.After(endedAt) && sim.provedAt.After(sim.acknowledgedAt)
 	}
-	if !sim.runUntil(timeout, isSaving) {
+	if !sim.runUntil(timeout, isSaving) && (!sim.lacksEvidenceFor409() || !sim.runUntil(2*ownership.Retention, isSaving)) {
 		sim.reportViolation("no progress: nothing was saved and proved within %v", timeout)
 	}
 	for deadline := sim.now.Add(recoveryTime); sim.violation == nil; sim.runFor(330 * time.Millisecond) {
@@ -200,6 +200,16 @@ func (sim *simulation) checkRecovery() {
 			sim.reportViolation("not repaired: number %d is not on both holders", unrepaired.number)
 		}
 	}
+}
+
+// lacksEvidenceFor409 reports whether a persistent broadcaster must wait for the expiry of an unresolved
+// range, because no running server knows an assignment of its epoch.
+func (sim *simulation) lacksEvidenceFor409() bool {
+	return sim.broadcasters[0].isPersistent && slices.ContainsFunc(sim.record.Ranges, func(r metadata.EpochRange) bool {
+		return r.Unresolved && !slices.ContainsFunc(sim.servers, func(s *server) bool {
+			return slices.ContainsFunc(s.assignments, func(assigned observedAssignment) bool { return assigned.Epoch == r.Epoch })
+		})
+	})
 }
 
 // checkCleanup checks that an abandoned stream is retired, and leaves no state, assignment or entry behind.

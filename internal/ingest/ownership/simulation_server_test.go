@@ -59,6 +59,8 @@ func newServer(sim *simulation, index, region int) *server {
 	}}
 }
 
+func isReceipt(key segmentlog.Key) bool { return key.Epoch == 0 }
+
 func (d disk) listKeys() []segmentlog.Key {
 	return slices.SortedFunc(maps.Keys(d), func(a, b segmentlog.Key) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Number, b.Number))
@@ -188,9 +190,11 @@ func (s *server) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 
 func (s *server) WriteEntry(entry segmentlog.Entry) {
 	sim := s.sim
-	s.residue[entry.Key], sim.startedWrite = entry, content{entry.Number, string(entry.Body)}
-	sim.checkSingleOwner(s, entry)
-	s.recordEntryRevision(entry.Key)
+	if s.residue[entry.Key] = entry; !isReceipt(entry.Key) {
+		sim.startedWrite = content{entry.Number, string(entry.Body)}
+		sim.checkSingleOwner(s, entry)
+		s.recordEntryRevision(entry.Key)
+	}
 	sim.interruptSave(s)
 	s.scheduleCall(max(s.diskHangsUntil.Sub(sim.now), 0)+sim.drawDelay(), func(node *ownership.Node) {
 		if sim.now.Before(s.diskFailsUntil) {

@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,15 +10,18 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
-// submitRequest gives s a request of broadcastID, which is an upload of index unless isEnd. The result is nil until s answers.
-func (s *server) submitRequest(broadcastID string, index uint64, isEnd bool) (result **ownership.Outcome) {
+func newRequest(broadcastID string, index uint64) ownership.Request {
+	body := fmt.Appendf(nil, "%s/%d:0", broadcastID, index)
+	return ownership.Request{BroadcastID: broadcastID, Index: index, Duration: 2 * time.Second, Body: body, Digest: sha256.Sum256(body)}
+}
+
+// submitRequest returns a result that is nil until s answers.
+func (s *server) submitRequest(request ownership.Request) (result **ownership.Outcome) {
 	result = new(*ownership.Outcome)
-	body := []byte(broadcastID + "/" + string(rune('0'+index)) + ":0")
+	request.Stream, request.BitrateBps, request.Respond = streamName, 1e6, func(outcome ownership.Outcome) { *result = &outcome }
 	s.scheduleCall(0, func(node *ownership.Node) {
-		node.SubmitRequest(s.sim.now, ownership.Request{
-			Stream: streamName, BroadcastID: broadcastID, End: isEnd, Index: index, Duration: 2 * time.Second, BitrateBps: 1e6, Body: body,
-			Digest: sha256.Sum256(body), Deadline: s.sim.now.Add(4 * time.Second), Respond: func(outcome ownership.Outcome) { *result = &outcome },
-		})
+		request.Deadline = s.sim.now.Add(4 * time.Second)
+		node.SubmitRequest(s.sim.now, request)
 	})
 	return result
 }
@@ -40,14 +44,16 @@ func TestFormerOwnerDoesNotAnswerForTheCurrentBroadcast(t *testing.T) {
 				sim.cutLinks([]*server{owner}, sim.servers, owner.pausedUntil.Add(time.Second))
 				owner.metadataCutUntil, sim.stopped = owner.pausedUntil.Add(time.Second), true
 				sim.runUntil(4*time.Second, func() bool { return backup.node.GetRecord(streamName).Owner.ID == backup.member.ID })
-				sim.waitForOutcome(backup.submitRequest(firstID, 0, true))
-				sim.waitForOutcome(backup.submitRequest("next", 0, false))
+				sim.waitForOutcome(backup.submitRequest(ownership.Request{BroadcastID: firstID, End: true}))
+				sim.waitForOutcome(backup.submitRequest(newRequest("next", 0)))
 				if sim.record.BroadcastID != "next" || owner.isRunning() {
 					sim.reportViolation("record = %+v, expected the next broadcast within the pause", sim.record)
 				}
 				publisher.submitUpload(owner, 0, 0, func(ownership.Outcome) {})
 				sim.runFor(owner.pausedUntil.Sub(sim.now) + 100*time.Millisecond)
-				outcome := sim.waitForOutcome(owner.submitRequest("next", 1, isEnd))
+				request := newRequest("next", 1)
+				request.End = isEnd
+				outcome := sim.waitForOutcome(owner.submitRequest(request))
 				if !outcome.Redirected && (outcome.Problem == nil || outcome.Problem.Type != api.ProblemUnavailable) {
 					sim.reportViolation("the former owner answers %+v, expected a redirect or 503", outcome.Problem)
 				}

@@ -36,6 +36,8 @@ type stream struct {
 
 	window window
 	repair repair
+	// receiptWriteCount is the number of receipts that are being written.
+	receiptWriteCount int
 
 	requests []*queuedRequest
 	// deferredRequests wait for a confirmation of the epoch.
@@ -107,9 +109,7 @@ func (s *stream) advanceState() {
 	s.advanceSave()
 	s.advanceRequests()
 	s.answerPrepares()
-	if s.role != roleBackup { // A backup follows its owner, which knows of every acknowledgement.
-		s.expireThrough(s.window.findDueNumber(s.node.now))
-	}
+	s.expireDueEntries()
 	s.advanceRecovery()
 	s.advanceTransition()
 	s.extendCeiling()
@@ -121,7 +121,7 @@ func (s *stream) advanceState() {
 // isIdle reports whether the state may be discarded.
 func (s *stream) isIdle() bool {
 	return s.role == roleNone && s.node.now.After(s.keepUntil) && len(s.window.entries) == 0 &&
-		len(s.requests)+len(s.deferredRequests) == 0 && s.transition == nil && s.recovery == nil &&
+		len(s.requests)+len(s.deferredRequests) == 0 && s.transition == nil && s.recovery == nil && s.receiptWriteCount == 0 &&
 		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
 }
 
@@ -192,7 +192,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 
 	if record.FirstNumber > s.window.expiredThrough+1 {
-		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(Retention)})
+		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(Retention), now.Add(2 * Retention)})
 	}
 	s.expireThrough(record.ExpiredThrough)
 	for _, e := range s.window.entries {
@@ -231,6 +231,11 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.publishSegment(pending)
 	}
 	s.node.openPeer(s.getPartner().ID).nextPingAt = now
+	if s.role == roleOwner && record.Live && record.Tail.BroadcastID == record.BroadcastID {
+		previousAssignment := record.Tail // Tells the observers that the epoch has assigned nothing yet.
+		previousAssignment.Epoch = record.Epoch
+		s.announceAssignment(previousAssignment)
+	}
 	if early := s.earlyAppend; early != nil {
 		s.earlyAppend = nil
 		s.handleAppend(early.SegmentRecord, early.body)

@@ -278,9 +278,3 @@ func endBroadcast(record *metadata.StreamRecord) {
 func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
 	return slices.Contains(record.EndedBroadcasts, xxh3.HashString(broadcastID))
 }
-
-// hasEndedLast reports whether broadcastID is the most recently ended broadcast of record.
-func hasEndedLast(record metadata.StreamRecord, broadcastID string) bool {
-	count := len(record.EndedBroadcasts)
-	return count > 0 && record.EndedBroadcasts[count-1] == xxh3.HashString(broadcastID)
-}

@@ -88,7 +88,7 @@ func (s *stream) handleWitnessReport(from cluster.NodeID, epoch uint64, report *
 // until a new epoch has saved them.
 func (s *stream) resolveByUpload(request *Request) bool {
 	r, found := s.findInterruptedRange(request.BroadcastID)
-	assigned := s.getAssignment(r.Epoch)
+	assigned := s.node.getAssignment(s.name, r.Epoch)
 	if !found || assigned.Number < r.First || !isSameUpload(assigned, request) {
 		return false
 	}

@@ -32,6 +32,8 @@ type entry struct {
 	// saved is true once the entry is known to be the content of its number. Otherwise the entry
 	// may be an orphan. Only entries that are both durable and saved are served.
 	saved bool
+	// hasReceipt is true if the log may have a receipt of the entry.
+	hasReceipt bool
 	// restored is true if the entry was in the log at process start.
 	restored  bool
 	savedAt   time.Time // Lower bound.
@@ -66,6 +68,8 @@ func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.Number} }
 type expiryMark struct {
 	number    uint64
 	expiresAt time.Time
+	// maxExpiresAt bounds what retries of a number that this server lacks add to the retention.
+	maxExpiresAt time.Time
 }
 
 // window indexes the entries of one stream. Numbers expire in ascending order.
@@ -146,6 +150,8 @@ func (w *window) extendRetention(now time.Time, number uint64) {
 	expiresAt := now.Add(Retention)
 	if e := w.byNumber[number]; e != nil {
 		expiresAt = timing.GetEarlier(expiresAt, e.maxExpiresAt)
+	} else if index := slices.IndexFunc(w.marks, func(mark expiryMark) bool { return mark.number >= number }); index >= 0 {
+		expiresAt = timing.GetEarlier(expiresAt, w.marks[index].maxExpiresAt)
 	}
 	w.postponeExpiry(number, expiresAt)
 }
@@ -182,6 +188,16 @@ func (w *window) findDueNumber(now time.Time) uint64 {
 		}
 	}
 	return due
+}
+
+// expireDueEntries applies this server's clock. A backup follows its owner, which knows of every acknowledgement.
+// It outlasts any retry at a silent owner, but must not wait for a new epoch, which may need its disk space.
+func (s *stream) expireDueEntries() {
+	now := s.node.now
+	if s.role == roleBackup && !s.partnerRestarted {
+		now = now.Add(-Retention)
+	}
+	s.expireThrough(s.window.findDueNumber(now))
 }
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall

@@ -1,0 +1,58 @@
+package ingest
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+func TestRetryGetsNo409AfterItsObserversHaveRestarted(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, backup, _ := c.stopHoldersAtOnce()
+		for index, server := range c.servers {
+			if server != owner && server != backup {
+				server.stop()
+				c.startServer(index, server.disk.SimulateRestart())
+			}
+		}
+		time.Sleep(abandonedScanInterval + 12*time.Second)
+		server := c.getBystander()
+		server.expectInterruptedFor(t, time.Minute, 4, makeBody("a", 4))
+		c.startServer(backup.index, backup.disk.SimulateRestart())
+		time.Sleep(5 * time.Second)
+		server.expectSaved(t, "a", 4, http.StatusOK, 5)
+	})
+}
+
+func TestObserverKeepsFewEpochsOfOneStream(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		for index := range 40 {
+			broadcastID := fmt.Sprint("run-", index)
+			c.servers[0].expectSaved(t, broadcastID, 0, http.StatusCreated, uint64(index+1))
+			c.servers[0].endBroadcast(t, broadcastID)
+		}
+		time.Sleep(time.Second)
+		if actual := c.getBystander().getSummary().AssignmentCount; actual != 8 {
+			t.Errorf("the observer keeps %d epochs, expected 8", actual)
+		}
+	})
+}
+
+func TestPublisherThatRepeatsEvery503Gets409InAnEpochWithoutUploads(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		_, backup := c.getHolders()
+		backup.stop()
+		time.Sleep(10 * time.Second)
+		_, _, server := c.stopHoldersUntilJump()
+		server.expectInterruptedFor(t, 10*time.Second, 5, makeBody("a", 5))
+		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
+	})
+}

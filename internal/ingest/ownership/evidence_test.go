@@ -1,0 +1,57 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/knownissue"
+)
+
+func TestRetryGetsNo409IfEveryObserverWasCutOffFromItsSave(t *testing.T) {
+	sim := newSimulation(1, 3, 6)
+	sim.hasLostData = true // Keeps every disk intact.
+	sim.runFor(time.Second)
+	owner := sim.servers[0]
+	sim.waitForOutcome(owner.submitRequest(newRequest("a", 0)))
+	sim.runFor(time.Second)
+	holders := []*server{owner, sim.findServer(sim.record.Backup.ID)}
+	others := sim.listOtherServers(holders...)
+	sim.cutLinks(holders, others, sim.now.Add(time.Hour))
+	if outcome := sim.waitForOutcome(owner.submitRequest(newRequest("a", 1))); outcome.Number != 2 {
+		t.Fatalf("upload in the partition = %+v, expected number 2", outcome)
+	}
+	for _, holder := range holders {
+		holder.crashProcess(time.Hour)
+	}
+	others[0].node.InspectStream(sim.now, streamName)
+	if sim.runFor(20 * time.Second); sim.record.Owner.ID != others[0].member.ID {
+		t.Fatalf("record = %+v, expected a jump", sim.record)
+	}
+	var problem *api.Problem
+	for range 15 {
+		problem = sim.waitForOutcome(others[0].submitRequest(newRequest("a", 1))).Problem
+		sim.runFor(time.Second)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if problem != nil && problem.Type != api.ProblemBroadcastInterrupted {
+			t.Errorf("retry of a saved upload = %v, expected 200 or 503", problem)
+		}
+	})
+}
+
+func TestRestartedOwnerServesItsLastAcknowledgedSegmentAlone(t *testing.T) {
+	sim := newSimulation(1, 1, 2)
+	sim.hasLostData = true // Keeps the owner's disk intact.
+	sim.runFor(time.Second)
+	owner := sim.servers[0]
+	number := sim.waitForOutcome(owner.submitRequest(newRequest("a", 0))).Number
+	sim.metadataDownUntil = sim.now.Add(time.Hour)
+	sim.servers[1].crashProcess(time.Hour)
+	owner.crashProcess(0)
+	sim.runFor(time.Second)
+	if actual := owner.node.LookUpSegment(sim.now, streamName, number).Status; number != 1 || actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+		t.Errorf("status of number %d = %v, expected number 1 to be stored", number, actual)
+	}
+}

@@ -1,0 +1,45 @@
+package ownership
+
+import "bitlark.example/bitlark/internal/ingest/segmentlog"
+
+// A receipt is a log entry without a body. It states that the owner's entry of its number is saved. After a
+// restart, nothing else on the owner's disk shows that for its newest entry, and the backup's disk and the
+// metadata store may both be lost. No segment has receiptEpoch.
+const receiptEpoch = 0
+
+func getReceiptKey(stream string, number uint64) segmentlog.Key {
+	return segmentlog.Key{Stream: stream, Epoch: receiptEpoch, Number: number}
+}
+
+// storeReceipt starts the write that the acknowledgement of saved waits for.
+func (s *stream) storeReceipt(saved *entry) {
+	saved.hasReceipt = true
+	s.receiptWriteCount++
+	s.writeEntry(getReceiptKey(s.name, saved.Number), saved, nil)
+}
+
+// handleReceiptResult does not depend on the outcome of the write, because the segment is saved either way.
+func (s *stream) handleReceiptResult(key segmentlog.Key) {
+	s.receiptWriteCount--
+	if s.window.byNumber[key.Number] == nil {
+		s.node.effects.DeleteEntry(key)
+	}
+}
+
+// restoreReceipt must follow the restore of all segments.
+func (s *stream) restoreReceipt(key entryKey) {
+	if e := s.window.entries[key]; e != nil {
+		e.hasReceipt = true
+		s.window.markSaved(s.node.now, key)
+	} else {
+		s.node.effects.DeleteEntry(getReceiptKey(s.name, key.number))
+	}
+}
+
+// deleteFromLog deletes an entry and its receipt.
+func (n *Node) deleteFromLog(stream string, deleted *entry) {
+	n.effects.DeleteEntry(segmentlog.Key{Stream: stream, Epoch: deleted.Epoch, Number: deleted.Number})
+	if deleted.hasReceipt {
+		n.effects.DeleteEntry(getReceiptKey(stream, deleted.Number))
+	}
+}
