@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/runner/result"
@@ -40,8 +41,8 @@ func writeReport(merger *result.Merger, conditions result.Conditions, path strin
 	if count := outcome.Report.ViolationCount; count > 0 {
 		return fmt.Errorf("%d violations of the promises", count)
 	}
-	if count := len(outcome.Details.Failures); count > 0 {
-		return fmt.Errorf("%d processes or faults failed", count)
+	if failures := outcome.Details.Failures; len(failures) > 0 {
+		return fmt.Errorf("the run is incomplete: %s", strings.Join(failures, "; "))
 	}
 	return nil
 }

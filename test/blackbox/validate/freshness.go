@@ -57,7 +57,7 @@ func (f *freshnessValidator) validateHeaderTime(e *history.Exchange) {
 	instant := cmp.Or(e.HeadersAt, e.FinishedAt)
 	if redirect := f.redirect; redirect != nil {
 		delay := instant - redirect.FinishedAt
-		f.checkExcusable(delay <= freshnessBound, f.hasOutage(e.Stream, redirect.StartedAt, instant) || f.isLatenessExcused(e.Node, instant),
+		f.checkExcusable(delay <= freshnessBound, len(f.listFaults(redirect.StartedAt, instant, history.ScopeCluster)) > 0 || f.hasShortage(e.Node, instant),
 			"freshness/redirect-unanswered", e, "%s redirected the viewer %v ago", redirect.Node, delay)
 		f.redirect = nil
 	}

@@ -64,8 +64,7 @@ func (v *validator) validateSaveTime(e *history.Exchange) {
 	}
 	first := v.uploads[streamDigest{e.Stream, e.Digest}]
 	saveTime := e.FinishedAt - first.StartedAt
-	isForwarderFailing := v.isNodeFailing(first.Node, first.StartedAt, e.FinishedAt) || v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) ||
-		(!first.AtServer || !e.AtServer) && v.hasFault(first.StartedAt, e.FinishedAt)
+	isForwarderFailing := v.isNodeFailing(first.Node, first.StartedAt, e.FinishedAt) || v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt)
 	waitedForStart := saveTime > maxSaveTime && v.hasWaitedForBroadcastStart(first, e)
 	v.checkExcusable(saveTime <= maxSaveTime, isForwarderFailing || waitedForStart || v.hasUpstreamFault(e.Stream, "", first.StartedAt, e.FinishedAt),
 		"isolation/save-delayed", e, "acknowledged after %v, expected at most %v", saveTime, maxSaveTime)

@@ -2,6 +2,7 @@ package validate
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
@@ -44,9 +45,18 @@ func (v *validator) validateLiveResponse(e *history.Exchange) {
 	}
 }
 
+// hasAskedFailingNode reports whether the client of e had an exchange with a node whose fault still lasts at e.
+func (v *validator) hasAskedFailingNode(e *history.Exchange) bool {
+	return slices.ContainsFunc(v.listServerFaults(e.StartedAt, e.FinishedAt), func(fault history.Fault) bool {
+		return slices.ContainsFunc(v.Exchanges, func(other *history.Exchange) bool {
+			return other.Client == e.Client && other.StartedAt < e.FinishedAt && other.FinishedAt >= fault.StartTime.Sub(v.StartTime) && slices.Contains(fault.Nodes, other.Node)
+		})
+	})
+}
+
 func (v *validator) validateRefusal(e *history.Exchange) {
 	if e.Problem == "slow-link" {
-		v.checkExcusable(e.HasSlowLink, v.hasServerFault(e.StartedAt, e.FinishedAt), "overload/false-slow-link", e, "the link is adequate")
+		v.checkExcusable(e.HasSlowLink, !e.HasSlowLink && v.hasAskedFailingNode(e), "overload/false-slow-link", e, "the link is adequate")
 		return
 	}
 	// A token's expiry is rounded to seconds.

@@ -52,7 +52,9 @@ func (v *validator) validateEnd(e, previous *history.Exchange) {
 	lacksSegment := len(later) > 0 && last.upload != nil && later[0].upload != nil && later[0].upload.Broadcast == last.upload.Broadcast
 	if e.Status == http.StatusGone {
 		v.checkCondition(!lacksSegment, "order/false-end", e, "the viewer has number %d, which is not its broadcast's last", previous.Number)
-	} else if !v.hasOutage(previous.Stream, previous.StartedAt, e.FinishedAt) {
-		v.checkCondition(!lacksSegment, "order/false-end", e, "the viewer has number %d, and gets no marker for the rest", previous.Number)
+	} else {
+		// After the loss of both holders, 404 is true only once the missing segments have expired.
+		isExpired := lacksSegment && e.FinishedAt > later[0].availableAt+windowDuration && v.hasOutage(previous.Stream, previous.StartedAt, e.FinishedAt)
+		v.checkExcusable(!lacksSegment, isExpired, "order/false-end", e, "the viewer has number %d, and gets no marker for the rest", previous.Number)
 	}
 }

@@ -82,7 +82,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	details := Details{
 		CoalesceResponses: m.plan.CoalesceResponses,
 		HostCount:         len(m.plan.Hosts), WorkerCount: m.plan.GetWorkerCount(), MeasuredFrom: clock.ConvertToTime(0).Round(0),
-		ClockError: report.ConvertDuration(clockError), ScheduleLag: m.ComputeScheduleLag(), Failures: m.sum.Failures,
+		ClockError: report.ConvertDuration(clockError), ScheduleLag: m.ComputeScheduleLag(),
 		History: m.checker.CheckPromises(history.CheckOptions{Faults: intervals, ClockError: clockError}), FaultIntervals: intervals,
 		RetryCounts: client.RetryCounts, ErrorCounts: client.ErrorCounts, AdmittedRefusalCounts: client.AdmittedRefusalCounts,
 		Phases: m.listPhases(), Faults: m.listFaultFigures(), LongestRepair: m.findLongestRepair(), Processes: m.sum.Processes,
@@ -103,7 +103,8 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	for clause, count := range details.History.ViolationCounts {
 		run.ViolationCounts[string(clause)] = int64(count)
 	}
-	run.InvalidReasons = m.listInvalidReasons(details, conditions)
+	details.Failures = m.listFailures(details, conditions)
+	run.InvalidReasons = m.listInvalidReasons(details)
 	run.Details = map[string]any{detailsKey: details}
 
 	measurements := *client.Measurements

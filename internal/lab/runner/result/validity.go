@@ -17,13 +17,18 @@ const (
 	maxLateInitialShare = 0.01
 )
 
-func (m *Merger) listInvalidReasons(details Details, conditions Conditions) []string {
-	reasons := slices.Clone(m.sum.Failures)
-	addReason := func(isInvalid bool, format string, arguments ...any) {
-		if isInvalid {
-			reasons = append(reasons, fmt.Sprintf(format, arguments...))
-		}
+type reasonList []string
+
+func (r *reasonList) addReason(applies bool, format string, arguments ...any) {
+	if applies {
+		*r = append(*r, fmt.Sprintf(format, arguments...))
 	}
+}
+
+// listInvalidReasons returns details.Failures, and what distorts the figures.
+func (m *Merger) listInvalidReasons(details Details) []string {
+	reasons := reasonList(slices.Clone(details.Failures))
+	addReason := reasons.addReason
 	client, lag := m.sum.Client, details.ScheduleLag
 	addReason(lag.P99 > report.ConvertDuration(maxScheduleLagP99) || lag.Max > report.ConvertDuration(maxScheduleLag),
 		"the load generator was behind its schedule by %v ms at p99 and %v ms at most, expected at most %v and %v",
@@ -34,6 +39,13 @@ func (m *Merger) listInvalidReasons(details Details, conditions Conditions) []st
 		"%d of %d initial viewers had no segment when the measured period began",
 		client.LateInitialViewerCount, m.plan.Scenario.Scaling.ViewerCount)
 	addReason(client.MissingEntryListCount > 0, "%d viewers arrived before any node had served an entry list", client.MissingEntryListCount)
+	return reasons
+}
+
+// listFailures returns the crashes, and each part of the workload that has not run or was not checked.
+func (m *Merger) listFailures(details Details, conditions Conditions) []string {
+	reasons := reasonList(slices.Clone(m.sum.Failures))
+	addReason := reasons.addReason
 	var missingHosts []int
 	for host := range m.plan.Hosts {
 		// An external fault may destroy a host, but the history of its workers cannot be replaced.
