@@ -84,6 +84,9 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := backup.checkContents(now); err != nil {
 		return Generation{}, err
 	}
+	if err := m.checkMembersAgree(ctx); err != nil {
+		return Generation{}, err
+	}
 	generation := Generation{ID: rand.Text(), NumberFloor: uint64(now.UnixMicro())}
 	current, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
 	if err != nil {

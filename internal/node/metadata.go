@@ -27,7 +27,7 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 	if err != nil {
 		return err
 	}
-	etcd, err := etcdserver.StartMember(settings, keys.secrets)
+	etcd, err := etcdserver.StartMember(settings, keys.secrets, environment.Dial)
 	if err != nil {
 		return err
 	}
@@ -39,6 +39,9 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 	mux := newMux(prometheus.Gatherers{metrics, prometheus.DefaultGatherer}, func() error { // etcd registers its metrics globally.
 		if etcd.Server.Leader() == 0 {
 			return errors.New("etcd has no leader")
+		}
+		if err := etcd.CheckHistory(); err != nil {
+			return err
 		}
 		if alarms := etcd.Server.Alarms(); len(alarms) > 0 {
 			return fmt.Errorf("etcd refuses writes because of the alarm %v", alarms[0].Alarm)
@@ -59,6 +62,8 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 				environment.Logger.Info("etcd has elected a leader", "term", etcd.Server.Term(), "is_self", etcd.Server.Leader() == etcd.Server.MemberID())
 			case err := <-etcd.Err():
 				return fmt.Errorf("etcd listener failed: %w", err)
+			case err := <-etcd.GetDivergence():
+				return err
 			case <-etcd.Server.StopNotify():
 				return errors.New("etcd member has stopped")
 			}

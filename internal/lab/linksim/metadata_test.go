@@ -55,7 +55,7 @@ func runMember(t *testing.T, encodedSettings string) {
 		Common: config.Common{ID: proxy.Name}, DataDir: settings.Directory, InitialCluster: strings.Join(initialCluster, ","),
 		ClientListenURL: "http://" + proxy.EtcdClientAddress, ClientURL: "http://" + proxy.ClientAddress,
 		PeerListenURL: GetMetadataPeerURL(proxy.Name), PeerURL: GetMetadataPeerURL(proxy.Name),
-	}, credentials.Secrets{[]byte("test secret")})
+	}, credentials.Secrets{[]byte("test secret")}, emulator.Dial)
 	requireNoError(t, err)
 	t.Error(<-member.Err())
 }

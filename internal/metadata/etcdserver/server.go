@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/notify"
 )
 
 const (
@@ -36,19 +37,24 @@ type Member struct {
 	clientServer atomic.Pointer[grpc.Server] // Nil until the member serves clients.
 	started      chan struct{}               // Closed once Etcd is set.
 	writes       *batching.Queue[*etcdserverpb.TxnRequest, *etcdserverpb.TxnResponse]
+	agreement    *agreement
+	divergence   chan error
 }
 
 // Close stops the member. It closes the client connections first, because etcd would wait 6 s for
 // their watches to end, and accept no request in that time.
 func (m *Member) Close() {
+	if !notify.IsClosed(m.Server.ReadyNotify()) {
+		m.Server.HardStop() // Etcd.Close waits for its client listener, which starts only with a quorum.
+	}
 	if server := m.clientServer.Load(); server != nil {
 		server.Stop()
 	}
 	m.Etcd.Close()
 }
 
-// StartMember starts the member that settings describe. It serves once its cluster has a quorum.
-func StartMember(settings config.Metadata, secrets credentials.Secrets) (*Member, error) {
+// StartMember starts the member that settings describe. It serves while a quorum has its history.
+func StartMember(settings config.Metadata, secrets credentials.Secrets, dial DialFunc) (*Member, error) {
 	if err := os.MkdirAll(settings.DataDir, 0o700); err != nil {
 		return nil, fmt.Errorf("data-dir: %w", err)
 	}
@@ -56,9 +62,16 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets) (*Member
 	if err != nil {
 		return nil, err
 	}
+	clusterTLS, err := secrets.NewClusterTLS()
+	if err != nil {
+		return nil, err
+	}
 	options := embed.NewConfig()
 	options.Name = settings.ID
 	options.Dir = filepath.Join(settings.DataDir, "etcd")
+	if err := checkNotDiverged(options.Dir); err != nil {
+		return nil, err
+	}
 	options.ListenClientUrls = types.MustNewURLs([]string{settings.ClientListenURL})
 	// Without a separate HTTP listener, etcd passes gRPC over TLS through net/http, which costs more
 	// CPU time (journal/etcd-access.md). Nothing connects to this listener.
@@ -97,13 +110,17 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets) (*Member
 	options.WarningApplyDuration = 2 * time.Second
 	options.WarningUnaryRequestDuration = 5 * time.Second
 	options.LogLevel = "error"
-	member := &Member{started: make(chan struct{})}
+	member := &Member{started: make(chan struct{}), agreement: newAgreement(), divergence: make(chan error, 1)}
 	member.writes = batching.NewQueue(batching.Limits{Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight}, member.commitGroup)
-	options.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ConnectionTimeout(handshakeTimeout), grpc.ChainUnaryInterceptor(member.interceptRequest)}
+	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.ChainUnaryInterceptor(member.agreement.holdRequest, member.interceptRequest), grpc.ChainStreamInterceptor(member.agreement.holdStream),
+	}
 	options.ServiceRegister = member.clientServer.Store
 	if member.Etcd, err = embed.StartEtcd(options); err != nil {
 		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
 	}
 	close(member.started)
+	member.Server.GoAttach(func() { member.comparePeers(clusterTLS, dial) }) // etcd waits for it before it closes its store.
 	return member, nil
 }

@@ -26,6 +26,9 @@ type Etcd struct {
 	Endpoints []string
 	// StopMember has one function for each endpoint.
 	StopMember []func()
+	// Members and Settings have the latest process of each endpoint, and its settings.
+	Members  []*etcdserver.Member
+	Settings []config.Metadata
 }
 
 // StartEtcd runs memberCount members until the test ends.
@@ -50,19 +53,32 @@ func StartEtcd(t testing.TB, memberCount int) *Etcd {
 		}
 		initialCluster = append(initialCluster, members[index].ID+"="+peerURL)
 	}
-	etcd := &Etcd{Secrets: credentials.Secrets{[]byte("test secret")}}
-	for _, settings := range members {
-		settings.InitialCluster = strings.Join(initialCluster, ",")
-		member, err := etcdserver.StartMember(settings, etcd.Secrets)
-		if err != nil {
+	etcd := &Etcd{
+		Secrets: credentials.Secrets{[]byte("test secret")}, Settings: members,
+		StopMember: make([]func(), memberCount), Members: make([]*etcdserver.Member, memberCount),
+	}
+	for index := range members {
+		members[index].InitialCluster = strings.Join(initialCluster, ",")
+		if err := etcd.StartMember(t, index); err != nil {
 			t.Fatal(err)
 		}
-		stop := sync.OnceFunc(member.Close)
-		t.Cleanup(stop)
-		etcd.Endpoints = append(etcd.Endpoints, settings.ClientURL)
-		etcd.StopMember = append(etcd.StopMember, stop)
+		etcd.Endpoints = append(etcd.Endpoints, members[index].ClientURL)
 	}
 	return etcd
+}
+
+// StartMember runs the stopped member index with e.Settings[index] until the test ends.
+func (e *Etcd) StartMember(t testing.TB, index int) error {
+	member, err := etcdserver.StartMember(e.Settings[index], e.Secrets, dialTCP)
+	if err == nil {
+		e.Members[index], e.StopMember[index] = member, sync.OnceFunc(member.Close)
+		t.Cleanup(e.StopMember[index])
+	}
+	return err
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 // NewOptions returns the options of a client of e.
@@ -72,12 +88,7 @@ func (e *Etcd) NewOptions(t testing.TB, self cluster.Member) metadata.Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return metadata.Options{
-		Self: self, Endpoints: e.Endpoints, TLS: identity, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		},
-	}
+	return metadata.Options{Self: self, Endpoints: e.Endpoints, TLS: identity, Logger: slog.New(slog.DiscardHandler), Dial: dialTCP}
 }
 
 // StartClient registers self and runs its client until the test ends.

@@ -1,0 +1,109 @@
+package metadata_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/lease"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/etcdserver"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// divergeMember gives one member a write that the others lack. Raft leaves the same state when it appends the
+// log of one history to that of another, but then the leader may also panic, which no test in its process survives.
+func divergeMember(member *etcdserver.Member) {
+	write := member.Server.KV().Write(traceutil.TODO())
+	write.Put([]byte("/bitlark/last-writer"), []byte(`{"version":1,"value":{"id":99}}`), lease.NoLease)
+	write.End()
+}
+
+func waitForServingMembers(t *testing.T, members ...*etcdserver.Member) {
+	t.Helper()
+	for _, member := range members {
+		testwait.WaitUntil(t, time.Minute, member.CheckHistory)
+	}
+}
+
+func TestMemberWithAnotherHistoryLeavesTheCluster(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	waitForServingMembers(t, etcd.Members...)
+	divergeMember(etcd.Members[0])
+	select {
+	case err := <-etcd.Members[0].GetDivergence():
+		if !errors.Is(err, etcdserver.ErrMinorityHistory) || etcd.Members[0].CheckHistory() == nil {
+			t.Errorf("the member reported %v and has the health %v, expected ErrMinorityHistory and an error", err, etcd.Members[0].CheckHistory())
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the member with another history has not detected it")
+	}
+	etcd.StopMember[0]()
+	if err := etcd.StartMember(t, 0); !errors.Is(err, etcdserver.ErrMinorityHistory) {
+		t.Errorf("restart of the member = %v, expected ErrMinorityHistory", err)
+	}
+	swapRecord(t, etcd.StartClient(t, newMember("a")), metadata.StreamRecord{Stream: "s"})
+}
+
+func TestQuorumOfTwoHistoriesServesNobody(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	waitForServingMembers(t, etcd.Members...)
+	etcd.StopMember[2]()
+	divergeMember(etcd.Members[0])
+	for _, member := range etcd.Members[:2] {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if err := member.CheckHistory(); !errors.Is(err, metadata.ErrDiverged) {
+				return fmt.Errorf("health = %w, expected ErrDiverged", err)
+			}
+			return nil
+		})
+	}
+	maintenance := openMaintenance(t, etcd)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := maintenance.CreateBackup(ctx, time.Now()); err == nil {
+		t.Error("a read succeeded, expected a timeout")
+	}
+	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}); err == nil {
+		t.Error("the restore succeeded, expected an error")
+	}
+	requireSuccess(t, etcd.StartMember(t, 2))
+	waitForServingMembers(t, etcd.Members[1:]...)
+}
+
+func TestRestoreRefusesEndpointsWithDifferentHistories(t *testing.T) {
+	t.Parallel()
+	etcd, other := metadatatest.StartEtcd(t, 1), metadatatest.StartEtcd(t, 1)
+	other.StartClient(t, cluster.Member{ID: "a"})
+	waitForServingMembers(t, etcd.Members...)
+	etcd.Endpoints = append(etcd.Endpoints, other.Endpoints...)
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	if !errors.Is(err, metadata.ErrDiverged) {
+		t.Errorf("restore = %v, expected ErrDiverged", err)
+	}
+}
+
+func TestMemberThatNeverHadAQuorumStops(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	for _, stop := range etcd.StopMember {
+		stop()
+	}
+	member, err := etcdserver.StartMember(etcd.Settings[0], etcd.Secrets, etcd.NewOptions(t, cluster.Member{}).Dial)
+	requireSuccess(t, err)
+	stopped := make(chan struct{})
+	go func() { member.Close(); close(stopped) }()
+	select {
+	case <-stopped:
+	case <-time.After(time.Minute):
+		t.Fatal("Close has not returned")
+	}
+}
