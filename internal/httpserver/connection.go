@@ -29,15 +29,17 @@ type connection struct {
 	closeOnce   sync.Once
 
 	// The fields below belong to the goroutine that serves the connection.
-	pollerID      int32
-	isPolled      bool // The poller reports input, so a read does not wait for it.
-	isLastRequest bool
-	continuation  Continuation // Of the suspended request.
-	heldResponse  *response    // Complete, and not sent yet.
-	writeDeadline time.Time
-	remoteAddress string
-	tlsState      *tls.ConnectionState
-	unread        []byte // Bytes that were read before net/http adopted the connection.
+	pollerID         int32
+	isPolled         bool // The poller reports input, so a read does not wait for it.
+	isLastRequest    bool
+	hasServedRequest bool
+	headerTimer      *time.Timer  // Ends an adopted connection whose first headers are late.
+	continuation     Continuation // Of the suspended request.
+	heldResponse     *response    // Complete, and not sent yet.
+	writeDeadline    time.Time
+	remoteAddress    string
+	tlsState         *tls.ConnectionState
+	unread           []byte // Bytes that were read before net/http adopted the connection.
 }
 
 type connectionKey struct{}
@@ -96,7 +98,7 @@ func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {
 
 func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) {
 	c.bodyWatch.finishBody()
-	request.TLS = c.tlsState
+	request.TLS, c.hasServedRequest = c.tlsState, true
 	c.server.handler.ServeHTTP(writer, request)
 }
 

@@ -2,9 +2,11 @@ package httpserver
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 )
 
 // standardServer is a net/http server, and the listener from which it takes connections.
@@ -22,6 +24,10 @@ type handoffListener struct {
 func newStandardServer(s *server, address net.Addr) *standardServer {
 	return &standardServer{listener: handoffListener{address, make(chan *connection), make(chan struct{})}, Server: http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if size := measureHeader(request); size > maxHeaderBytes { // net/http allows 4 to 8 KiB above its limit.
+				http.Error(writer, fmt.Sprintf("request line and headers have %d bytes, expected at most %d", size, maxHeaderBytes), http.StatusRequestHeaderFieldsTooLarge)
+				return
+			}
 			getConnection(request.Context()).callHandler(writer, request)
 		}),
 		// An upload stays readable after its sender has closed the connection.
@@ -30,6 +36,9 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 		},
 		ConnState: func(accepted net.Conn, state http.ConnState) {
 			c := accepted.(*connection)
+			if state != http.StateNew && c.headerTimer != nil { // StateActive follows the headers.
+				c.headerTimer.Stop()
+			}
 			if state == http.StateActive {
 				s.Connections.setState(c, stateActive)
 			} else if state == http.StateIdle && !s.Connections.setState(c, stateIdle) {
@@ -45,6 +54,18 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 	}}
 }
 
+// measureHeader returns the size of the request line and the headers, with one space after each colon.
+func measureHeader(request *http.Request) int {
+	const lineEnd = len("\r\n")
+	size := len(request.Method) + len(request.RequestURI) + len(request.Proto) + len("  Host: ") + len(request.Host) + 3*lineEnd
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += len(name) + len(": ") + len(value) + lineEnd
+		}
+	}
+	return size
+}
+
 // serveConnections runs until ctx ends.
 func (s *standardServer) serveConnections(ctx context.Context) {
 	context.AfterFunc(ctx, func() { s.Close() })
@@ -53,6 +74,9 @@ func (s *standardServer) serveConnections(ctx context.Context) {
 
 // adoptConnection serves the remaining requests of c, and closes it.
 func (s *standardServer) adoptConnection(c *connection) {
+	if !c.hasServedRequest { // net/http would count readHeaderTimeout from now.
+		c.headerTimer = time.AfterFunc(time.Until(c.acceptedAt.Add(readHeaderTimeout)), c.abortConnection)
+	}
 	select {
 	case s.listener.connections <- c:
 	case <-s.listener.closed:

@@ -1,0 +1,69 @@
+package delivery
+
+import (
+	"net/http"
+	"runtime"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/idle"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// Saves and proofs continue, but no processor is idle for deliveries until 7 s after the save.
+func TestServerWithoutIdleProcessorAnswersEachViewerInTime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const viewerCount = 40
+	synctest.Test(t, func(t *testing.T) {
+		cpuQueue, answerTimes := idle.NewQueue(), make(chan time.Time, viewerCount)
+		f := newFixtureWithCPUQueues(t, 1e9, viewerCount, map[cluster.NodeID]*idle.Queue{"a": cpuQueue})
+		f.setRouteTarget("b")
+		for _, link := range f.joinViewers("a", viewerCount) {
+			go func() {
+				f.sendRequest(http.MethodGet, link)
+				answerTimes <- time.Now()
+			}()
+		}
+		f.servers["a"].isSaturated.Store(true)
+		time.Sleep(time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		savedAt, lateCount := time.Now(), 0
+		time.Sleep(timeouts.FreshnessBound + time.Second)
+		peertest.StartService(t, cpuQueue.Run)
+		for range viewerCount {
+			if (<-answerTimes).Sub(savedAt) > timeouts.FreshnessBound {
+				lateCount++
+			}
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if lateCount > 0 {
+				t.Errorf("%d of %d viewers had no segment, redirect or refusal %v after the save", lateCount, viewerCount, timeouts.FreshnessBound)
+			}
+		})
+	})
+}
+
+func TestSaturatedServerGivesNoBodyADeadlineBeyondTheFreshnessBound(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		const age = 3 * time.Second
+		link := f.joinViewers("a", 1)[0]
+		f.servers["a"].isSaturated.Store(true)
+		f.saveSegment(testStream, testBitrateBps)
+		time.Sleep(age)
+		timeoutMilliseconds, err := strconv.Atoi(f.expectSegment(link, 2, "").Header().Get(api.HeaderBodyTimeout))
+		if err != nil {
+			t.Fatal(err)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if deadline := age + time.Duration(timeoutMilliseconds)*time.Millisecond; deadline > timeouts.FreshnessBound {
+				t.Errorf("the body may end %v after its save, expected at most %v", deadline, timeouts.FreshnessBound)
+			}
+		})
+	})
+}
