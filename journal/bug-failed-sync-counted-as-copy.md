@@ -21,3 +21,7 @@ but does not count them as a copy until it has written them again.
 **Cost.** One write and one sync for each log file at a start. The format is unchanged.
 
 **Tests.** `internal/ingest/segmentlog/failedsync_test.go`. `TestConfirmedEntriesSurviveRandomCrashes` had left out failed truncations and kills before them, and now includes both.
+`TestUnsyncedEntryIsWrittenAgainBeforeItCountsAsACopy` in `internal/ingest` covers the full disk.
+
+The reproduction still failed after the fix. Its model took a lost range for written again only if a later write had the same offset and size, but the
+kernel had split the first write at a page boundary and not the second. A copy that tracks single bytes passes with the fix, and fails at 074a7c2.

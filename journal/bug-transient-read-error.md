@@ -11,9 +11,10 @@ it once it is durable. Any successful read removes the mark. That includes check
 produce for a moment. A source that cannot read a segment says so at once; before, the requester waited for 3 s.
 
 The same mistake was in the recovery of a lost epoch. A restarted holder that could not read its newest entry reported the next older
-one, and so on, until its whole window counted as unused. Now only an entry that fails its checksum is passed over.
+one, and so on, until its whole window counted as unused. Now only an entry that fails its checksum is passed over. The first version of that
+fix left the stream offline for as long as the errors lasted, because the holder's other answers kept postponing the jump.
 
 **Cost.** One more use of the ingest lock for each read of the log. While the newest entry of a restarted holder returns I/O errors and
 the other holder lacks it, the stream waits, and after 10 s its broadcast ends with a jump.
 
-**Tests.** `internal/ingest/readerror_test.go`. Four of its five tests failed before the fix; `TestUnreadableSegmentIsReplaced` keeps the old repair working.
+**Tests.** `internal/ingest/readerror_test.go`. `TestUnreadableSegmentIsReplaced` passed before the fix too, and keeps the old repair working.

@@ -62,6 +62,7 @@ type testServer struct {
 	*Service
 	mux                *http.ServeMux
 	copyBps, repairBps atomic.Int64
+	requiredRepairBps  atomic.Int64
 	// isCutOff stops segments and proofs.
 	isCutOff    atomic.Bool
 	isSaturated atomic.Bool
@@ -100,7 +101,7 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,
-			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load,
+			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load, GetRequiredRepairBps: server.requiredRepairBps.Load,
 			IsSaturated: server.isSaturated.Load, IsCongested: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})

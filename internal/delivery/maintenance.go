@@ -16,9 +16,12 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	load, table, lost := s.GetLoad(), s.slots, lostBodies{}
 	defer s.announceLostBodies(lost)
 	hasAdmissionHold, repairBps := s.options.Router.HasWaitingViewers(s.options.Self.Region), s.options.GetRepairBps()
+	repair := s.sampleRepair()
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	table.budget.UpdateDisplacedDemand(now)
+	table.budget.ObserveRepair(now, repair)
+	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)
 	liveBps, moves := s.options.GetCopyBps(), moveCandidates{round: round, region: s.options.Self.Region}

@@ -15,6 +15,7 @@ type metrics struct {
 	failedDeliveries prometheus.Counter
 	gaps             prometheus.Counter
 	expiredSlots     prometheus.Counter
+	evictedSlots     prometheus.Counter
 	droppedMessages  prometheus.Counter
 	segmentAge       prometheus.Histogram
 }
@@ -43,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 		deliveries:       newCounter("segments_total", "Segments written to viewers."),
 		failedDeliveries: newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
 		gaps:             newCounter("gaps_total", "Responses with a gap marker."),
+		evictedSlots:     newCounter("evicted_slots_total", "Slots removed because a repair was late."),
 		expiredSlots:     newCounter("expired_slots_total", "Slots removed because they were idle."),
 		droppedMessages:  newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
 		segmentAge: factory.NewHistogram(prometheus.HistogramOpts{

@@ -50,6 +50,8 @@ type Options struct {
 	GetCopyBps func() int64
 	// GetRepairBps returns the rate to keep free for repair.
 	GetRepairBps func() int64
+	// GetRequiredRepairBps returns admission.RepairSample.RequiredBps.
+	GetRequiredRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
 	// IsCongested is also true while only handshakes wait for CPU time.

@@ -37,6 +37,13 @@ func (s *Scheduler) GetWindowBps() int64 {
 	return int64(s.windowRate.getBps(time.Since(s.origin)))
 }
 
+// GetRepairProgress returns the bytes that ClassRepair has been granted, and whether more of it waits.
+func (s *Scheduler) GetRepairProgress() (grantedBytes int64, isWaiting bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.repairBytes, s.queue.CountItems(ClassRepair) > 0
+}
+
 // PauseGrants is Queue.PauseGrants at the current time.
 func (s *Scheduler) PauseGrants(duration time.Duration) {
 	s.mu.Lock()

@@ -90,6 +90,9 @@ func (s *Scheduler) deliverGrant(now time.Duration, grant Grant[*Waiter]) {
 	if grant.Item.Class == ClassFirst && grant.Item.Bytes >= minChunkSize && s.cpuQueue != nil {
 		s.cpuQueue.RequestProcessors()
 	}
+	if grant.Item.Class == ClassRepair {
+		s.repairBytes += int64(grant.Item.Bytes)
+	}
 	classMetrics.bytes.Add(float64(grant.Item.Bytes))
 	classMetrics.waitSeconds.Observe((now - w.enqueuedAt).Seconds())
 	s.wakeWaiter(w, nil)

@@ -57,6 +57,7 @@ type Scheduler struct {
 	deferrable, timeouts itemHeap[*Waiter]
 	waiterCount          uint64 // Since New.
 	windowRate           decayingRate
+	repairBytes          int64 // Granted since New.
 	timer                *time.Timer
 	timerDue             time.Duration
 }

@@ -75,11 +75,17 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 			s.metrics.repairBytes.Add(float64(fetched.Segment.Size))
 		}
 		body, isReadable := s.readBody(key)
+		if fetched, report := message.GetFetched(), message.GetTailReport(); !isReadable {
+			switch {
+			case fetched != nil: // The requester asks the next source at once.
+				fetched.Segment = nil
+			case report != nil: // The other holder may have the body.
+				report.StateId = 0
+			default:
+				return
+			}
+		}
 		switch {
-		case !isReadable && message.GetFetched() != nil: // The requester asks the next source at once.
-			message.GetFetched().Segment = nil
-			s.sendMessage(to, message, nil)
-		case !isReadable:
 		case to == s.options.Self.ID:
 			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
 		case message.GetFetched() != nil: // Its grant has charged the bytes.

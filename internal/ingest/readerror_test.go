@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -123,5 +124,56 @@ func TestReadErrorDuringARestartOfBothHoldersLosesNothing(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		restarted.stop()
 		emptied.expectWindow(t, 4)
+	})
+}
+
+func TestHolderThatCannotReadItsTailDoesNotBlockTheStream(t *testing.T) {
+	for name, isOtherDiskLost := range map[string]bool{"restart": false, "jump": true} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 1, 2)
+				c.servers[0].publishSegments(t, 0, 4)
+				c.servers[0].stop()
+				c.servers[1].stop()
+				unreadable, otherDisk := c.startServer(0, c.servers[0].disk.SimulateRestart()), c.servers[1].disk.SimulateRestart()
+				if unreadable.failOperations(memfs.OperationRead); isOtherDiskLost {
+					otherDisk = memfs.New()
+				}
+				other := c.startServer(1, otherDisk)
+				other.fetchSegment(1)
+				time.Sleep(30 * time.Second)
+				if response := other.serveRequest(newUpload("b", 0, makeBody("b", 0))); response.Code != http.StatusCreated {
+					t.Fatalf("upload of a new broadcast = %d %s, expected 201", response.Code, response.Body)
+				}
+				unreadable.failOperations()
+				time.Sleep(10 * time.Second)
+				unreadable.stop()
+				other.expectWindow(t, 4)
+			})
+		})
+	}
+}
+
+func TestUnsyncedEntryIsWrittenAgainBeforeItCountsAsACopy(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 0)
+		owner, backup := c.getHolders()
+		backup.failOperations(memfs.OperationSync, memfs.OperationTruncate)
+		expectProblem(t, owner.serveRequest(newUpload("a", 1, makeBody("a", 1))), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		backup.stop()
+		disk := backup.disk.SimulateRestart()
+		disk.SetFault(func(operation memfs.Operation, path string) error {
+			if operation == memfs.OperationWrite && strings.Contains(path, "0000000000000001-") {
+				return syscall.ENOSPC // Only the write in place fails.
+			}
+			return nil
+		})
+		backup = c.startServer(backup.index, disk)
+		owner.expectSaved(t, "a", 1, http.StatusOK, 2)
+		backup.stop()
+		owner.stop()
+		c.startServer(owner.index, memfs.New())
+		c.startServer(backup.index, disk.SimulatePowerLoss(nil)).expectWindow(t, 1)
 	})
 }

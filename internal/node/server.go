@@ -122,11 +122,12 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	raids := raid.New(hub)
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
-		GetCopyBps:         func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
-		GetRepairBps:       s.ingest.GetRepairBps,
-		IsSaturated:        s.cpuMonitor.IsSaturated,
-		IsCongested:        s.cpuMonitor.IsCongested,
-		MaxSlotsPerAddress: settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
+		GetCopyBps:           func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
+		GetRepairBps:         s.ingest.GetRepairBps,
+		GetRequiredRepairBps: s.ingest.GetRequiredRepairBps,
+		IsSaturated:          s.cpuMonitor.IsSaturated,
+		IsCongested:          s.cpuMonitor.IsCongested,
+		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 

@@ -28,6 +28,7 @@ type Budget struct {
 	displaced     displacedDemand
 	isSaturated   bool
 	backgroundBps int64
+	lateRepair    lateRepair
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.
@@ -43,9 +44,16 @@ func (b *Budget) SetBackgroundBps(backgroundBps int64) {
 	b.backgroundBps = min(backgroundBps, b.computeShare(maxBackgroundPercent))
 }
 
+// getBackgroundBps has no limit for a late repair.
+func (b *Budget) getBackgroundBps() int64 {
+	return max(b.backgroundBps, min(b.lateRepair.rateBps, b.capacityBps))
+}
+
 func (b *Budget) computeShare(percent int64) int64 { return b.capacityBps * percent / 100 }
 
-func (b *Budget) getReservedBps() int64 { return b.load.ViewerBps + b.load.CopyBps + b.backgroundBps }
+func (b *Budget) getReservedBps() int64 {
+	return b.load.ViewerBps + b.load.CopyBps + b.getBackgroundBps()
+}
 
 // SetSaturated makes the Budget accept only displaced viewers while the server lacks CPU time.
 func (b *Budget) SetSaturated(isSaturated bool) { b.isSaturated = isSaturated }
@@ -60,10 +68,10 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	if b.load.Draining || (lacksCPU || b.displaced.isExclusive()) && kind != placement.ViewerDisplaced {
 		return 0
 	}
-	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.backgroundBps
+	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.getBackgroundBps()
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
-			b.computeShare(newReservedPercent)-b.load.CopyBps-b.backgroundBps)
+			b.computeShare(newReservedPercent)-b.load.CopyBps-b.getBackgroundBps())
 		limitBps -= b.displaced.getExpectedBps()
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
@@ -115,7 +123,7 @@ func (b *Budget) ReleaseViewer(bitrateBps int64) {
 // GetLoad returns the state that the server reports to directory nodes.
 func (b *Budget) GetLoad() placement.ServerLoad {
 	load := b.load
-	load.CopyBps += b.backgroundBps
+	load.CopyBps += b.getBackgroundBps()
 	load.NewViewerFreeBps = b.GetFreeBps(placement.ViewerNew)
 	load.DisplacedFreeBps = b.GetFreeBps(placement.ViewerDisplaced)
 	return load

@@ -1006,7 +1006,12 @@ type StreamStatus struct {
 	SavedNumber    uint64                 `protobuf:"varint,4,opt,name=saved_number,json=savedNumber,proto3" json:"saved_number,omitempty"`
 	ExpiredThrough uint64                 `protobuf:"varint,5,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	// True if the sender excludes a jump, by its lease or by votes.
-	Verified      bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
+	Verified bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
+	// True if the sender lacks segments that it expects to get.
+	IsRepairing bool `protobuf:"varint,10,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"`
+	// The time for which the receiver, and the holders that it has replaced, have lacked segments. It
+	// is 0 if they lack none, or if a former holder keeps a second copy.
+	CopyLossNanos int64 `protobuf:"varint,11,opt,name=copy_loss_nanos,json=copyLossNanos,proto3" json:"copy_loss_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1086,20 @@ func (x *StreamStatus) GetVerified() bool {
 		return x.Verified
 	}
 	return false
+}
+
+func (x *StreamStatus) GetIsRepairing() bool {
+	if x != nil {
+		return x.IsRepairing
+	}
+	return false
+}
+
+func (x *StreamStatus) GetCopyLossNanos() int64 {
+	if x != nil {
+		return x.CopyLossNanos
+	}
+	return 0
 }
 
 // Append asks the backup to store a segment that is durable on the owner.
@@ -1677,8 +1696,10 @@ type Fetch struct {
 	NeededBps int64 `protobuf:"varint,10,opt,name=needed_bps,json=neededBps,proto3" json:"needed_bps,omitempty"`
 	// The repair connection for the answer. A sender that has only one leaves it 0.
 	ConnectionIndex uint32 `protobuf:"varint,11,opt,name=connection_index,json=connectionIndex,proto3" json:"connection_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of needed_bps without which segments stay on one server for over 60 s.
+	RequiredBps   int64 `protobuf:"varint,12,opt,name=required_bps,json=requiredBps,proto3" json:"required_bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
@@ -1739,6 +1760,13 @@ func (x *Fetch) GetConnectionIndex() uint32 {
 	return 0
 }
 
+func (x *Fetch) GetRequiredBps() int64 {
+	if x != nil {
+		return x.RequiredBps
+	}
+	return 0
+}
+
 type Fetched struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1750,8 +1778,10 @@ type Fetched struct {
 	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	// That of the Fetch.
 	ConnectionIndex uint32 `protobuf:"varint,6,opt,name=connection_index,json=connectionIndex,proto3" json:"connection_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest number that the sender, as a holder, knew to have expired.
+	ExpiredThrough uint64 `protobuf:"varint,7,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Fetched) Reset() {
@@ -1822,6 +1852,13 @@ func (x *Fetched) GetBusy() bool {
 func (x *Fetched) GetConnectionIndex() uint32 {
 	if x != nil {
 		return x.ConnectionIndex
+	}
+	return 0
+}
+
+func (x *Fetched) GetExpiredThrough() uint64 {
+	if x != nil {
+		return x.ExpiredThrough
 	}
 	return 0
 }
@@ -1905,14 +1942,17 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x0fJumpVoteRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\" \n" +
 	"\bJumpVote\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd6\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa1\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.bitlark.ingest.EpochStateR\x05state\x12!\n" +
 	"\fsaved_number\x18\x04 \x01(\x04R\vsavedNumber\x12'\n" +
 	"\x0fexpired_through\x18\x05 \x01(\x04R\x0eexpiredThrough\x12\x1a\n" +
-	"\bverified\x18\x06 \x01(\bR\bverified\";\n" +
+	"\bverified\x18\x06 \x01(\bR\bverified\x12!\n" +
+	"\fis_repairing\x18\n" +
+	" \x01(\bR\visRepairing\x12&\n" +
+	"\x0fcopy_loss_nanos\x18\v \x01(\x03R\rcopyLossNanos\";\n" +
 	"\x06Append\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"9\n" +
 	"\tAppendAck\x12\x14\n" +
@@ -1954,21 +1994,23 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"Assignment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"'\n" +
 	"\x0fAssignmentQuery\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x7f\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa2\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"needed_bps\x18\n" +
 	" \x01(\x03R\tneededBps\x12)\n" +
-	"\x10connection_index\x18\v \x01(\rR\x0fconnectionIndex\"\xd9\x01\n" +
+	"\x10connection_index\x18\v \x01(\rR\x0fconnectionIndex\x12!\n" +
+	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"\x82\x02\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12'\n" +
 	"\x0fremaining_nanos\x18\x04 \x01(\x03R\x0eremainingNanos\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12)\n" +
-	"\x10connection_index\x18\x06 \x01(\rR\x0fconnectionIndex*o\n" +
+	"\x10connection_index\x18\x06 \x01(\rR\x0fconnectionIndex\x12'\n" +
+	"\x0fexpired_through\x18\a \x01(\x04R\x0eexpiredThrough*o\n" +
 	"\n" +
 	"EpochState\x12\x17\n" +
 	"\x13EPOCH_STATE_UNKNOWN\x10\x00\x12\x14\n" +

@@ -1,27 +1,65 @@
 package ownership_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
-func TestBackupOfASealedOwnerExpiresItsWindow(t *testing.T) {
-	for seed := range uint64(5) {
-		sim := newSimulation(seed, 1, 2)
-		sim.runFor(time.Second)
-		owner, backup := sim.servers[0], sim.servers[1]
-		for index := range uint64(3) {
-			sim.waitForOutcome(owner.submitRequest(newRequest("a", index)))
-		}
-		backup.diskFailsUntil = sim.now.Add(time.Hour) // No epoch can follow, because it needs the next segment on both disks.
-		sim.waitForOutcome(owner.submitRequest(newRequest("a", 3)))
-		if sim.runFor(time.Second); len(backup.disk) != 3 {
-			t.Fatalf("seed %d: the backup stores %d segments, expected 3", seed, len(backup.disk))
-		}
-		if sim.runFor(ownership.Retention); len(backup.disk) > 0 {
-			t.Errorf("seed %d: the backup stores %d segments after the retention, expected 0", seed, len(backup.disk))
-		}
+// killProcess keeps the disk and the held streams. Deleted entries do not return, as after the removal of their files.
+func (s *server) killProcess(downtime time.Duration) {
+	s.heldStreams, s.sim.hasLostData = s.node.ListHeldStreams(), true
+	clear(s.residue)
+	s.crashProcess(downtime)
+}
+
+func TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders(t *testing.T) {
+	for name, fail := range map[string]func(owner, backup *server){
+		"restart": func(owner, backup *server) {
+			owner.killProcess(time.Second)
+			backup.killProcess(time.Second)
+		},
+		"restart with the owner's disk lost": func(owner, backup *server) {
+			owner.killProcess(time.Second)
+			backup.killProcess(time.Second)
+			owner.disk, owner.heldStreams = disk{}, nil
+		},
+		"restart after the end of the broadcast": func(owner, backup *server) {
+			owner.sim.stopped = true
+			owner.sim.runFor(200 * time.Second)
+			owner.killProcess(time.Second)
+			backup.killProcess(time.Second)
+		},
+		"return of one holder after a jump": func(owner, backup *server) {
+			owner.killProcess(25 * time.Second)
+			backup.killProcess(time.Hour)
+			owner.sim.runFor(25 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim := newSimulation(1, 3, 6)
+			sim.startBroadcaster(0, false)
+			sim.runFor(3 * ownership.Retention)
+			expiredNumber := sim.newestNumber / 2
+			fail(sim.findServer(sim.record.Owner.ID), sim.findServer(sim.record.Backup.ID))
+			sim.runFor(20 * time.Second)
+			for _, holder := range []*server{sim.findServer(sim.record.Owner.ID), sim.findServer(sim.record.Backup.ID)} {
+				if actual := holder.node.GetSummary().UnrepairedCount; actual > 0 {
+					t.Errorf("%s has %d unrepaired segments, expected 0", holder.member.ID, actual)
+				}
+				if actual := holder.node.LookUpSegment(sim.now, streamName, expiredNumber).Status; actual != ingestpb.ReadStatus_READ_STATUS_EXPIRED {
+					t.Errorf("status of number %d at %s = %v, expected it to have expired", expiredNumber, holder.member.ID, actual)
+				}
+			}
+			if unrepaired := sim.findUnrepaired(); unrepaired != nil {
+				t.Errorf("number %d is not on both holders", unrepaired.number)
+			}
+			if sim.hasReportedViolation() {
+				t.Fatal(strings.Join(sim.trace, "\n"))
+			}
+		})
 	}
 }

@@ -10,6 +10,9 @@ type HeldStream struct {
 	// SavedNumber is the owner's tail while its backup has failed, and otherwise 0. Only the
 	// backup's log shows that the tail is saved.
 	SavedNumber uint64 `json:"saved_number,omitempty"`
+	// ExpiredThrough is newer than that of Record. Without it, a recovery would take the expired segments of
+	// the epoch for lost ones.
+	ExpiredThrough uint64 `json:"expired_through,omitempty"`
 }
 
 type streamNumber struct {
@@ -25,9 +28,9 @@ func (n *Node) ListHeldStreams() []HeldStream {
 		case !s.access.known && s.heldBeforeStart != nil:
 			held = append(held, *s.heldBeforeStart)
 		case s.role == roleOwner && s.hasPartnerFailed():
-			held = append(held, HeldStream{s.record, s.tail.Number})
+			held = append(held, HeldStream{s.record, s.tail.Number, s.repair.heldExpiredThrough})
 		case !s.record.Retired && (s.record.Owner.ID == n.self.ID || s.record.Backup.ID == n.self.ID):
-			held = append(held, HeldStream{Record: s.record})
+			held = append(held, HeldStream{Record: s.record, ExpiredThrough: s.repair.heldExpiredThrough})
 		}
 	}
 	return held
@@ -35,7 +38,7 @@ func (n *Node) ListHeldStreams() []HeldStream {
 
 // restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.
 func (s *stream) restoreHeldStream(held HeldStream) {
-	s.heldBeforeStart = &held
+	s.heldBeforeStart, s.repair.heldExpiredThrough = &held, held.ExpiredThrough
 	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
 	for key := range s.window.entries {
 		if closed, found := held.Record.FindRange(key.number); found && !closed.Unresolved && closed.Epoch == key.epoch {
@@ -52,7 +55,7 @@ func (n *Node) EnterGeneration(numberFloor uint64) (streams []string) {
 	for _, s := range n.streams {
 		previousCount := len(n.retainedEntries)
 		for number, e := range s.window.byNumber {
-			if number <= numberFloor {
+			if number <= numberFloor && number > s.repair.heldExpiredThrough {
 				n.retainedEntries[streamNumber{s.name, number}] = e
 			}
 		}

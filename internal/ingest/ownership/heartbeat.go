@@ -95,6 +95,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 		case s.isOpen():
 			status.State = ingestpb.EpochState_EPOCH_STATE_OPEN
 			status.SavedNumber, status.ExpiredThrough, status.Verified = s.tail.Number, s.window.expiredThrough, s.isVerified()
+			s.describeRepair(status)
 		case s.role != roleNone:
 			status.State, status.ExpiredThrough = ingestpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
 		}
@@ -156,6 +157,7 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)
 		}
+		s.handleRepairStatus(status)
 		if s.role == roleOwner && s.pending != nil && s.pending.Number == status.SavedNumber {
 			s.commitPending()
 		}

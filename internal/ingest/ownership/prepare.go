@@ -131,7 +131,7 @@ func (s *stream) answerPrepares() {
 }
 
 func (s *stream) handlePrepared(from cluster.NodeID, prepared *ingestpb.Prepared) {
-	if r := s.recovery; r != nil && r.tailReports[from] == nil && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
+	if r := s.recovery; r != nil && r.tailReports[from] == nil && !r.unreadableTails[from] && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
 		r.silentSince = s.node.now // Its tail report will follow.
 	}
 	if s.transition == nil {

@@ -17,6 +17,8 @@ const inspectionTime = 3 * time.Second
 type recovery struct {
 	// tailReports holds the answers of restarted holders.
 	tailReports map[cluster.NodeID]*tailReport
+	// unreadableTails has the restarted holders whose report has lacked its body.
+	unreadableTails map[cluster.NodeID]bool
 	// silentSince is the last sign of a holder that has not restarted.
 	silentSince time.Time
 	nextAskAt   time.Time
@@ -66,7 +68,7 @@ func (s *stream) advanceRecovery() {
 		return
 	}
 	if s.recovery == nil {
-		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), silentSince: now}
+		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), silentSince: now}
 	}
 	s.requestJumpVotes()
 	if now.Before(s.recovery.nextAskAt) {
@@ -104,7 +106,9 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 		}
 	}
 	if newest != nil {
-		answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord)
+		if answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord); !newest.isIntact() {
+			answer.StateId = 0 // The coordinator must send the tail again.
+		}
 	}
 	switch {
 	case newest != nil && !newest.durable: // The next query finds the write completed.
@@ -125,8 +129,9 @@ func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailRepo
 			if !isRecovering {
 				return
 			}
-			// The entry that the query named may have been unreadable. The next query then names another.
+			// The sender, or the server that named the entry in its query, may be unable to read it.
 			if report.newest = s.recovery.findLongestTail(); report.newest == nil || report.newest.Number < answer.Newest.Number {
+				s.recovery.unreadableTails[from] = true
 				return
 			}
 		}

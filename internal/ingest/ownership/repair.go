@@ -32,6 +32,11 @@ type repair struct {
 	failureCount int // Consecutive failures.
 	startedAt    time.Time
 	pausedUntil  time.Time
+
+	loss copyLoss
+	// heldExpiredThrough is the window's expiredThrough when this server last was a holder. A former holder
+	// knows of no retried upload, so its own timers may end early.
+	heldExpiredThrough uint64
 }
 
 type fetch struct {
@@ -69,8 +74,16 @@ func (s *stream) advanceRepair() {
 		s.failFetch(0)
 	}
 	if s.role == roleNone {
-		r.queue, r.retries = nil, nil
+		r.queue, r.retries, r.loss = nil, nil, copyLoss{}
 		return
+	}
+	s.trackPartner()
+	if held := s.heldBeforeStart; held != nil && s.record.Epoch > held.Record.Epoch {
+		s.expireThrough(min(held.ExpiredThrough, s.tail.Number))
+	}
+	if r.heldExpiredThrough != s.window.expiredThrough {
+		r.heldExpiredThrough = s.window.expiredThrough
+		r.queue = slices.DeleteFunc(r.queue, func(key entryKey) bool { return key.number <= r.heldExpiredThrough })
 	}
 	if r.outdated {
 		if r.countMissing() == 0 { // A new epoch does not give a running repair more time.
@@ -92,8 +105,9 @@ func (s *stream) advanceRepair() {
 		next.source, next.startedAt = source, n.now
 		r.fetches = append(r.fetches, next)
 		n.fetchCount++
+		rates := &n.openPeer(source).repairRates
 		request := &ingestpb.Fetch{
-			Epoch: key.epoch, Number: key.number, NeededBps: n.openPeer(source).repairRates.neededBps,
+			Epoch: key.epoch, Number: key.number, NeededBps: rates.neededBps, RequiredBps: rates.requiredBps,
 			ConnectionIndex: uint32(key.number % RepairConnectionCount),
 		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
@@ -184,12 +198,14 @@ func (s *stream) failFetch(index int) {
 func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 	now, key := s.node.now, entryKey{request.Epoch, request.Number}
 	answer := &ingestpb.Fetched{Number: request.Number, ConnectionIndex: request.ConnectionIndex % RepairConnectionCount}
+	answer.ExpiredThrough = s.repair.heldExpiredThrough
 	message := &ingestpb.Message{Stream: s.name, Kind: &ingestpb.Message_Fetched{Fetched: answer}}
 	if !s.window.isDurable(key) {
 		s.sendMessage(from, message, nil)
 		return
 	}
-	s.node.openPeer(from).repairRates.requested = recentRate{request.NeededBps, now}
+	rates := &s.node.openPeer(from).repairRates
+	rates.requested, rates.demanded = recentRate{request.NeededBps, now}, recentRate{request.RequiredBps, now}
 	stored := s.window.entries[key]
 	answer.Segment = ingestpb.EncodeSegment(stored.SegmentRecord)
 	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(Retention)
@@ -199,13 +215,30 @@ func (s *stream) handleFetch(from cluster.NodeID, request *ingestpb.Fetch) {
 	s.node.effects.SendStored(from, message, s.getLogKey(key))
 }
 
+// adoptExpiry lets the numbers expire that an owner lacks, and that a source knows to have expired. The
+// record has that number only as of the start of an epoch. A backup follows its owner.
+func (s *stream) adoptExpiry(number uint64) {
+	if s.role != roleOwner || number <= s.window.expiredThrough {
+		return
+	}
+	for stored := range s.window.byNumber { // A retry may have extended its retention.
+		number = min(number, stored-1)
+	}
+	s.expireThrough(min(number, s.tail.Number))
+}
+
 func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, body []byte) {
 	s.node.openPeer(from).fetchedAt = s.node.now
 	index := s.repair.findFetch(answer.Number)
 	if index < 0 {
 		return
 	}
+	s.adoptExpiry(answer.ExpiredThrough)
 	requested := s.repair.fetches[index]
+	if requested.key.number <= s.window.expiredThrough {
+		s.removeFetch(index)
+		return
+	}
 	fetched := newEntry(s.node.now, ingestpb.DecodeSegment(answer.Segment), true)
 	if fetched.getKey() != requested.key {
 		switch {

@@ -5,6 +5,9 @@ import "time"
 const (
 	// repairTargetTime leaves the rest of the promised 60 s for a takeover and for retries.
 	repairTargetTime = 48 * time.Second
+	// repairDeadline, from the loss of a copy, is what a repair must keep at the expense of viewers. The
+	// rest of the 60 s covers the last fetches.
+	repairDeadline = 55 * time.Second
 	// minRepairTimeLeft bounds the rate of a repair that is late.
 	minRepairTimeLeft = 5 * time.Second
 	// repairRateLifetime covers the pauses of a requester, and the time until its first Fetch.
@@ -28,8 +31,10 @@ func (r recentRate) getBps(now time.Time) int64 {
 type repairRates struct {
 	// neededBps is what this server needs from the peer.
 	neededBps int64
-	// requested is what the peer needs from this server, according to its last Fetch.
-	requested recentRate
+	// requiredBps is the part of it that keeps repairDeadline.
+	requiredBps int64
+	// requested and demanded are the peer's neededBps and requiredBps, according to its last Fetch.
+	requested, demanded recentRate
 	// standbyBps is what the loss of the peer would need from this server.
 	standbyBps int64
 }
@@ -46,7 +51,7 @@ func (s *stream) computeRepairBps(segmentCount int, duration time.Duration) int6
 // updateRepairRates computes the rates that end each current and each possible repair within repairTargetTime.
 func (n *Node) updateRepairRates() {
 	for _, p := range n.peers {
-		p.repairRates.neededBps, p.repairRates.standbyBps = 0, 0
+		p.repairRates.neededBps, p.repairRates.requiredBps, p.repairRates.standbyBps = 0, 0, 0
 	}
 	for _, s := range n.streams {
 		if s.role == roleNone {
@@ -54,15 +59,32 @@ func (n *Node) updateRepairRates() {
 		}
 		missingCount := s.repair.countFetchable()
 		n.openPeer(s.getPartner().ID).repairRates.standbyBps += s.computeRepairBps(len(s.window.byNumber)+missingCount, repairTargetTime)
-		if missingCount > 0 {
-			timeLeft := max(repairTargetTime-n.now.Sub(s.repair.startedAt), minRepairTimeLeft)
-			n.openPeer(s.getRepairSource(s.repair.sourceIndex)).repairRates.neededBps += s.computeRepairBps(missingCount, timeLeft)
+		if missingCount == 0 {
+			continue
 		}
+		computeBps := func(deadline time.Time) int64 {
+			return s.computeRepairBps(missingCount, max(deadline.Sub(n.now), minRepairTimeLeft))
+		}
+		var requiredBps int64
+		if since := s.repair.loss.selfLacksSince; !since.IsZero() {
+			requiredBps = computeBps(since.Add(repairDeadline))
+		}
+		rates := &n.openPeer(s.getRepairSource(s.repair.sourceIndex)).repairRates
+		rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
+		rates.requiredBps += requiredBps
 	}
 }
 
+// GetRequiredRepairBps returns the rate that this server must send, so that no segment stays on one server for over 60 s.
+func (n *Node) GetRequiredRepairBps(now time.Time) (requiredBps int64) {
+	for _, p := range n.peers {
+		requiredBps += p.repairRates.demanded.getBps(now)
+	}
+	return requiredBps
+}
+
 // GetRepairBps returns the rate to keep free for repair. It always covers the loss of any one partner,
-// because admitted viewers cannot be dropped afterwards. Suspected partners add up, because their
+// because only a late repair may drop admitted viewers. Suspected partners add up, because their
 // viewers arrive before the takeovers end.
 func (n *Node) GetRepairBps(now time.Time) int64 {
 	var standbyBps, expectedBps, requestedBps int64

@@ -202,9 +202,9 @@ func (s *stream) expireDueEntries() {
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
 // clock may have been stepped, so its retention starts again.
-func (s *stream) restoreEntry(record metadata.SegmentRecord, saved bool) {
+func (s *stream) restoreEntry(record metadata.SegmentRecord, saved, isUnsynced bool) {
 	restored := newEntry(s.node.now, record, saved)
-	restored.durable, restored.restored = true, true
+	restored.durable, restored.restored, restored.isUnsynced = true, true, isUnsynced
 	restored.savedAt = s.node.now.Add(-segment.WindowDuration)
 	s.window.addEntry(restored)
 	// An owner assigns a number only after the previous one is saved.

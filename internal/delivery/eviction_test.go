@@ -1,0 +1,102 @@
+package delivery
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// keepWatching follows each link until the test ends, and returns the number of refusals so far.
+func (f *fixture) keepWatching(links []string) (refusalCount *atomic.Int64) {
+	refusalCount = new(atomic.Int64)
+	for _, link := range links {
+		peertest.StartService(f.t, func(ctx context.Context) error {
+			for ctx.Err() == nil && f.t.Context().Err() == nil {
+				result := f.sendRequest(http.MethodGet, link)
+				if result.Code == http.StatusServiceUnavailable {
+					refusalCount.Add(1)
+					timing.SleepFor(ctx, time.Second)
+				} else if result.next != "" {
+					link = result.next
+				}
+			}
+			return nil
+		})
+	}
+	return refusalCount
+}
+
+// sendRepair sends segmentCount segments from server a as a repair does, and reports whether that ends within 60 s.
+func (f *fixture) sendRepair(segmentCount int64, isRequired bool) bool {
+	server, startedAt := f.servers["a"], time.Now()
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	var unsentCount, unclaimedCount atomic.Int64
+	unsentCount.Store(segmentCount)
+	unclaimedCount.Store(segmentCount)
+	updateRates := func() {
+		rateBps := int64(float64(8*segmentSize*unsentCount.Load()) / max(55-time.Since(startedAt).Seconds(), 5))
+		if server.repairBps.Store(rateBps); isRequired {
+			server.requiredRepairBps.Store(rateBps)
+		}
+	}
+	updateRates()
+	var fetches sync.WaitGroup
+	for range 16 {
+		fetches.Go(func() {
+			for unclaimedCount.Add(-1) >= 0 && server.options.Scheduler.AcquireGrant(ctx, egress.ClassRepair, segmentSize, startedAt.Add(time.Minute)) == nil {
+				unsentCount.Add(-1)
+				updateRates()
+			}
+		})
+	}
+	fetches.Wait()
+	return unsentCount.Load() == 0
+}
+
+func TestOnlyALateRepairTakesSlotsFromViewers(t *testing.T) {
+	// The link carries 50 segments a second, of which the viewers use 44.
+	for name, test := range map[string]struct {
+		segmentCount           int64
+		isRequired, hasTarget  bool
+		expectsEnd             bool
+		minViewers, maxViewers int
+	}{
+		"fits the idle link":       {segmentCount: 150, isRequired: true, expectsEnd: true, minViewers: 88, maxViewers: 88},
+		"has a spare copy":         {segmentCount: 1000, minViewers: 88, maxViewers: 88},
+		"late":                     {segmentCount: 1000, isRequired: true, expectsEnd: true, minViewers: 50, maxViewers: 65},
+		"late above 70% of a link": {segmentCount: 2200, isRequired: true, expectsEnd: true, maxViewers: 20},
+		"late with room elsewhere": {segmentCount: 1000, isRequired: true, hasTarget: true, expectsEnd: true, minViewers: 50, maxViewers: 65},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				f.startBroadcast()
+				refusalCount := f.keepWatching(f.joinViewers("a", 88))
+				if time.Sleep(10 * time.Second); test.hasTarget {
+					f.setRouteTarget("b")
+				}
+				if actual := f.sendRepair(test.segmentCount, test.isRequired); actual != test.expectsEnd {
+					t.Errorf("end of the repair within 60 s = %t, expected %t", actual, test.expectsEnd)
+				}
+				if actual := f.servers["a"].GetLoad().ViewerCount; actual < test.minViewers || actual > test.maxViewers {
+					t.Errorf("server a has %d viewers, expected %d to %d", actual, test.minViewers, test.maxViewers)
+				}
+				if expectsRefusals := test.maxViewers < 88 && !test.hasTarget; (refusalCount.Load() > 0) != expectsRefusals {
+					t.Errorf("%d refusals, expected some: %t", refusalCount.Load(), expectsRefusals)
+				}
+				f.servers["a"].repairBps.Store(0)
+				f.servers["a"].requiredRepairBps.Store(0)
+				if time.Sleep(10 * time.Second); !test.hasTarget {
+					f.expectViewerCounts(88, 0, 0)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,73 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// copyLoss is what the holders know of the time for which a window has had only one copy. It outlasts
+// a change of partner, so a repair that starts again on another server keeps its deadline.
+type copyLoss struct {
+	// partnerLacksSince is the time from which this holder's partners have lacked segments, or zero.
+	partnerLacksSince time.Time
+	// selfLacksSince is the same for this holder, as its partner reports it. It is zero while a third server has a copy.
+	selfLacksSince time.Time
+
+	// formerPartner had the whole window at partnerLacksSince.
+	formerPartner metadata.Holder
+	// The fields below describe the partner at the last call of trackPartner.
+	partner        metadata.Holder
+	partnerHeardAt time.Time
+	isRebalancing  bool
+	// wasRebalanced is true if a rebalance has replaced formerPartner.
+	wasRebalanced bool
+}
+
+// trackPartner dates the loss of a copy when the partner of a holder changes.
+func (s *stream) trackPartner() {
+	loss := &s.repair.loss
+	if partner := s.getPartner(); partner != loss.partner {
+		if loss.partnerLacksSince.IsZero() {
+			loss.partnerLacksSince, loss.formerPartner, loss.wasRebalanced = loss.partnerHeardAt, loss.partner, loss.isRebalancing
+		}
+		loss.partner = partner
+	}
+	loss.partnerHeardAt, loss.isRebalancing = timing.GetEarlier(s.silentSince, s.node.now), s.sealReason == ReasonRebalance
+	if s.hasSpareCopy() {
+		loss.partnerLacksSince = s.node.now
+	}
+}
+
+// hasSpareCopy reports whether the former partner has left as planned, and still runs.
+func (s *stream) hasSpareCopy() bool {
+	loss := &s.repair.loss
+	if loss.formerPartner.ID == "" {
+		return false
+	}
+	roster := s.node.membership.GetRoster()
+	member, _ := roster.GetMember(loss.formerPartner.ID)
+	return isRunning(roster, loss.formerPartner) && (member.Draining || loss.wasRebalanced)
+}
+
+// describeRepair fills the fields of status that handleRepairStatus reads.
+func (s *stream) describeRepair(status *ingestpb.StreamStatus) {
+	status.IsRepairing = s.repair.countFetchable() > 0
+	if since := s.repair.loss.partnerLacksSince; !since.IsZero() && !s.hasSpareCopy() {
+		status.CopyLossNanos = max(int64(s.node.now.Sub(since)), 1)
+	}
+}
+
+func (s *stream) handleRepairStatus(status *ingestpb.StreamStatus) {
+	loss := &s.repair.loss
+	if !status.IsRepairing {
+		loss.partnerLacksSince, loss.formerPartner = time.Time{}, metadata.Holder{}
+	} else if loss.partnerLacksSince.IsZero() {
+		loss.partnerLacksSince = s.node.now
+	}
+	if loss.selfLacksSince = (time.Time{}); status.CopyLossNanos > 0 {
+		loss.selfLacksSince = s.node.now.Add(-time.Duration(status.CopyLossNanos))
+	}
+}
