@@ -93,8 +93,9 @@ func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
 		generation, err := etcd.RestoreBackup(ctx, time.Now(), backup)
 		if err == nil {
-			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start any stopped servers and directory nodes.\n",
-				len(backup.KeyDigests), generation.NumberFloor)
+			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start any stopped servers and directory nodes.\n"+
+				"Streams without a record get 503 until each former server has started or is removed, for %v at most.\n",
+				len(backup.KeyDigests), generation.NumberFloor, metadata.WriteBackTime)
 		}
 		return err
 	})

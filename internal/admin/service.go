@@ -23,6 +23,7 @@ const (
 type Metadata interface {
 	cluster.RosterSource
 	RemoveMember(ctx context.Context, id cluster.NodeID) error
+	ReleaseAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error)
 	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
 	TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error
 	DeleteRaid(ctx context.Context, stream string) error
@@ -166,13 +167,17 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 }
 
 func (s *Service) removeNode(request *http.Request) (struct{}, error) {
-	member, err := s.findMember(request)
-	if err != nil {
-		return struct{}{}, err
-	}
 	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
 	defer cancel()
-	if err = s.options.Metadata.RemoveMember(ctx, member.ID); errors.Is(err, metadata.ErrMemberLive) {
+	member, notFound := s.findMember(request)
+	if notFound != nil { // A restore also waits for servers that only its backup names.
+		if wasAwaited, err := s.options.Metadata.ReleaseAwaitedServer(ctx, cluster.NodeID(request.PathValue("id"))); wasAwaited || err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, notFound
+	}
+	err := s.options.Metadata.RemoveMember(ctx, member.ID)
+	if errors.Is(err, metadata.ErrMemberLive) {
 		err = api.NewProblem(http.StatusConflict, api.ProblemNodeInUse, "node %q is running, or has crashed within the last 10 s; stop it first", member.ID)
 	}
 	return struct{}{}, err

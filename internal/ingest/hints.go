@@ -1,10 +1,14 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
@@ -22,33 +26,44 @@ func (s *Service) ListHeldStreams() []ownership.HeldStream {
 	return s.node.ListHeldStreams()
 }
 
-// restoreRecords writes the held records that a recent restore lacks, because none of their holders was
+// restoreRecords writes the held records that the last restore lacks, because none of their holders was
 // running. It must precede the node's reads of them, or the node would take its segments for expired.
 func (s *Service) restoreRecords(ctx context.Context, numberFloor uint64) {
-	if time.Since(time.UnixMicro(int64(numberFloor))) > ownership.Retention {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for _, held := range s.options.HeldStreams {
-		if held.Record.Epoch < numberFloor {
-			calls.Go(func() { s.restoreRecord(ctx, held.Record) })
+	defer close(s.recordsRestored)
+	for numberFloor > 0 {
+		err := s.writeRecordsBack(ctx, numberFloor)
+		if err == nil || errors.Is(err, metadata.ErrHistoryLost) || !timing.SleepFor(ctx, hintInterval) {
+			return
 		}
+		s.options.Logger.Warn("the stream records from before the restore are not written back yet", "error", err)
 	}
 }
 
-// restoreRecord replaces only an absent record, or an older one of another holder.
-func (s *Service) restoreRecord(ctx context.Context, held metadata.StreamRecord) {
+func (s *Service) writeRecordsBack(ctx context.Context, numberFloor uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, held := range s.options.HeldStreams {
+		if held.Record.Epoch < numberFloor {
+			held.CurrentAt = cmp.Or(held.CurrentAt, time.UnixMicro(int64(numberFloor)))
+			calls.Go(func() error { return s.restoreRecord(ctx, held.BuildRestoredRecord(time.Now())) })
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	_, err := s.options.Metadata.ReleaseAwaitedServer(ctx, s.options.Self.ID)
+	return err
+}
+
+// restoreRecord replaces only an absent record, or one of an earlier epoch. A restore gives each takedown a record.
+func (s *Service) restoreRecord(ctx context.Context, held metadata.StreamRecord) error {
 	current, err := s.options.Metadata.GetStream(ctx, held.Stream)
 	for err == nil && (current.Revision == 0 || current.Epoch < held.Epoch) {
 		held.Revision = current.Revision
 		current, _, err = s.options.Metadata.SwapStream(ctx, held)
 	}
-	if err != nil {
-		s.options.Logger.Warn("a stream record from before the restore was not written back", "stream", held.Stream, "error", err)
-	}
+	return err
 }
 
 // publishHints tells other nodes what this server holds while the metadata store has no record of
@@ -78,7 +93,7 @@ func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {
 		var records []metadata.StreamRecord
 		for _, held := range s.ListHeldStreams() {
 			if held.Record.Epoch > republished[held.Record.Stream] {
-				records = append(records, held.Record)
+				records = append(records, held.BuildRestoredRecord(time.Now()))
 			}
 		}
 		if store.RepublishRecords(ctx, records) == nil {

@@ -43,6 +43,7 @@ type Metadata interface {
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
 	RepublishTakedowns(ctx context.Context, takedowns map[string]metadata.Takedown) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
+	ReleaseAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error)
 	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
 }
 
@@ -113,6 +114,8 @@ type Service struct {
 
 	readFailureLog rate.Sometimes
 
+	recordsRestored chan struct{} // Closed by restoreRecords.
+
 	lifetime    context.Context // Ends when Run stops.
 	endLifetime context.CancelFunc
 	tasks       sync.WaitGroup // The I/O that the node has started.
@@ -124,12 +127,13 @@ type Service struct {
 // New indexes the segments of options.Log. The caller must call Run.
 func New(options Options) (*Service, error) {
 	s := &Service{
-		options:       options,
-		startedAt:     time.Now(),
-		routes:        newRouteCache(),
-		storedSends:   semaphore.NewWeighted(maxStoredSends),
-		windowFetches: newSharedSegments(options.MaxSegmentBytes),
-		recordLookups: semaphore.NewWeighted(maxRecordLookups),
+		options:         options,
+		recordsRestored: make(chan struct{}),
+		startedAt:       time.Now(),
+		routes:          newRouteCache(),
+		storedSends:     semaphore.NewWeighted(maxStoredSends),
+		windowFetches:   newSharedSegments(options.MaxSegmentBytes),
+		recordLookups:   semaphore.NewWeighted(maxRecordLookups),
 
 		readFailureLog: rate.Sometimes{Interval: time.Second},
 	}

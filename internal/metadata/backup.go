@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 // newRestoringValue returns the value of generationKey during one restore, on which all of its writes depend. It
@@ -30,6 +31,10 @@ type Backup struct {
 	KeyDigests map[string][]byte `json:"key_digests"`
 	// Takedowns has the latest of each stream. A key of the same stream was created after it.
 	Takedowns map[string]Takedown `json:"takedowns,omitempty"`
+	// Histories keep a restore from reviving a broadcast that had ended at CreatedAt.
+	Histories map[string]StreamHistory `json:"histories,omitempty"`
+	// Servers are those whose records a restore waits for.
+	Servers []cluster.NodeID `json:"servers,omitempty"`
 }
 
 // Maintenance changes etcd as a whole. It is not a member of the cluster.
@@ -55,7 +60,15 @@ func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (Backup, 
 	if err != nil {
 		return Backup{}, err
 	}
-	return Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: digests, Takedowns: takedowns}, nil
+	histories, err := m.client.listHistories(ctx, nil)
+	if err != nil {
+		return Backup{}, err
+	}
+	servers, err := m.client.listFormerServers(ctx, nil)
+	if err != nil {
+		return Backup{}, err
+	}
+	return Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: digests, Takedowns: takedowns, Histories: histories, Servers: servers}, nil
 }
 
 func (b Backup) checkContents(now time.Time) error {
@@ -98,19 +111,26 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if previous.NumberFloor >= generation.NumberFloor {
 		return Generation{}, fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
 	}
-	var writes []clientv3.Op
 	if isFenced {
-		if writes, err = m.listRestoredRecords(ctx); err != nil {
+		if err := m.waitForRepublishing(ctx); err != nil {
 			return Generation{}, err
 		}
 	}
+	formerServers, err := m.client.listFormerServers(ctx, backup.Servers)
+	if err != nil {
+		return Generation{}, err
+	}
 	restoringValue := newRestoringValue(generation)
-	if err := m.clearRecords(ctx, current.Responses[0], restoringValue, isFenced); err != nil {
+	if err := m.beginRestore(ctx, current.Responses[0], restoringValue, isFenced); err != nil {
 		return Generation{}, err
 	}
 	takedowns, err := m.client.mergeTakedowns(ctx, backup.Takedowns, restoringValue)
 	if err != nil {
 		return Generation{}, fmt.Errorf("restore takedowns; repeat the restore: %w", err)
+	}
+	writes, err := m.buildRecordWrites(ctx, generation.NumberFloor, backup, takedowns)
+	if err != nil {
+		return Generation{}, fmt.Errorf("read stream records; repeat the restore: %w", err)
 	}
 	for stream, digest := range backup.KeyDigests {
 		if takedowns[stream] == backup.Takedowns[stream] {
@@ -119,6 +139,9 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	}
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
 		return Generation{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
+	}
+	if err := m.client.awaitServers(ctx, generation, formerServers); err != nil {
+		return Generation{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),
 		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()))
@@ -139,12 +162,10 @@ func (m *Maintenance) replaceGeneration(ctx context.Context, conditions []client
 	return err == nil && getValue(response.Responses[1]) == value, err
 }
 
-// clearRecords starts a restore, unless generationKey has changed since it was read as previous.
-func (m *Maintenance) clearRecords(ctx context.Context, previous *etcdserverpb.ResponseOp, restoringValue string, isFenced bool) error {
+// beginRestore starts a restore, unless generationKey has changed since it was read as previous.
+func (m *Maintenance) beginRestore(ctx context.Context, previous *etcdserverpb.ResponseOp, restoringValue string, isFenced bool) error {
 	conditions := compareSameGeneration(previous)
 	writes := []clientv3.Op{
-		clientv3.OpDelete(activePrefix, clientv3.WithPrefix()),
-		clientv3.OpDelete(retiredPrefix, clientv3.WithPrefix()),
 		clientv3.OpDelete(writerPrefix, clientv3.WithPrefix()), // No node requires a checkpoint of an earlier generation.
 		clientv3.OpDelete(horizonKey),
 	}
@@ -154,7 +175,7 @@ func (m *Maintenance) clearRecords(ctx context.Context, previous *etcdserverpb.R
 	}
 	isStarted, err := m.replaceGeneration(ctx, conditions, restoringValue, writes...)
 	if err != nil {
-		return fmt.Errorf("delete stream records; repeat the restore: %w", err)
+		return fmt.Errorf("start the restore; repeat the restore: %w", err)
 	}
 	if isStarted {
 		return nil

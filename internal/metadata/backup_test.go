@@ -82,5 +82,5 @@ func TestRestoreDeletesWriterKeysWithoutCausingAFence(t *testing.T) {
 	options.Self.BootID++
 	client := metadatatest.StartClient(t, options)
 	client.RequireCheckpoint(options.Position.Checkpoint)
-	swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
+	swapRecord(t, client, getRecord(t, client, "s"))
 }

@@ -83,6 +83,7 @@ type Client struct {
 	registered    chan struct{} // Closed once the roster has this process.
 	resigned      chan struct{} // Closed by RevokeLeaseOnExit.
 
+	alarm   alarmState
 	keys    *keyCache
 	barrier *watchBarrier
 }

@@ -12,6 +12,10 @@ type StreamRecord struct {
 	Revision int64 `json:"-"`
 	// ExpiredHolders is a further condition of a swap: none of these processes holds its lease. It is not stored.
 	ExpiredHolders []Holder `json:"-"`
+	// IsProvisional is true if a read after a restore has found no holders, but an absent server may have the real record.
+	IsProvisional bool `json:"-"`
+	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
+	IsReadOnly bool `json:"-"`
 	// isStoredAsRetired is the value of Retired at Revision.
 	isStoredAsRetired bool
 	// Writer has made the last change. It is zero after a restore or an earlier release.

@@ -23,11 +23,19 @@ type StreamObserver interface {
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
 // A stream without a record has Revision 0, and continues above the generation's NumberFloor.
 func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
-	result, err := c.reads.commitOperations(ctx, activePrefix+stream, buildStreamReads(stream)...)
+	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
+	reads := buildStreamReads(stream)
+	if floor > 0 {
+		reads = append(reads, clientv3.OpGet(getAwaitedPrefix(floor), clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	}
+	result, err := c.reads.commitOperations(ctx, activePrefix+stream, reads...)
 	if err != nil {
 		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
 	}
-	return c.decodeStreamReads(stream, result.responses)
+	record, err := c.decodeStreamReads(stream, result.responses[:2])
+	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor && (record.Revision == 0 || record.Retired)
+	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
+	return record, err
 }
 
 // ListStreams returns every record that is not retired.
@@ -74,6 +82,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	response := result.responses[0].GetResponseTxn()
 	if response.Succeeded {
 		record.Revision, record.isStoredAsRetired, record.ExpiredHolders = result.revision, record.Retired, nil
+		record.IsProvisional, record.IsReadOnly = false, false
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses)
@@ -117,11 +126,15 @@ func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.Resp
 			return decodeStream(entries[0])
 		}
 	}
+	return newAbsentRecord(stream, c.GetPosition().Generation.NumberFloor), nil
+}
+
+func newAbsentRecord(stream string, floor uint64) StreamRecord {
 	record := StreamRecord{Stream: stream}
-	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
+	if floor > 0 {
 		record.Epoch, record.Ceiling, record.ExpiredThrough, record.FirstNumber = floor, floor, floor, floor+1
 	}
-	return record, nil
+	return record
 }
 
 func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {

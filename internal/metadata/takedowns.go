@@ -26,6 +26,9 @@ func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord
 		if err != nil {
 			return streamChange{}, err
 		}
+		// A restored record may be older than the lost ones, whose epochs and numbers are below the floor.
+		floor := c.GetPosition().Generation.NumberFloor
+		current.Epoch, current.Ceiling = max(current.Epoch, floor), max(current.Ceiling, floor)
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey = c.getWriter(), true
 		return streamChange{

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 )
 
 // A copy of a write can reach etcd at any later time: callEtcd hedges, TCP retransmits, and a paused
@@ -80,17 +81,20 @@ func getValue(read *etcdserverpb.ResponseOp) string {
 	return ""
 }
 
-// commitInGeneration applies writes in transactions of up to maxBatchSize, while generationKey has
+// commitInGeneration applies writes in any order, in transactions of up to maxBatchSize, while generationKey has
 // generationValue. That suffices as the condition of a write only if its subject has no other write until then.
 func (s *endpointSet) commitInGeneration(ctx context.Context, generationValue string, writes []clientv3.Op) error {
+	const maxConcurrentCount = 32 // A restore of 100,000 streams must not wait for thousands of round trips.
+	transactions, ctx := errgroup.WithContext(ctx)
+	transactions.SetLimit(maxConcurrentCount)
 	for batch := range slices.Chunk(writes, maxBatchSize) {
-		response, err := s.commitOperations(ctx, clientv3.OpTxn([]clientv3.Cmp{compareGeneration(generationValue)}, batch, nil))
-		if err != nil {
+		transactions.Go(func() error {
+			response, err := s.commitOperations(ctx, clientv3.OpTxn([]clientv3.Cmp{compareGeneration(generationValue)}, batch, nil))
+			if err == nil && !response.Responses[0].GetResponseTxn().Succeeded {
+				return errGenerationChanged
+			}
 			return err
-		}
-		if !response.Responses[0].GetResponseTxn().Succeeded {
-			return errGenerationChanged
-		}
+		})
 	}
-	return nil
+	return transactions.Wait()
 }

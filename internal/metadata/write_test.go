@@ -141,6 +141,8 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 		requireSuccess(t, restore())
 		h.checkReplay(step)
 		client, stop := h.startNode("a", position)
+		_, err := client.ReleaseAwaitedServer(t.Context(), "a")
+		requireSuccess(t, err)
 		for _, stream := range []string{"lost", "removed"} {
 			requireSuccess(t, listStreamCommands()["takedown"](t.Context(), client, stream))
 		}

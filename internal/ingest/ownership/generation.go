@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"time"
+
 	"bitlark.example/bitlark/internal/metadata"
 )
 
@@ -13,6 +15,28 @@ type HeldStream struct {
 	// ExpiredThrough is newer than that of Record. Without it, a recovery would take the expired segments of
 	// the epoch for lost ones.
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
+	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
+	// currentAtPrecision. It is zero in a file of an earlier release.
+	CurrentAt time.Time `json:"current_at,omitzero"`
+}
+
+// currentAtPrecision limits the writes of an unchanged HeldStream.
+const currentAtPrecision = 30 * time.Second
+
+// BuildRestoredRecord returns the record for a metadata store that has lost it. After Retention, later epochs
+// may have ended the broadcast and left no trace. Otherwise it has had no upload for that time, so it ends either way.
+func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
+	record := h.Record
+	if !h.CurrentAt.IsZero() && now.Sub(h.CurrentAt) > Retention {
+		endBroadcast(&record)
+		record.Live = false
+	}
+	return record
+}
+
+func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
+	currentAt := s.node.now.Add(s.getCurrentAt().Sub(s.node.now)) // Follows a step of the wall clock.
+	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC()}
 }
 
 type streamNumber struct {
@@ -28,9 +52,9 @@ func (n *Node) ListHeldStreams() []HeldStream {
 		case !s.access.known && s.heldBeforeStart != nil:
 			held = append(held, *s.heldBeforeStart)
 		case s.role == roleOwner && s.hasPartnerFailed():
-			held = append(held, HeldStream{s.record, s.tail.Number, s.repair.heldExpiredThrough})
+			held = append(held, s.buildHeldStream(s.tail.Number))
 		case !s.record.Retired && (s.record.Owner.ID == n.self.ID || s.record.Backup.ID == n.self.ID):
-			held = append(held, HeldStream{Record: s.record, ExpiredThrough: s.repair.heldExpiredThrough})
+			held = append(held, s.buildHeldStream(0))
 		}
 	}
 	return held

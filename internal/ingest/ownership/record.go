@@ -86,12 +86,25 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 	n.beginEvent(now)
 	s := n.streamsByName[name]
 	s.access.reading = false
-	if err != nil {
+	switch {
+	case err != nil:
 		s.handleMetadataError()
-	} else {
+	case record.IsProvisional:
+		s.refuseRequests()
+	default:
 		s.handleMetadataAnswer(record, s.access.readStartedAt)
 	}
 	n.endEvent(s)
+}
+
+// refuseRequests answers for a provisional record. Adopting that would expire the window and renumber retries.
+func (s *stream) refuseRequests() {
+	for _, request := range s.requests {
+		request.Respond(Outcome{Problem: newUnavailable(
+			"the record of stream %q may be on a server that has not started since the restore of etcd; start or remove all former servers, or wait up to %v",
+			s.name, metadata.WriteBackTime)})
+	}
+	s.requests = nil
 }
 
 func (s *stream) startSwap(record metadata.StreamRecord, reason Reason, prepared []*candidate) {

@@ -23,7 +23,7 @@ func (n *Node) HandleResume(suspendedTotal time.Duration) {
 		backdateTimes(&p.nextPingAt, &p.lastPingAt, &p.answeredPingAt)
 	}
 	for _, s := range n.streams {
-		backdateTimes(&s.confirmedAt, &s.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
+		backdateTimes(&s.confirmedAt, &s.provedAt, &s.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
 		backdateTimes(&s.votes.quorumAt)
 		for index := range s.votes.sentAt {
 			backdateTimes(&s.votes.sentAt[index])

@@ -29,6 +29,8 @@ type faults struct {
 	// but every other promise holds. Otherwise one disk loses data between two recoveries.
 	isLossUnlimited bool
 	hasLostData     bool
+	// failsAtNextSwap starts an outage of the metadata store when a swap is sent.
+	failsAtNextSwap bool
 }
 
 func (sim *simulation) drawDelay() time.Duration {

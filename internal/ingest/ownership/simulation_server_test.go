@@ -252,6 +252,13 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 	sim := s.sim
 	var current metadata.StreamRecord
 	var swapped bool
+	if sim.failsAtNextSwap {
+		sim.failsAtNextSwap, sim.metadataDownUntil = false, sim.now.Add(time.Hour)
+	}
+	if sim.record.IsReadOnly {
+		s.scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.HandleSwapResult(sim.now, record.Stream, current, false, errInjected) })
+		return
+	}
 	s.callMetadata(func() {
 		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(record.ExpiredHolders, sim.hasLease); swapped {
 			sim.recordJump(record)

@@ -191,6 +191,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.role = roleBackup
 	}
 
+	if record.Epoch <= s.node.numberFloor && previous.ExpiredThrough == s.node.numberFloor && previous.Owner.ID == "" {
+		s.window.expiredThrough = 0 // A holder has replaced the record that a restore had left without a window.
+	}
 	if record.FirstNumber > s.window.expiredThrough+1 {
 		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(Retention), now.Add(2 * Retention)})
 	}

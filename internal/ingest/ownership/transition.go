@@ -64,7 +64,7 @@ func (s *stream) findReason() Reason {
 //
 // A seal cannot be undone, so it waits until the metadata store and two servers have answered. A
 // server that is cut off therefore seals nothing, and neither does a false suspicion while the
-// metadata store is down.
+// metadata store is down or full.
 func (s *stream) advanceTransition() {
 	reason := s.findReason()
 	if reason == reasonNone {
@@ -80,6 +80,10 @@ func (s *stream) advanceTransition() {
 	}
 	if s.role != roleNone && !s.access.reading && (reason == ReasonFailover || s.sealReason != reasonNone) {
 		s.scheduleRead(pingInterval) // Each answer is a proof, which the partner no longer gives.
+	}
+	if s.record.IsReadOnly && s.sealReason == reasonNone {
+		s.ensureRecentRecord()
+		return
 	}
 	if reason == ReasonRetire {
 		if s.ensureRecentRecord() && s.canSwap() {

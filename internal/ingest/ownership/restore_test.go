@@ -1,0 +1,81 @@
+package ownership_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+func TestHeldBroadcastIsRestoredAsEndedAfterTheRetention(t *testing.T) {
+	runScenarios(t, func(sim *simulation, owner, backup *server) {
+		owner.pausedUntil = sim.now.Add(ownership.Retention + 2*time.Second)
+		sim.runFor(ownership.Retention + time.Second)
+		if record := backup.node.ListHeldStreams()[0].BuildRestoredRecord(sim.now); !record.Live || record.BroadcastID == "" {
+			sim.reportViolation("record of a current holder = %+v, expected it to be live", record)
+		}
+		if record := owner.node.ListHeldStreams()[0].BuildRestoredRecord(sim.now); record.Live || record.BroadcastID != "" || len(record.EndedBroadcasts) != 1 {
+			sim.reportViolation("record of a former holder = %+v, expected its broadcast to have ended", record)
+		}
+	})
+}
+
+func TestRetryKeepsItsNumberUntilItsRecordIsWrittenBack(t *testing.T) {
+	const floor = restoredNumberFloor
+	for name, isProvisional := range map[string]bool{"provisional record": true, "server that the restore does not know": false} {
+		t.Run(name, func(t *testing.T) {
+			sim := newSimulation(1, 1, 3)
+			sim.runFor(time.Second)
+			sim.waitForOutcome(sim.servers[0].submitRequest(newRequest("a", 0)))
+			held := sim.record
+			bystander := sim.listOtherServers(sim.findServer(held.Owner.ID), sim.findServer(held.Backup.ID))[0]
+			sim.hasLostData, sim.store = true, store{numberFloor: floor}
+			sim.record = metadata.StreamRecord{Epoch: floor, Ceiling: floor, ExpiredThrough: floor, FirstNumber: floor + 1, IsProvisional: isProvisional}
+			for _, s := range sim.listOtherServers(bystander) {
+				s.crashProcess(6 * time.Second)
+			}
+			bystander.startProcess()
+			if problem := sim.waitForOutcome(bystander.submitRequest(newRequest("a", 0))).Problem; problem == nil || problem.Type != api.ProblemUnavailable {
+				t.Fatalf("retry without a record = %v, expected 503", problem)
+			}
+			sim.record = held
+			sim.record.Revision, sim.record.Writer = 1, metadata.Writer{}
+			for range 5 {
+				sim.runFor(2 * time.Second)
+				bystander.node.InspectStream(sim.now, streamName)
+			}
+			if actual := sim.waitForOutcome(sim.findServer(sim.record.Owner.ID).submitRequest(newRequest("a", 0))); actual.Number != 1 || sim.violation != nil {
+				t.Errorf("retry = %+v, expected number 1:\n%s", actual, strings.Join(sim.trace, "\n"))
+			}
+		})
+	}
+}
+
+func TestSuspicionWhileTheMetadataStoreIsFullStopsNothing(t *testing.T) {
+	runScenarios(t, func(sim *simulation, _, backup *server) {
+		sim.record.IsReadOnly, backup.pausedUntil = true, sim.now.Add(5*time.Second)
+		sim.runFor(10 * time.Second) // checkRecovery then requires saves and proofs while the store stays full.
+	})
+}
+
+func TestBroadcastOutlastsAMetadataOutageThatBeginsDuringASwap(t *testing.T) {
+	sim := newSimulation(1, 1, 3)
+	sim.runFor(time.Second)
+	owner := sim.servers[0]
+	sim.waitForOutcome(owner.submitRequest(newRequest("a", 0)))
+	sim.failsAtNextSwap = true
+	owner.node.StartDrain()
+	if sim.runFor(5 * time.Second); sim.failsAtNextSwap {
+		t.Fatal("no swap was sent")
+	}
+	outcome := sim.waitForOutcome(owner.submitRequest(newRequest("a", 1)))
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if outcome.Number != 2 {
+			t.Errorf("upload = %v, expected number 2", outcome.Problem)
+		}
+	})
+}

@@ -1,0 +1,104 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// StreamHistory is the part of a stream's record that stays true.
+type StreamHistory struct {
+	// ClosedEpoch is an epoch that has ended, with all earlier ones.
+	ClosedEpoch     uint64   `json:"closed_epoch"`
+	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
+}
+
+func (r StreamRecord) getHistory() StreamHistory {
+	if r.Retired {
+		return StreamHistory{r.Epoch, r.EndedBroadcasts}
+	}
+	return StreamHistory{max(r.Epoch, 1) - 1, r.EndedBroadcasts}
+}
+
+// listHistories returns, for each stream, the later of recorded and the history of its record.
+func (c *Client) listHistories(ctx context.Context, recorded map[string]StreamHistory) (map[string]StreamHistory, error) {
+	histories := make(map[string]StreamHistory)
+	mergeHistory := func(stream string, history StreamHistory) {
+		if history.ClosedEpoch >= histories[stream].ClosedEpoch {
+			histories[stream] = history
+		}
+	}
+	for stream, history := range recorded {
+		mergeHistory(stream, history)
+	}
+	for _, prefix := range []string{activePrefix, retiredPrefix} {
+		records, _, err := listValues[StreamRecord](ctx, c, prefix)
+		if err != nil {
+			return nil, err
+		}
+		for stream, record := range records {
+			mergeHistory(stream, record.getHistory())
+		}
+	}
+	return histories, nil
+}
+
+// waitForRepublishing returns once servers have stopped republishing.
+func (m *Maintenance) waitForRepublishing(ctx context.Context) error {
+	var entries []*mvccpb.KeyValue
+	for previousCount := -1; len(entries) != previousCount; {
+		previousCount = len(entries)
+		timing.SleepFor(ctx, LeaseRenewalInterval) // The list fails if ctx has ended.
+		var err error
+		if entries, _, err = m.client.listPrefix(ctx, republishedPrefix); err != nil {
+			return fmt.Errorf("list republished stream records: %w", err)
+		}
+	}
+	return nil
+}
+
+// buildRecordWrites returns the writes that bring each stream into the generation of numberFloor. A stream keeps
+// its newest republished record, unless etcd, backup or takedowns show that its epoch has ended. Any other
+// gets a retired record without a window, which a holder of a later epoch may still replace.
+func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
+	histories, err := m.client.listHistories(ctx, backup.Histories)
+	if err != nil {
+		return nil, err
+	}
+	for stream, takedown := range takedowns {
+		history := histories[stream]
+		history.ClosedEpoch = max(history.ClosedEpoch, takedown.Epoch)
+		histories[stream] = history
+	}
+	entries, _, err := m.client.listPrefix(ctx, republishedPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list republished stream records: %w", err)
+	}
+	records := make(map[string]StreamRecord)
+	for stream, history := range histories {
+		record := newAbsentRecord(stream, numberFloor)
+		record.Retired, record.Epoch, record.EndedBroadcasts = true, history.ClosedEpoch, slices.Clone(history.EndedBroadcasts)
+		records[stream] = record
+	}
+	for _, entry := range entries { // Ascending by epoch for each stream.
+		record, err := decodeStream(entry)
+		if err != nil {
+			return nil, err
+		}
+		if record.Writer = (Writer{}); record.Epoch > histories[record.Stream].ClosedEpoch {
+			records[record.Stream] = record
+		}
+	}
+	var writes []clientv3.Op
+	for stream, record := range records {
+		writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
+			clientv3.OpPut(getStreamKey(stream, record.Retired), encodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
+		}, nil))
+	}
+	return writes, nil
+}

@@ -1,0 +1,84 @@
+package metadata_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+func getRecord(t *testing.T, client *metadata.Client, stream string) metadata.StreamRecord {
+	t.Helper()
+	record, err := client.GetStream(t.Context(), stream)
+	requireSuccess(t, err)
+	return record
+}
+
+// restoreWith fences the etcd of h, republishes records and restores backup. It returns a node of the new generation.
+func restoreWith(t *testing.T, h *replayHarness, position metadata.Position, backup metadata.Backup, records ...metadata.StreamRecord) *metadata.Client {
+	position.Revision += 1000
+	witness, stop := h.startNode("a", position)
+	requireSuccess(t, witness.RepublishRecords(t.Context(), records))
+	stop()
+	backup.Version = metadata.FormatVersion
+	_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), backup)
+	requireSuccess(t, err)
+	client, _ := h.startNode("a", position)
+	return client
+}
+
+func TestRestoreKeepsNoRecordOfAClosedEpoch(t *testing.T) {
+	t.Parallel()
+	h := newReplayHarness(t)
+	client, stop := h.startNode("a", metadata.Position{})
+	ended := []uint64{7}
+	swapRecord(t, client, metadata.StreamRecord{Stream: "retired-in-etcd", Epoch: 3, Retired: true, EndedBroadcasts: ended})
+	swapRecord(t, client, metadata.StreamRecord{Stream: "later-in-etcd", Epoch: 3, EndedBroadcasts: ended})
+	swapRecord(t, client, metadata.StreamRecord{Stream: "current", Epoch: 2})
+	stop()
+	outdatedStreams := []string{"retired-in-etcd", "later-in-etcd", "retired-in-backup", "taken-down"}
+	var held []metadata.StreamRecord
+	for _, stream := range append(outdatedStreams, "current") {
+		held = append(held, metadata.StreamRecord{Stream: stream, Epoch: 2, Live: true, BroadcastID: "first", Ceiling: 100})
+	}
+	client = restoreWith(t, h, client.GetPosition(), metadata.Backup{
+		Takedowns: map[string]metadata.Takedown{"taken-down": {Epoch: 3}},
+		Histories: map[string]metadata.StreamHistory{"retired-in-backup": {ClosedEpoch: 3, EndedBroadcasts: ended}},
+	}, held...)
+
+	floor := client.GetPosition().Generation.NumberFloor
+	for _, stream := range outdatedStreams {
+		if actual := getRecord(t, client, stream); !actual.Retired || actual.Live || actual.Epoch < 2 || actual.FirstNumber != floor+1 || (stream != "taken-down" && !slices.Equal(actual.EndedBroadcasts, ended)) {
+			t.Errorf("record = %+v, expected it retired from epoch 2, above the floor and with its ended broadcasts", actual)
+		}
+	}
+	if actual := getRecord(t, client, "current"); !actual.Live || actual.IsProvisional {
+		t.Errorf("record = %+v, expected the republished one", actual)
+	}
+	requireSuccess(t, client.TakeDownStream(t.Context(), "current", ownership.BuildTakedownRecord))
+	if actual := getRecord(t, client, "current"); actual.ExpiredThrough < floor || actual.Epoch <= floor {
+		t.Errorf("record after a takedown = %+v, expected it to close all epochs and numbers up to %d", actual, floor)
+	}
+}
+
+func TestAbsentRecordIsProvisionalUntilFormerServersAreBackOrRemoved(t *testing.T) {
+	t.Parallel()
+	h := newReplayHarness(t)
+	_, stopOther := h.startNode("registered", metadata.Position{})
+	stopOther()
+	client, stop := h.startNode("a", metadata.Position{})
+	stop()
+	client = restoreWith(t, h, client.GetPosition(), metadata.Backup{Servers: []cluster.NodeID{"in-backup"}})
+	for _, id := range []cluster.NodeID{"a", "in-backup"} {
+		if wasAwaited, err := client.ReleaseAwaitedServer(t.Context(), id); err != nil || !wasAwaited || !getRecord(t, client, "s").IsProvisional {
+			t.Fatalf("release of %q = %v, %v, expected an awaited server that is not the last", id, wasAwaited, err)
+		}
+	}
+	requireSuccess(t, client.RemoveMember(t.Context(), "registered"))
+	if getRecord(t, client, "s").IsProvisional {
+		t.Error("the record is provisional, expected it to be final without awaited servers")
+	}
+}
