@@ -92,7 +92,9 @@ func buildCostlyMPEGTS(t testing.TB, packetCount int) map[string][]byte {
 		distinctPIDs = append(distinctPIDs, slices.Concat([]byte{0x47, 0x40 | byte(index>>8&0x1F), byte(index), 0x10}, pesHeader, make([]byte, 170))...)
 	}
 	return map[string][]byte{
-		"program table": buildUnit(0, []byte{0}, func(int) []byte { return bytes.Repeat([]byte{0, 0, 5, 0, 0, 0, 0, 0}, 23) }),
+		"program table": buildUnit(0, []byte{0}, func(index int) []byte { // Each section ends one byte into the next packet.
+			return slices.Concat(make([]byte, min(index, 1)), []byte{0, 0xB0, 181}, make([]byte, 181))
+		}),
 		"parameter sets": slices.Concat(tables[:2*188], buildUnit(videoPID, pesHeader, func(index int) []byte {
 			return bytes.Repeat([]byte{0, 0, 1, 0x67 + byte(2*index/packetCount)}, 46)
 		})),

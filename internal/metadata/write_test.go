@@ -77,6 +77,11 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 	for range 2 {
 		requireSuccess(t, client.PublishWindows(t.Context(), []string{"s"}, time.Hour))
 		h.checkReplay("the publication of a window")
+		encoder, err := client.GetEncoder(t.Context(), "s")
+		requireSuccess(t, err)
+		encoder.SectionRequestIDs = append(encoder.SectionRequestIDs, 1)
+		requireSuccess(t, client.SwapEncoder(t.Context(), "s", encoder))
+		h.checkReplay("a swap of the encoder")
 	}
 }
 

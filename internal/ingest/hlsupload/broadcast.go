@@ -1,120 +1,102 @@
 package hlsupload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/ingest"
-	"bitlark.example/bitlark/internal/timing"
 )
 
-const (
-	// broadcastPrefix marks the broadcasts that any server's HLS ingest may continue or end.
-	broadcastPrefix = "hls-"
-	retryDelay      = 250 * time.Millisecond
-)
+const retryDelay = 250 * time.Millisecond
 
-// submitUpload retries upload until it is saved, is rejected for good, or ctx ends. With isRestart
-// it first replaces the current broadcast.
-func (e *encoder) submitUpload(ctx context.Context, upload ingest.Upload, isRestart bool) (result ingest.Result, err error) {
-	if isRestart {
-		if err := e.closeBroadcast(ctx, upload.Key); err != nil {
-			return ingest.Result{}, err
-		}
-		e.service.restartCount.Inc()
+// selectBroadcast returns the broadcast of the current run, or a new ID if that is over. The new ID
+// depends only on the records, so two servers that receive one file start one broadcast.
+func (e *encoder) selectBroadcast(ctx context.Context) (string, error) {
+	current := e.history.current
+	if current.broadcastID != "" && current.broadcastID != e.closedBroadcastID {
+		return current.broadcastID, nil
 	}
-	hasUnknownOutcome := false
-	err = retryOperation(ctx, func() (err error) {
-		if err := e.selectBroadcast(ctx); err != nil {
-			return err
-		}
-		upload.BroadcastID = e.broadcastID
-		result, err = e.service.options.Ingest.UploadSegment(ctx, upload)
-		if hasProblemType(err, api.ProblemBroadcastEnded) || hasProblemType(err, api.ProblemBroadcastInterrupted) || hasProblemType(err, api.ProblemStreamBusy) {
-			e.broadcastID = ""
-		}
-		result.Created = result.Created || hasUnknownOutcome
-		hasUnknownOutcome = hasUnknownOutcome || hasProblemType(err, api.ProblemUnavailable)
-		return err
-	})
-	return result, err
+	if err := e.endOtherBroadcast(ctx); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s-%d", current.ID, e.history.stream.Epoch), nil
 }
 
-// selectBroadcast sets an empty e.broadcastID to the live HLS broadcast, or else to a new ID.
-// That ID depends only on the record, so two servers that receive one file start one broadcast.
-func (e *encoder) selectBroadcast(ctx context.Context) error {
-	if e.broadcastID != "" {
+// endOtherBroadcast ends a live broadcast of an earlier run, and then returns errChanged.
+func (e *encoder) endOtherBroadcast(ctx context.Context) error {
+	if err := e.requireRecords(); err != nil {
+		return err
+	}
+	if runID := parseRunID(e.history.stream.BroadcastID); !e.history.stream.Live || runID == "" || runID == e.history.current.ID {
 		return nil
 	}
-	record, err := e.service.options.Metadata.GetStream(ctx, e.stream)
-	if err != nil {
-		return fmt.Errorf("read the record of stream %s: %w", e.stream, err)
-	}
-	e.broadcastID = record.BroadcastID
-	if !record.Live || !strings.HasPrefix(record.BroadcastID, broadcastPrefix) {
-		e.broadcastID = broadcastPrefix + strconv.FormatUint(record.Epoch, 10)
-	}
-	return nil
+	return cmp.Or(e.endLiveBroadcast(ctx), errChanged)
 }
 
-// endBroadcast ends the broadcast after the file lastIndex, which may still be arriving.
-func (e *encoder) endBroadcast(ctx context.Context, key string, lastIndex uint64) error {
-	queued, err := e.sequencer.addTicket(lastIndex+1, true)
-	if err != nil {
-		return err
-	}
-	defer e.sequencer.removeTicket(queued)
-	if _, err := e.sequencer.waitForTurn(ctx, queued, false); err != nil {
-		return err
-	}
-	e.losses.recordEnd(ctx, lastIndex)
-	e.broadcastID = "" // Another server may have started a later broadcast.
-	return e.closeBroadcast(ctx, key)
+// endLiveBroadcast names the broadcast of the history, so it cannot end a later one, however late it is.
+func (e *encoder) endLiveBroadcast(ctx context.Context) error {
+	e.history.loadedAt, e.lastSave = time.Time{}, savedFile{}
+	return e.service.options.Ingest.EndBroadcast(ctx, e.stream, e.key, e.history.stream.BroadcastID)
 }
 
-// closeBroadcast ends e.broadcastID, or the live HLS broadcast if that is empty. A restart must not
-// end a later broadcast, which another server has started for the same restart.
-func (e *encoder) closeBroadcast(ctx context.Context, key string) error {
-	return retryOperation(ctx, func() error {
-		if err := e.selectBroadcast(ctx); err != nil {
+// endRun ends the current run after the file lastIndex, which may still be arriving. It ignores
+// the playlist of an earlier run.
+func (e *encoder) endRun(ctx context.Context, lastIndex uint64, receivedAt time.Time) error {
+	var endedRunID string
+	var lostCount uint64
+	err := e.repeatStep(ctx, func() error {
+		if err := e.refreshHistory(ctx, receivedAt); err != nil {
 			return err
 		}
-		if err := e.service.options.Ingest.EndBroadcast(ctx, e.stream, key, e.broadcastID); err != nil {
+		current := e.history.current
+		if current == nil || current.ID != endedRunID || !current.hasEnded() {
+			switch e.newDecision().judgeEnd(lastIndex, receivedAt) {
+			case verdictWait:
+				return errUndecided
+			case verdictDrop:
+				return nil
+			}
+		}
+		if err := e.requireRecords(); err != nil {
 			return err
 		}
-		e.broadcastID, e.previous, e.skipped, e.repeatCount, e.losses.savedNumber = "", nil, skippedRange{}, 0, 0
-		e.sequencer.setNextIndex(0)
-		return nil
-	})
-}
-
-// retryOperation repeats operation until it succeeds, fails for good, or ctx ends.
-func retryOperation(ctx context.Context, operation func() error) error {
-	for {
-		err := operation()
-		delay := retryDelay
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		switch {
-		case err == nil:
+		if !current.hasEnded() {
+			if endedRunID = current.ID; lastIndex >= current.getNextIndex() {
+				lostCount = current.countMissing(lastIndex) + 1
+			}
+			record := e.history.buildRecord(nil)
+			record.Runs[len(record.Runs)-1].EndIndex = &lastIndex
+			return e.swapRecord(ctx, record)
+		}
+		if !e.history.stream.Live || parseRunID(e.history.stream.BroadcastID) == "" {
 			return nil
-		case isProblem && problem.Type == api.ProblemBroadcastInterrupted:
-			return err // The file may be saved, so only the next one starts a new broadcast.
-		case !isProblem, problem.Status == http.StatusServiceUnavailable, problem.Type == api.ProblemBroadcastEnded:
-		case problem.Status == http.StatusTooManyRequests, problem.Type == api.ProblemStreamBusy:
-			delay = max(delay, problem.RetryAfter)
-		default:
-			return err
 		}
-		if !timing.SleepFor(ctx, delay) {
-			return err
-		}
+		return e.endLiveBroadcast(ctx)
+	})
+	if err == nil && lostCount > 0 {
+		e.losses.reportLoss(lastIndex, lostCount)
 	}
+	return err
+}
+
+// getRetryDelay reports whether the operation that has returned err should be repeated, and when.
+func getRetryDelay(err error) (delay time.Duration, isTransient bool) {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	switch {
+	case err == nil:
+		return 0, false
+	case isProblem && problem.Type == api.ProblemBroadcastInterrupted:
+		return 0, false // The file may be saved, so only the next one starts a new broadcast.
+	case !isProblem, problem.Status == http.StatusServiceUnavailable, problem.Type == api.ProblemBroadcastEnded:
+		return retryDelay, true
+	case problem.Status == http.StatusTooManyRequests, problem.Type == api.ProblemStreamBusy:
+		return max(retryDelay, problem.RetryAfter), true
+	}
+	return 0, false
 }
 
 func hasProblemType(err error, problemType api.ProblemType) bool {

@@ -1,188 +1,282 @@
 package hlsupload
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	// lateUploadTimeout is how long a skipped index means a late upload rather than a restart.
-	lateUploadTimeout = 30 * time.Second
-	// maxRepeatCount is how many consecutive files the cluster may already have, or have passed
-	// over, before they mean a restart. A server that was paused repeats one or two.
-	maxRepeatCount = 2
+	// pollInterval is the longest time between two decisions about a request that waits.
+	pollInterval = 100 * time.Millisecond
+	// The writes of one encoder to etcd are limited in bytes, of which each counts at least minRecordBytes.
+	recordBytesPerSecond = 8 << 10
+	recordBurstBytes     = 512 << 10
+	minRecordBytes       = 4 << 10
 )
 
-// encoder is what this server knows about the ffmpeg process that publishes one stream.
+var (
+	// errUndecided indicates that a request must wait for other requests, or for time to pass.
+	errUndecided = errors.New("the earlier uploads of the stream have not finished")
+	// errChanged indicates that a step has changed the history, so that the decision must be repeated at once.
+	errChanged = errors.New("the state of the stream keeps changing")
+)
+
+// encoder orders the requests with one key of one stream on this server. It only caches what the cluster knows.
 type encoder struct {
-	service   *Service
-	stream    string
-	sequencer *sequencer
-	usedAt    time.Time // Guarded by service.mu.
-	listings  *listings
-	losses    *lossDetector
+	service     *Service
+	stream, key string
+	keyDigest   []byte
+	usedAt      time.Time // Guarded by service.mu.
+	queue       *queue
+	listings    *listings
+	losses      *lossDetector
+	turn        *semaphore.Weighted
 
 	// Owned by the request that has the turn.
-	broadcastID string      // Empty if it must be read from the stream record.
-	previous    *fileRecord // The latest file of broadcastID, or nil.
-	skipped     skippedRange
-	repeatCount int
+	history      *history
+	needsRecords bool
+	recordWrites *rate.Limiter
+	dropped      series
+	unclaimed    sectionTimes
+	// sectionStartedAt is the start of the latest request with a section.
+	sectionStartedAt time.Time
+	// closedBroadcastID names the latest broadcast that the cluster has reported as over.
+	closedBroadcastID string
+	// lastSave is what this server knows about the segment that it has saved last, or zero after a failure.
+	lastSave savedFile
 }
 
-// fileRecord identifies a segment file.
-type fileRecord struct {
-	index          uint64
-	digest         segment.Digest
-	timing         media.Timing // Zero if the media cannot be parsed.
-	initialization []byte       // Nil for MPEG-TS.
-	isListed       bool         // The saved duration is that of the encoder's playlist.
+type savedFile struct {
+	number uint64
+	// isListed is true if the saved duration is that of the encoder's playlist.
+	isListed bool
 }
 
-// skippedRange is the latest indexes, from first to before end, that did not arrive in time.
-type skippedRange struct {
-	first, end uint64
-	skippedAt  time.Time
-}
-
-// saveSegment waits for the turn of queued and saves upload, which lacks a broadcast and duration.
-func (e *encoder) saveSegment(ctx context.Context, queued *ticket, upload ingest.Upload, needsInitialization bool) (ingest.Result, error) {
-	arrivedAt := time.Now()
-	initialization, err := e.sequencer.waitForTurn(ctx, queued, needsInitialization)
-	if err != nil {
-		return ingest.Result{}, err
+func newEncoder(service *Service, stream, key string) *encoder {
+	keyDigest := sha256.Sum256([]byte(key))
+	return &encoder{
+		service: service, stream: stream, key: key, keyDigest: keyDigest[:], queue: newQueue(), listings: newListings(),
+		losses: &lossDetector{service: service, stream: stream}, turn: semaphore.NewWeighted(1),
+		history: new(history), recordWrites: rate.NewLimiter(recordBytesPerSecond, recordBurstBytes),
 	}
-	if e.skipped.first <= upload.Index && upload.Index < e.skipped.end && time.Since(e.skipped.skippedAt) < lateUploadTimeout {
-		return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d arrived after file %d was saved", upload.Index, e.skipped.end)
-	}
-	if needsInitialization {
-		if initialization == nil {
-			if initialization, err = e.recoverInitialization(ctx); err != nil {
-				return ingest.Result{}, err
-			}
+}
+
+// repeatStep calls step with the turn until it succeeds, fails for good, or ctx ends.
+func (e *encoder) repeatStep(ctx context.Context, step func() error) error {
+	for err := errUndecided; ; {
+		changed := e.queue.getChanged()
+		if e.turn.Acquire(ctx, 1) != nil {
+			return err
 		}
-		upload.Body = slices.Concat(initialization, upload.Body)
+		err = step()
+		e.turn.Release(1)
+		switch delay, isTransient := getRetryDelay(err); {
+		case !isTransient:
+			return err
+		case errors.Is(err, errUndecided):
+			_ = timing.WaitForChange(ctx, changed, pollInterval) // Acquire reports the end of ctx.
+		case !errors.Is(err, errChanged):
+			timing.SleepFor(ctx, delay)
+		}
 	}
-	file := describeFile(upload)
-	if upload.Duration, file.isListed = e.listings.waitForDuration(ctx, file.index, queued.startedAt, arrivedAt); !file.isListed {
-		upload.Duration = cmp.Or(file.estimateDuration(e.previous), e.listings.getLastDuration())
-	}
+}
 
-	isRestart := e.previous != nil && file.isRestartAfter(e.previous)
-	result, err := e.submitUpload(ctx, upload, isRestart)
-	if e.isRestartResponse(ctx, file, result, err) {
-		result, err = e.submitUpload(ctx, upload, true)
-	}
-	if e.previous != nil && file.index > e.previous.index+1 {
-		e.skipped = skippedRange{first: e.previous.index + 1, end: file.index, skippedAt: time.Now()}
-	}
-	if err == nil {
-		e.losses.recordSave(file.index, result.Number)
-	}
-	e.previous = file
-	e.sequencer.setNextIndex(file.index + 1)
+func (e *encoder) newDecision() decision {
+	return decision{history: e.history, backlog: e.queue.copyBacklog(), dropped: e.dropped, openPlaylist: e.listings.getOpenPlaylist()}
+}
+
+// saveFile saves f in its run, or returns the number that it already has.
+func (e *encoder) saveFile(ctx context.Context, f *file) (result ingest.Result, err error) {
+	err = e.repeatStep(ctx, func() (err error) {
+		result, err = e.advanceFile(ctx, f)
+		return err
+	})
 	return result, err
 }
 
-func describeFile(upload ingest.Upload) *fileRecord {
-	file := &fileRecord{index: upload.Index, digest: sha256.Sum256(upload.Body)}
-	// Segment bodies are opaque to the cluster, so media that cannot be parsed is saved too.
-	if initialization, fragments, isMP4 := media.SplitMP4(upload.Body); isMP4 {
-		file.initialization = bytes.Clone(initialization)
-		file.timing, _ = media.MeasureMP4(initialization, fragments)
-	} else {
-		file.timing, _ = media.MeasureMPEGTS(upload.Body)
+func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, error) {
+	if !e.isRoutine(f) {
+		if err := e.refreshHistory(ctx, f.receivedAt); err != nil {
+			return ingest.Result{}, err
+		}
+		if saved, isSaved := e.history.findRequest(f.Index, f.upload.RequestID); isSaved {
+			return ingest.Result{Number: saved.Number, Created: true}, nil
+		}
 	}
-	return file
+	decided, current := e.newDecision(), e.history.current
+	for _, waiting := range decided.backlog.files {
+		waiting.measureInRun(current)
+		e.listings.markFile(waiting)
+		e.unclaimed.hasFirstFile = e.unclaimed.hasFirstFile || (waiting.FragmentNumber == 1 && e.arrivedWith(waiting))
+	}
+	switch decided.judgeFile(f) {
+	case verdictWait:
+		return ingest.Result{}, errUndecided
+	case verdictDrop:
+		return e.dropFile(decided, f)
+	case verdictStart:
+		return ingest.Result{}, e.startRun(ctx, decided, f)
+	}
+	if f.needsSection() && current.Section == nil {
+		return ingest.Result{}, e.claimSection(ctx, decided, f)
+	}
+	return e.submitFile(ctx, f)
 }
 
-// isRestartAfter reports whether f needs a new broadcast. Equal bytes prove a retry only for the
-// latest file, because an encoder that restarts on the same input repeats its output.
-func (f *fileRecord) isRestartAfter(previous *fileRecord) bool {
+// isRoutine reports whether f comes in time after the file that this server has saved last. It then needs no
+// new history: if another server has acted since, the stream's owner refuses the upload.
+func (e *encoder) isRoutine(f *file) bool {
+	current := e.history.current
+	if current == nil || e.lastSave.number == 0 || e.lastSave.number != current.newest.Number || current.hasEnded() {
+		return false
+	}
+	f.measureInRun(current)
+	return e.history.isContinuation(f) && current.countMissing(f.Index) == 0 && current.measureLag(f) <= paceTolerance && !e.history.isInFlightOfEarlierRun(f)
+}
+
+func (e *encoder) dropFile(decided decision, f *file) (ingest.Result, error) {
+	e.dropped = decided.extendDropped(f)
+	for _, source := range slices.Backward(e.history.listRuns()) {
+		if source.hasCopyOf(f) {
+			return ingest.Result{Number: source.inWindow[f.Index].Number}, nil
+		}
+	}
+	return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d is late, or comes from another encoder than the current one", f.Index)
+}
+
+// startRun records a run that begins with f, and returns errChanged. Of two servers only one succeeds.
+func (e *encoder) startRun(ctx context.Context, decided decision, f *file) error {
+	if err := e.requireRecords(); err != nil {
+		return err
+	}
+	section, isClaim := f.section, false
+	if f.needsSection() {
+		if section = e.findDisplacedSection(ctx, f); section == nil {
+			var err error
+			if section, err = e.selectSection(decided, f); err != nil {
+				return err
+			}
+			isClaim = section != nil
+		}
+		f.measureFragments(section)
+		f.measuredRunID = ""
+	}
+	started := &metadata.EncoderRun{
+		ID: broadcastPrefix + rand.Text(), KeyDigest: e.keyDigest, IsMP4: f.isMP4, BitrateBps: f.upload.BitrateBps, First: f.EncoderFile, Last: f.EncoderFile,
+	}
+	setSection(started, section)
+	record := e.history.buildRecord(started)
+	if isClaim {
+		record.Unclaimed = nil
+	}
+	return e.swapRecord(ctx, record)
+}
+
+// swapRecord returns errChanged unless it fails. The next history shows whether the swap has won.
+func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord) error {
+	byteCount := minRecordBytes
+	if record.Unclaimed != nil {
+		byteCount += len(record.Unclaimed.Body)
+	}
+	for _, recorded := range record.Runs {
+		byteCount += len(recorded.Section)
+	}
+	if !e.recordWrites.AllowN(time.Now(), byteCount) {
+		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
+			"the restarts and initialization sections of the stream exceed %d bytes/s", recordBytesPerSecond).WithRetryAfter(time.Second)
+	}
+	e.history.loadedAt, e.lastSave = time.Time{}, savedFile{}
+	ctx, cancel := context.WithTimeout(ctx, requiredRecordTimeout)
+	defer cancel()
+	return cmp.Or(e.service.options.Metadata.SwapEncoder(ctx, e.stream, record), errChanged)
+}
+
+// submitFile makes one attempt to save f in the current run.
+func (e *encoder) submitFile(ctx context.Context, f *file) (ingest.Result, error) {
+	current, upload := e.history.current, f.upload
+	var err error
+	if upload.BroadcastID, err = e.selectBroadcast(ctx); err != nil {
+		return ingest.Result{}, err
+	}
+	if f.needsSection() {
+		upload.Body = slices.Concat(current.Section, upload.Body)
+	}
+	missingCount := current.countMissing(f.Index)
+	if current.hasSaved() && missingCount == 0 {
+		upload.UnusedIndexCount = f.Index - current.getNextIndex()
+	}
+	var isListed bool
+	if upload.Duration, isListed = e.listings.waitForDuration(ctx, f.Index, f.startedAt, f.receivedAt); !isListed {
+		upload.Duration = cmp.Or(e.estimateDuration(f), e.listings.getLastDuration())
+	}
+	e.listings.markFile(f)
+	result, err := e.service.options.Ingest.UploadSegment(ctx, upload)
+	wasRoutine := e.isRoutine(f)
+	e.history.loadedAt, e.lastSave = time.Time{}, savedFile{}
 	switch {
-	case f.index <= previous.index:
-		return f.index < previous.index || f.digest != previous.digest
-	case f.index > previous.index+1:
-		return false // The cluster marks the missing indexes as a discontinuity.
-	case !bytes.Equal(f.initialization, previous.initialization):
-		return true
-	default:
-		_, isContinuation := f.timing.MeasureGap(previous.timing)
-		return f.timing.Duration != 0 && previous.timing.Duration != 0 && !isContinuation
+	case hasProblemType(err, api.ProblemBroadcastEnded), hasProblemType(err, api.ProblemBroadcastInterrupted):
+		e.closedBroadcastID = upload.BroadcastID
+	case wasRoutine && (hasProblemType(err, api.ProblemIndexPassed) || hasProblemType(err, api.ProblemContentConflict)):
+		return ingest.Result{}, fmt.Errorf("%w: %v", errChanged, err) //nolint:errorlint // The problem must not end the retries.
+	case err == nil:
+		if result.Created {
+			e.recordProgress(f, missingCount)
+		}
+		saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: f.Index}
+		saved.Number, saved.Duration, saved.Digest = result.Number, upload.Duration, f.computeSavedDigest(current)
+		current.advanceTo(f)
+		current.addSegment(saved)
+		if result.Created { // Another server may be ahead otherwise.
+			e.lastSave = savedFile{number: result.Number, isListed: isListed}
+		}
+	}
+	return result, err
+}
+
+// recordProgress counts the restart and the lost files that the save of f shows.
+func (e *encoder) recordProgress(f *file, missingCount uint64) {
+	if current := e.history.current; !current.hasSaved() {
+		var previous *run
+		if len(e.history.earlier) > 0 {
+			previous = e.history.earlier[len(e.history.earlier)-1]
+		}
+		if previous != nil && !previous.hasEnded() && len(previous.inWindow) > 0 {
+			e.service.restartCount.Inc()
+		}
+		// After a jump of the timestamps, the previous run has the earlier files.
+		if previous == nil || previous.getNextIndex() != current.First.Index {
+			missingCount = max(missingCount, e.listings.countListedBefore(f.Index, f.startedAt))
+		}
+	}
+	if missingCount > 0 {
+		e.losses.reportLoss(f.Index-1, missingCount)
 	}
 }
 
-// estimateDuration returns the duration of the media, or 0 if it cannot be parsed. It adds what the
-// estimate for previous, which may be nil, has left out, so that the sum follows the timestamps.
-func (f *fileRecord) estimateDuration(previous *fileRecord) time.Duration {
-	duration := f.timing.Duration
-	if duration != 0 && previous != nil && previous.index+1 == f.index && previous.timing.Duration != 0 && !previous.isListed {
-		if gap, isContinuation := f.timing.MeasureGap(previous.timing); isContinuation && duration+gap >= media.MinSegmentDuration {
+// estimateDuration returns the duration of the media, or 0 if it cannot be parsed. It adds what this
+// server's estimate for the previous file has left out, so that the sum follows the timestamps.
+func (e *encoder) estimateDuration(f *file) time.Duration {
+	duration, current := f.Duration, e.history.current
+	if duration != 0 && e.lastSave.number != 0 && e.lastSave.number == current.newest.Number && !e.lastSave.isListed && current.countMissing(f.Index) == 0 {
+		if gap, isContinuation := measureGap(current.Last, f.EncoderFile); current.Last.Duration != 0 && isContinuation && duration+gap >= media.MinSegmentDuration {
 			duration += gap
 		}
 	}
 	return min(duration, media.MaxSegmentDuration)
-}
-
-// isRestartResponse reports whether the cluster's response to file shows a restart that this
-// server could not see, because other servers received the earlier files.
-func (e *encoder) isRestartResponse(ctx context.Context, file *fileRecord, result ingest.Result, err error) bool {
-	if hasProblemType(err, api.ProblemContentConflict) {
-		return true
-	}
-	isRepeat := hasProblemType(err, api.ProblemIndexPassed) || (err == nil && !result.Created)
-	if !isRepeat {
-		e.repeatCount = 0
-		return false
-	}
-	if e.previous != nil && e.previous.index == file.index {
-		return false
-	}
-	if err == nil && e.isNewestSegment(ctx, result.Number) {
-		return false // A directory node or ingest has repeated the upload.
-	}
-	e.repeatCount++
-	return file.index == 0 || e.repeatCount > maxRepeatCount
-}
-
-// isNewestSegment returns true unless the window is known to have a segment above number.
-func (e *encoder) isNewestSegment(ctx context.Context, number uint64) bool {
-	newestNumber, err := e.service.readNewestNumber(ctx, e.stream)
-	return err != nil || newestNumber <= number
-}
-
-// recoverInitialization reads the initialization section, which ffmpeg sends only once, from the
-// newest saved segment.
-func (e *encoder) recoverInitialization(ctx context.Context) (initialization []byte, err error) {
-	missing := api.NewInvalidRequest("the MP4 fragment arrived without an initialization section such as init.mp4")
-	err = retryOperation(ctx, func() error {
-		infos, err := e.service.options.Ingest.ListWindow(ctx, e.stream)
-		if errors.Is(err, cluster.ErrStreamUnknown) || (err == nil && len(infos) == 0) {
-			return missing
-		} else if err != nil {
-			return err
-		}
-		newest, err := e.service.options.Ingest.ReadSegment(ctx, e.stream, infos[len(infos)-1].Number)
-		if err != nil {
-			return err
-		}
-		if initialization, _, _ = media.SplitMP4(newest.Body); len(initialization) == 0 {
-			return missing
-		}
-		initialization = bytes.Clone(initialization)
-		e.sequencer.restoreInitialization(initialization)
-		return nil
-	})
-	return initialization, err
 }

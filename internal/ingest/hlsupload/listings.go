@@ -27,11 +27,20 @@ type listings struct {
 	lastDuration time.Duration
 	changed      chan struct{} // Closed and replaced by each playlist.
 	timedOutAt   time.Time
+	open         openPlaylist
+}
+
+// openPlaylist describes the latest playlist without EXT-X-ENDLIST. It is zero if there is none.
+type openPlaylist struct {
+	lastIndex  uint64
+	receivedAt time.Time
 }
 
 type listing struct {
 	duration time.Duration
 	listedAt time.Time
+	position uint64 // In the playlist.
+	isLast   bool
 }
 
 func newListings() *listings {
@@ -39,20 +48,30 @@ func newListings() *listings {
 }
 
 // addPlaylist records those of files, which must not be empty, whose uploads can be in progress.
-func (l *listings) addPlaylist(files []listedFile) {
+func (l *listings) addPlaylist(files []listedFile, hasEnded bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, listed := range files[max(len(files)-maxTicketCount, 0):] {
+	for position := max(len(files)-maxTicketCount, 0); position < len(files); position++ {
+		listed := files[position]
 		if index, hasIndex := parseFileIndex(listed.uri); hasIndex && listed.duration >= media.MinSegmentDuration && listed.duration <= media.MaxSegmentDuration {
-			l.byIndex[index], l.lastDuration = listing{duration: listed.duration, listedAt: time.Now()}, listed.duration
+			l.byIndex[index], l.lastDuration = listing{duration: listed.duration, listedAt: time.Now(), position: uint64(position), isLast: position == len(files)-1}, listed.duration
 		}
 	}
 	lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
 	maps.DeleteFunc(l.byIndex, func(index uint64, _ listing) bool {
-		return max(index, lastIndex)-min(index, lastIndex) > maxTicketCount
+		return countSteps(min(index, lastIndex), max(index, lastIndex)) > maxTicketCount
 	})
 	close(l.changed)
 	l.changed = make(chan struct{})
+	if !hasEnded {
+		l.open = openPlaylist{lastIndex: lastIndex, receivedAt: time.Now()}
+	}
+}
+
+func (l *listings) getOpenPlaylist() openPlaylist {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.open
 }
 
 // getLastDuration returns the last duration of the latest playlist, or 0.
@@ -60,6 +79,26 @@ func (l *listings) getLastDuration() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.lastDuration
+}
+
+// markFile records in f whether a playlist that ends with it has arrived at about the same time.
+func (l *listings) markFile(f *file) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if listed := l.byIndex[f.Index]; listed.isLast && f.startedAt.Sub(listed.listedAt).Abs() < listingTimeout {
+		f.isListed, f.isListedFirst = true, listed.position == 0
+	}
+}
+
+// countListedBefore returns the number of files before index in the playlist that has listed the
+// file index, whose request began at startedAt.
+func (l *listings) countListedBefore(index uint64, startedAt time.Time) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if listed := l.byIndex[index]; startedAt.Sub(listed.listedAt) < listingTimeout {
+		return listed.position
+	}
+	return 0
 }
 
 // waitForDuration returns the listed duration of the file index, whose request began at startedAt

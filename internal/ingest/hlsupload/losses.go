@@ -11,37 +11,15 @@ import (
 // lossHint ends the log messages about lost files. The encoder does not know of the loss.
 const lossHint = "; check the encoder's link and the proxy settings (docs/proxies.md)"
 
-// lossDetector finds the files that an encoder has numbered and that no server has saved.
+// lossDetector reports the files that an encoder has numbered and that no server has saved.
 type lossDetector struct {
 	service *Service
 	stream  string
-
-	// savedIndex and savedNumber identify the latest file of the broadcast that this server has saved.
-	// savedNumber is 0 if there is none. They are owned by the request that has the turn.
-	savedIndex, savedNumber uint64
 
 	// playlistCount is the number of playlists since the latest request with a file.
 	playlistCount atomic.Int64
 	// newestNumber is that of the window at the latest playlist without a file.
 	newestNumber atomic.Uint64
-}
-
-// recordSave reports the lost files before index. Those that went to another server have used numbers.
-func (d *lossDetector) recordSave(index, number uint64) {
-	if d.savedNumber != 0 && index > d.savedIndex && number > d.savedNumber && index-d.savedIndex > number-d.savedNumber {
-		d.reportLoss(index-1, (index-d.savedIndex)-(number-d.savedNumber))
-	}
-	d.savedIndex, d.savedNumber = index, number
-}
-
-// recordEnd reports the lost files at the end of a broadcast.
-func (d *lossDetector) recordEnd(ctx context.Context, lastIndex uint64) {
-	if d.savedNumber == 0 || d.savedIndex >= lastIndex {
-		return
-	}
-	if newestNumber, err := d.service.readNewestNumber(ctx, d.stream); err == nil && newestNumber == d.savedNumber {
-		d.reportLoss(lastIndex, lastIndex-d.savedIndex)
-	}
 }
 
 func (d *lossDetector) recordFileRequest() { d.playlistCount.Store(0) }
@@ -64,7 +42,7 @@ func (d *lossDetector) reportLoss(lastIndex, fileCount uint64) {
 
 // readNewestNumber returns 0 for an empty window.
 func (s *Service) readNewestNumber(ctx context.Context, stream string) (uint64, error) {
-	infos, err := s.options.Ingest.ListWindow(ctx, stream)
+	infos, err := s.options.Ingest.ListUploads(ctx, stream)
 	if errors.Is(err, cluster.ErrStreamUnknown) {
 		return 0, nil
 	} else if err != nil || len(infos) == 0 {

@@ -1,18 +1,20 @@
 // Package hlsupload accepts the output of ffmpeg's `-f hls -method PUT` and turns it into a broadcast.
 //
 // ffmpeg ignores responses, so no decision can be left to the client. The number in a file name is
-// the upload index, and a file needs no playlist, so any server can continue a broadcast.
+// the upload index, and a file needs no playlist. The window and a record in etcd describe each run
+// of the encoder, so any server can continue a broadcast. See decision for the rule.
 package hlsupload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"path"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -34,8 +36,8 @@ const (
 	// saveTimeout bounds the reordering and the retries of one file. It is below the time for which
 	// a directory node waits for a server.
 	saveTimeout = 15 * time.Second
-	// encoderIdleTimeout exceeds the time after which a silent broadcast ends.
-	encoderIdleTimeout = 2 * time.Minute
+	// encoderIdleTimeout exceeds the duration of every request.
+	encoderIdleTimeout = 5 * time.Minute
 	maxPlaylistBytes   = 4 << 20
 )
 
@@ -43,7 +45,7 @@ const (
 type Ingest interface {
 	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
 	EndBroadcast(ctx context.Context, stream, key, broadcastID string) error
-	ListWindow(ctx context.Context, stream string) ([]segment.Info, error)
+	ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error)
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
 }
 
@@ -51,6 +53,8 @@ type Ingest interface {
 type Metadata interface {
 	VerifyKey(ctx context.Context, stream, key string) error
 	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
+	GetEncoder(ctx context.Context, stream string) (metadata.EncoderRecord, error)
+	SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) error
 }
 
 // Options configures a Service.
@@ -72,15 +76,18 @@ type Service struct {
 	lostCount    prometheus.Counter
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
-	encoders map[string]*encoder
+	encoders map[encoderKey]*encoder
 }
+
+// encoderKey keeps the requests with a revoked key apart from those of its successor.
+type encoderKey struct{ stream, key string }
 
 // New returns a Service. It frees the state of silent streams while Run is active.
 func New(options Options) *Service {
 	factory := promauto.With(options.Metrics)
 	return &Service{
 		options:  options,
-		encoders: make(map[string]*encoder),
+		encoders: make(map[encoderKey]*encoder),
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_rejections_total", Help: "Files of HLS ingest that were not accepted, by status.",
 		}, []string{"status"}),
@@ -93,29 +100,59 @@ func New(options Options) *Service {
 	}
 }
 
-// RegisterRoutes adds api.RouteHLSIngest to mux.
+// RegisterRoutes adds api.RouteHLSIngest and api.RouteHLSAnnouncement to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteHLSIngest, s.handleFile)
+	mux.HandleFunc(api.RouteHLSAnnouncement, s.handleAnnouncement)
 }
 
 // Run returns after ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	for timing.SleepFor(ctx, encoderIdleTimeout/2) {
 		s.mu.Lock()
-		maps.DeleteFunc(s.encoders, func(_ string, e *encoder) bool { return time.Since(e.usedAt) > encoderIdleTimeout })
+		maps.DeleteFunc(s.encoders, func(_ encoderKey, e *encoder) bool { return time.Since(e.usedAt) > encoderIdleTimeout })
 		s.mu.Unlock()
 	}
 	return nil
 }
 
-func (s *Service) useEncoder(stream string) *encoder {
+func (s *Service) useEncoder(stream string, request *http.Request) *encoder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.encoders[stream] == nil {
-		s.encoders[stream] = &encoder{service: s, stream: stream, sequencer: newSequencer(), listings: newListings(), losses: &lossDetector{service: s, stream: stream}}
+	name := encoderKey{stream, request.PathValue("key")}
+	if s.encoders[name] == nil {
+		s.encoders[name] = newEncoder(s, stream, name.key)
 	}
-	s.encoders[stream].usedAt = time.Now()
-	return s.encoders[stream]
+	s.encoders[name].usedAt = time.Now()
+	return s.encoders[name]
+}
+
+// handleAnnouncement makes later files wait, for as long as the empty body is open, for a file that
+// a directory node is still receiving.
+func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.Request) {
+	stream, err := api.GetStreamName(request)
+	if err == nil {
+		err = s.verifyKey(request.Context(), stream, request.PathValue("key"))
+	}
+	if err == nil {
+		source, announced := s.useEncoder(stream, request), newTicket(request, time.Now())
+		source.queue.addTicket(announced)
+		defer source.queue.removeTicket(announced)
+		buffered := s.options.UploadBudget.BeginUpload(stream, source.key)
+		defer buffered.Close()
+		_, err = buffered.ReadBody(writer, request, 0)
+	}
+	if err != nil {
+		writer.Header().Set("Connection", "close") // net/http would otherwise wait for the end of the body.
+		api.WriteError(writer, err)
+		return
+	}
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+func newTicket(request *http.Request, startedAt time.Time) *ticket {
+	index, hasIndex := parseFileIndex(request.PathValue("file"))
+	return &ticket{index: index, hasIndex: hasIndex, mayBeSection: api.MayBeInitializationSection(request), startedAt: startedAt}
 }
 
 func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) {
@@ -135,6 +172,7 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
+	startedAt := time.Now()
 	stream, err := s.authorizeRequest(request)
 	if err != nil {
 		return err
@@ -151,9 +189,9 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 	name := request.PathValue("file")
 	switch path.Ext(name) {
 	case ".m3u8":
-		err = s.servePlaylist(writer, request, s.useEncoder(stream))
+		err = s.servePlaylist(writer, request, s.useEncoder(stream, request))
 	case ".ts", ".m4s", ".mp4":
-		err = s.serveMedia(writer, request, s.useEncoder(stream))
+		err = s.serveMedia(writer, request, s.useEncoder(stream, request), startedAt)
 	default:
 		err = api.NewInvalidRequest("file name is %.80q, expected the extension .m3u8, .ts, .m4s or .mp4", name)
 	}
@@ -164,39 +202,69 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 	return err
 }
 
+// getHoldTimeout returns how long request may wait for the cluster. ffmpeg sends its section only once.
+func getHoldTimeout(request *http.Request) time.Duration {
+	if api.MayBeInitializationSection(request) {
+		return api.InitializationSectionTimeout
+	}
+	return saveTimeout
+}
+
+// authorizeRequest waits for etcd if this server does not know the key.
 func (s *Service) authorizeRequest(request *http.Request) (string, error) {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return "", err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), keyCheckTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), getHoldTimeout(request))
 	defer cancel()
-	err = s.options.Metadata.VerifyKey(ctx, stream, request.PathValue("key"))
-	if errors.Is(err, metadata.ErrInvalidKey) {
-		return "", api.NewInvalidKeyProblem(stream)
+	for {
+		err := s.verifyKey(ctx, stream, request.PathValue("key"))
+		if delay, isTransient := getRetryDelay(err); !isTransient || !timing.SleepFor(ctx, delay) {
+			return stream, err
+		}
 	}
-	return stream, err
+}
+
+func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+	defer cancel()
+	err := s.options.Metadata.VerifyKey(ctx, stream, key)
+	if errors.Is(err, metadata.ErrInvalidKey) {
+		return api.NewInvalidKeyProblem(stream)
+	}
+	return err
+}
+
+// readBody checks the key again after the body, because it may have been replaced meanwhile.
+func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, buffered *requestbody.Upload, maxBytes int) ([]byte, error) {
+	body, err := buffered.ReadBody(writer, request, maxBytes)
+	if err == nil {
+		_, err = s.authorizeRequest(request)
+	}
+	return body, err
 }
 
 func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder) error {
-	buffered := s.options.UploadBudget.BeginUpload(source.stream, request.PathValue("key"))
+	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
-	body, err := buffered.ReadBody(writer, request, maxPlaylistBytes)
+	body, err := s.readBody(writer, request, buffered, maxPlaylistBytes)
 	if err != nil {
 		return err
 	}
+	receivedAt := time.Now()
 	files, hasEnded, err := parsePlaylist(string(body))
 	if err != nil {
 		return err
 	}
 	if len(files) > 0 {
-		source.listings.addPlaylist(files)
+		source.listings.addPlaylist(files, hasEnded)
 		ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
 		defer cancel()
 		lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
 		source.losses.recordPlaylist(ctx, lastIndex)
 		if hasEnded {
-			if err := source.endBroadcast(ctx, request.PathValue("key"), lastIndex); err != nil {
+			if err := source.endRun(ctx, lastIndex, receivedAt); err != nil {
 				return err
 			}
 		}
@@ -205,25 +273,22 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder) error {
-	name := request.PathValue("file")
-	upload := ingest.Upload{Stream: source.stream, Key: request.PathValue("key"), ContentType: media.ContentTypeMPEGTS}
+func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder, startedAt time.Time) error {
+	name, queued := request.PathValue("file"), newTicket(request, startedAt)
+	upload := ingest.Upload{Stream: source.stream, Key: source.key, Index: queued.index, ContentType: media.ContentTypeMPEGTS}
+	upload.RequestID, _ = strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
+	upload.RequestID = cmp.Or(upload.RequestID, rand.Uint64()|1)
 	var err error
 	if upload.BitrateBps, err = ingest.ParseBitrate(request.Header); err != nil {
 		return err
 	}
-	var hasIndex bool
-	upload.Index, hasIndex = parseFileIndex(name)
 	source.losses.recordFileRequest()
 	// The ticket makes later files wait while this body arrives.
-	queued, err := source.sequencer.addTicket(upload.Index, hasIndex)
-	if err != nil {
-		return err
-	}
-	defer source.sequencer.removeTicket(queued)
-	buffered := s.options.UploadBudget.BeginUpload(source.stream, request.PathValue("key"))
+	source.queue.addTicket(queued)
+	defer source.queue.removeTicket(queued)
+	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
-	if upload.Body, err = buffered.ReadBody(writer, request, s.options.MaxSegmentBytes); err != nil {
+	if upload.Body, err = s.readBody(writer, request, buffered, s.options.MaxSegmentBytes); err != nil {
 		return err
 	}
 
@@ -232,35 +297,33 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	case len(initialization) > media.MaxInitializationBytes:
 		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initialization), media.MaxInitializationBytes)
 	case isMP4 && len(fragments) == 0:
-		source.sequencer.setInitialization(initialization)
+		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
+		defer cancel()
+		if err := source.storeSection(ctx, initialization, upload.RequestID, startedAt); err != nil {
+			return err
+		}
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	case len(upload.Body) == 0:
 		return api.NewInvalidRequest("file %.80q is empty", name)
 	case !isMP4 && path.Ext(name) != ".ts":
 		return api.NewInvalidRequest("file %.80q is not fragmented MP4", name)
-	case !hasIndex:
+	case !queued.hasIndex:
 		return api.NewInvalidRequest("file name is %.80q, expected one that ends in a sequence number, such as index7.ts", name)
 	case isMP4:
 		upload.ContentType = media.ContentTypeMP4
 	}
 
+	complete := newFile(upload, startedAt)
+	if err := source.queue.attachFile(queued, complete); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
 	defer cancel()
-	result, err := source.saveSegment(ctx, queued, upload, isMP4 && len(initialization) == 0)
+	result, err := source.saveFile(ctx, complete)
 	if err != nil {
 		return err
 	}
 	result.WriteAcknowledgement(writer)
 	return nil
-}
-
-// parseFileIndex returns the digits that precede the extension of the last element of uri.
-func parseFileIndex(uri string) (index uint64, hasIndex bool) {
-	stem := strings.TrimSuffix(uri, path.Ext(uri))
-	index, err := strconv.ParseUint(stem[len(strings.TrimRight(stem, "0123456789")):], 10, 63)
-	if err != nil {
-		return 0, false
-	}
-	return index, true
 }

@@ -59,6 +59,16 @@ func (s testServer) putSegments(bodies string) {
 	}
 }
 
+// streamSegments is putSegments at the pace of ffmpeg, which does not wait for a response.
+func (s testServer) streamSegments(bodies string) {
+	var requests sync.WaitGroup
+	for body := range strings.FieldsSeq(bodies) {
+		time.Sleep(fileDuration)
+		requests.Go(func() { s.putSegments(body) })
+	}
+	requests.Wait()
+}
+
 func formatEndedPlaylist(lastIndex int) string {
 	return fmt.Sprintf("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:4\n#EXTINF:4.0,\nindex%d.ts\n#EXT-X-ENDLIST\n", lastIndex)
 }
@@ -81,14 +91,16 @@ func TestUploadSequences(t *testing.T) {
 		"late file":                {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 a2 a1 a3") }, "a0 | a2 a3"},
 		"restart":                  {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 a1 b0 b1 b2") }, "a0 a1 | b0 b1 b2"},
 		"restart after one file":   {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 b0 b1") }, "a0 | b0 b1"},
-		"restart with equal bytes": {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 a1 a0 a1") }, "a0 a1 | a0 a1"},
+		"restart with equal bytes": {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 a1"); s.streamSegments("a0 a1") }, "a0 a1 | a0 a1"},
 		"restart at a high number": {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a100 a101 b900 b901") }, "a100 a101 | b900 b901"},
 		"failover":                 {func(s, other testServer, _ *fakeCluster) { s.putSegments("a0 a1"); other.putSegments("a1 a2 a3") }, "a0 a1 a2 a3"},
 		"restart at another server": {func(s, other testServer, _ *fakeCluster) {
 			s.putSegments("a0 a1")
-			other.putSegments("a0 a1")
+			other.streamSegments("a0 a1")
 			s.putSegments("a2")
 		}, "a0 a1 | a0 a1 a2"},
+		// The first file alone may be a repetition.
+		"restart that waits for responses": {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 a1 a0 a1 a2") }, "a0 a1 | a1 a2"},
 		"first file repeated at another server": {func(s, other testServer, _ *fakeCluster) {
 			s.putSegments("a0")
 			other.putSegments("a0 a1")
@@ -173,7 +185,7 @@ func TestFragmentsGetTheInitializationOfTheirRun(t *testing.T) {
 		cluster := &fakeCluster{}
 		first, second := newTestServer(cluster), newTestServer(cluster)
 		oldSection, newSection, fragment := formatBox("moov", "old"), formatBox("moov", "new"), formatBox("moof", "")
-		if status := first.putFile("index0.m4s", fragment); status != http.StatusBadRequest {
+		if status := first.putFile("index0.m4s", formatBox("moof", "lost")); status != http.StatusBadRequest {
 			t.Errorf("status without an initialization section = %d, expected 400", status)
 		}
 		first.putFile("init.mp4", oldSection)

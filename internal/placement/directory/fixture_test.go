@@ -122,7 +122,9 @@ type fakeServer struct {
 	freeBps             int64
 	refusedCount        uint64
 	isAtConnectionLimit atomic.Bool
-	resumed             chan struct{} // Nil unless the server is paused.
+	// openPaths has the paths of the requests whose bodies are being read.
+	openPaths sync.Map
+	resumed   chan struct{} // Nil unless the server is paused.
 }
 
 func (s *fakeServer) updateState(update func()) {
@@ -180,7 +182,9 @@ func (s *fakeServer) ListStreamLoads() map[string]placement.StreamLoad {
 
 func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s.waitWhilePaused()
+	s.openPaths.Store(request.URL.Path, true)
 	body, _ := io.ReadAll(request.Body)
+	s.openPaths.Delete(request.URL.Path)
 	writer.Header()[api.HeaderRequestID] = request.Header[api.HeaderRequestID]
 	fmt.Fprintf(writer, "%s %s %s %s", s.id, request.Method, request.URL.RequestURI(), body)
 }

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,12 +67,16 @@ func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Reque
 	defer cancel()
 	request = request.Clone(ctx)
 	request.Header.Set(api.HeaderRequestID, strconv.FormatUint(rand.Uint64(), 10))
-	key := cmp.Or(request.PathValue("key"), api.GetBearerToken(request.Header))
 	err := useSlot(f.uploadSlots, request, func(stream string) error {
-		err := f.bodies.UseBody(writer, request, stream, key, func(body []byte) error { return f.forwardRequest(writer, request, stream, body) })
+		if request.PathValue("file") == "" {
+			return f.bodies.UseBody(writer, request, stream, api.GetBearerToken(request.Header), func(body []byte) error {
+				return f.forwardRequest(writer, request, stream, body)
+			})
+		}
+		err := f.forwardHLSFile(writer, request, stream)
 		// ffmpeg does not read the response. A client without a key must not be able to fill the log.
 		problem, isProblem := errors.AsType[*api.Problem](err)
-		if err != nil && request.PathValue("file") != "" && (!isProblem || problem.Status != http.StatusUnauthorized) {
+		if err != nil && (!isProblem || problem.Status != http.StatusUnauthorized) {
 			f.options.Logger.Warn("HLS ingest rejected a file", "stream", stream, "error", err)
 		}
 		return err

@@ -1,0 +1,239 @@
+package hlsupload
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// lost is the delay of a request that never arrives.
+const lost = -1
+
+// scenario is the requests of a few processes with specific faults. Times are in seconds.
+type scenario struct {
+	processes []process
+	// delays and repeats are by label. A repetition has the ID of its request, unless it is from a proxy.
+	delays, repeats map[string]float64
+	isProxyRepeat   bool
+	// From failoverAt, requests go to another server. Repetitions go to the first.
+	failoverAt float64
+	// changeAt is the time of change.
+	changeAt float64
+	change   func(*fakeCluster)
+	// expected has the saved files, with "|" before each broadcast, "~" before each gap, and "end" if none is live.
+	expected string
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
+func (s scenario) runScenario(t *testing.T, log io.Writer) string {
+	cluster := &fakeCluster{}
+	synctest.Test(t, func(*testing.T) {
+		first, second := newTestServer(cluster), newTestServer(cluster)
+		first.options.Logger = slog.New(slog.NewTextHandler(log, nil))
+		second.options.Logger = first.options.Logger
+		var requests sync.WaitGroup
+		sendLater := func(delay time.Duration, send func()) { requests.Go(func() { time.Sleep(delay); send() }) }
+		var requestID uint64
+		for _, source := range s.processes {
+			for _, request := range source.listRequests() {
+				requestID += 2
+				request.requestID, request.sentAt = requestID, request.sentAt+convertSeconds(s.delays[request.label])
+				server, repeated := first, request
+				if s.failoverAt != 0 && request.sentAt >= convertSeconds(s.failoverAt) {
+					server = second
+				}
+				if s.delays[request.label] != lost {
+					sendLater(request.sentAt, func() { server.putRequest(request) })
+				}
+				if s.isProxyRepeat {
+					repeated.requestID++
+				}
+				if delay, isRepeated := s.repeats[request.label]; isRepeated {
+					sendLater(request.sentAt+convertSeconds(delay), func() { first.putRequest(repeated) })
+				}
+			}
+		}
+		if s.change != nil {
+			sendLater(convertSeconds(s.changeAt), func() { cluster.changeState(func() { s.change(cluster) }) })
+		}
+		requests.Wait()
+	})
+	var encodings []encodedRun
+	for _, source := range s.processes {
+		encodings = append(encodings, source.encodedRun)
+	}
+	var words []string
+	for position, label := range labelSaved(cluster, encodings) {
+		if position > 0 && cluster.records[position].BroadcastID != cluster.records[position-1].BroadcastID {
+			words = append(words, "|")
+		} else if cluster.saved[position].Discontinuity {
+			words = append(words, "~")
+		}
+		words = append(words, label)
+	}
+	if cluster.broadcastID == "" {
+		words = append(words, "end")
+	}
+	return strings.Join(words, " ")
+}
+
+func runScenarios(t *testing.T, scenarios map[string]scenario) {
+	for name, s := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			if actual := s.runScenario(t, io.Discard); actual != s.expected {
+				t.Errorf("saved %q, expected %q", actual, s.expected)
+			}
+		})
+	}
+}
+
+func loseRequests(labels string) map[string]float64 {
+	delays := make(map[string]float64)
+	for label := range strings.FieldsSeq(labels) {
+		delays[label] = lost
+	}
+	return delays
+}
+
+func TestLateAndRepeatedFilesStartAndEndNothing(t *testing.T) {
+	a, b := encodeRun(t, 'a', false), encodeRun(t, 'b', false)
+	long, ended := []process{{encodedRun: a, fileCount: 8}}, []process{{encodedRun: a, fileCount: 4, hasEnd: true}}
+	restart := func(hasEnd bool, startAt float64, fileCount int) []process {
+		return []process{{encodedRun: a, fileCount: 4, hasEnd: hasEnd}, {encodedRun: b, startAt: convertSeconds(startAt), fileCount: fileCount}}
+	}
+	runScenarios(t, map[string]scenario{
+		"first file":           {processes: long, delays: map[string]float64{"a0": 7}, expected: "a1 a2 a3 a4 a5 a6 a7"},
+		"first file in time":   {processes: long, delays: map[string]float64{"a0": 3}, expected: "a0 a1 a2 a3 a4 a5 a6 a7"},
+		"two files":            {processes: long, delays: map[string]float64{"a2": 11, "a4": 9}, expected: "a0 a1 ~ a3 ~ a5 a6 a7"},
+		"file after a minute":  {processes: long, delays: map[string]float64{"a2": 60}, failoverAt: 30, expected: "a0 a1 ~ a3 a4 a5 a6 a7"},
+		"last file":            {processes: ended, delays: map[string]float64{"a3": 6}, expected: "a0 a1 a2 end"},
+		"paused server":        {processes: long, failoverAt: 1, repeats: map[string]float64{"a0": 10, "a-list0": 10}, expected: "a0 a1 a2 a3 a4 a5 a6 a7"},
+		"proxy after the end":  {processes: ended, repeats: map[string]float64{"a0": 60, "a-list0": 60, "a3": 60}, isProxyRepeat: true, expected: "a0 a1 a2 a3 end"},
+		"file of the last run": {processes: restart(false, 8, 6), delays: map[string]float64{"a3": 3.5, "a-list3": 3.5}, expected: "a0 a1 a2 | b0 b1 b2 b3 b4 b5"},
+		"file of the last run in the position of the next": {
+			processes: restart(false, 8, 6), delays: map[string]float64{"a3": 6.5}, expected: "a0 a1 a2 | b0 b1 b2 b3 b4 b5",
+		},
+		"end of the last run": {processes: restart(true, 8, 7), failoverAt: 7, repeats: map[string]float64{"a-end": 8.5}, expected: "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5 b6"},
+		"late end":            {processes: restart(true, 8, 7), delays: map[string]float64{"a-end": 8.5}, expected: "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5 b6"},
+		"epoch numbers": {
+			processes: []process{{encodedRun: a, fileCount: 3, startNumber: 1000}, {encodedRun: b, startAt: 6 * time.Second, fileCount: 3, startNumber: 1006}},
+			expected:  "a0 a1 a2 | b0 b1 b2",
+		},
+		"same input twice": {
+			processes: append(slices.Clone(ended), process{encodedRun: a, startAt: 8 * time.Second, fileCount: 4, hasEnd: true}), expected: "a0 a1 a2 a3 | a0 a1 a2 a3 end",
+		},
+		"playlist name with a digit": {processes: []process{{encodedRun: a, fileCount: 3, prefix: "1", startNumber: 9}}, failoverAt: 3, expected: "a0 a1 a2"},
+		"failover without etcd": {
+			processes: long, failoverAt: 7, changeAt: 5, change: func(f *fakeCluster) { f.etcdReturnsAt = time.Now().Add(time.Hour) }, expected: "a0 a1 a2 a3 a4 a5 a6 a7",
+		},
+	})
+}
+
+func TestFragmentsGetOnlyTheSectionOfTheirRun(t *testing.T) {
+	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
+	restart := func(firstCount, startNumber int) []process {
+		return []process{{encodedRun: a, fileCount: firstCount}, {encodedRun: b, startAt: time.Duration(firstCount) * fileDuration, fileCount: 6, startNumber: startNumber}}
+	}
+	long := []process{{encodedRun: a, fileCount: 6}}
+	loseWindow := func(f *fakeCluster) { f.lostCount = len(f.saved); f.endBroadcast() }
+	runScenarios(t, map[string]scenario{
+		"crash after the section": {processes: restart(2, 0), delays: map[string]float64{"b0": 0.1}, failoverAt: 6.05, expected: "a0 a1 | b0 b1 b2 b3 b4 b5"},
+		"continued numbers":       {processes: restart(2, 2), delays: map[string]float64{"b-init": 0.1}, expected: "a0 a1 | b0 b1 b2 b3 b4 b5"},
+		"late section":            {processes: restart(2, 0), delays: map[string]float64{"b-init": 4.5}, expected: "a0 a1 | b0 b1 b2 b3 b4 b5"},
+		"lost section":            {processes: restart(2, 0), delays: loseRequests("b-init"), failoverAt: 13, expected: "a0 a1 end"},
+		"lost first files":        {processes: restart(2, 0), delays: loseRequests("b0 b1"), expected: "a0 a1 | b2 b3 b4 b5"},
+		"repeated section of the last run and lost section": {
+			processes: restart(6, 0), delays: loseRequests("b-init"), repeats: map[string]float64{"a-init": 3}, isProxyRepeat: true, expected: "a0 a1 a2 a3 a4 a5 end",
+		},
+		"lost window": {processes: long, failoverAt: 5, changeAt: 5, change: loseWindow, expected: "a0 a1 | a2 a3 a4 a5"},
+		"etcd outage at the start": {
+			processes: long, change: func(f *fakeCluster) { f.etcdReturnsAt = time.Now().Add(9 * time.Second) }, expected: "a0 a1 a2 a3 a4 a5",
+		},
+		"restore of etcd": {
+			processes: long, failoverAt: 5, changeAt: 5, change: func(f *fakeCluster) { f.encoder.Runs = nil; f.endBroadcast() }, expected: "a0 a1 | a2 a3 a4 a5",
+		},
+	})
+}
+
+func TestLostFilesAreCountedAtTheStartAndAcrossServers(t *testing.T) {
+	var log strings.Builder
+	scenario{processes: []process{{encodedRun: encodeRun(t, 'a', false), fileCount: 8}}, delays: loseRequests("a0 a1 a5"), failoverAt: 11}.runScenario(t, &log)
+	for _, expected := range []string{"file_count=2 last_index=1", "file_count=1 last_index=5"} {
+		if !strings.Contains(log.String(), expected) {
+			t.Errorf("log = %q, expected %q", log.String(), expected)
+		}
+	}
+}
+
+func TestRequestWithRevokedKeyChangesNothing(t *testing.T) {
+	section, fragment := formatBox("moov", "current"), formatBox("moof", "")
+	for name, body := range map[string]string{"init.mp4": formatBox("moov", "revoked"), "index500.m4s": formatBox("moov", "revoked") + fragment} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &fakeCluster{}
+			server := newTestServer(cluster)
+			putFile := func(name, body string) {
+				server.sendRequest(http.MethodPut, "/ingest/show/new/"+name, strings.NewReader(body))
+			}
+			reader, writer := io.Pipe()
+			status := make(chan int)
+			go func() { status <- server.sendRequest(http.MethodPut, "/ingest/show/key/"+name, reader) }()
+			synctest.Wait()
+			cluster.changeState(func() { cluster.replacedKey = "new" })
+			putFile("init.mp4", section)
+			_, _ = io.WriteString(writer, body)
+			writer.Close()
+			if actual := <-status; actual != http.StatusUnauthorized {
+				t.Errorf("status of %s with the revoked key = %d, expected 401", name, actual)
+			}
+			for index := range 2 {
+				putFile(fmt.Sprintf("index%d.m4s", index), fragment)
+			}
+			if actual, expected := cluster.describeSaved(), section+fragment+" "+section+fragment; actual != expected {
+				t.Errorf("after %s, saved %q, expected %q", name, actual, expected)
+			}
+		})
+	}
+}
+
+func TestAnnouncedFileDelaysItsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server := newTestServer(cluster)
+		server.putSegments("a0")
+		reader, writer := io.Pipe()
+		var requests sync.WaitGroup
+		requests.Go(func() { server.sendRequest(http.MethodPost, "/ingest/show/key/index1.ts/arriving", reader) })
+		time.Sleep(fileDuration)
+		requests.Go(func() { server.putSegments("a2") })
+		time.Sleep(6 * time.Second)
+		server.putSegments("a1")
+		writer.Close()
+		requests.Wait()
+		if actual, expected := cluster.describeSaved(), "a0 a1 a2"; actual != expected {
+			t.Errorf("saved %q, expected %q", actual, expected)
+		}
+	})
+}
+
+func TestSectionsOfOneKeyCauseFewWritesToEtcd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server, startedAt := newTestServer(cluster), time.Now()
+		for index := range 500 {
+			server.putFile("init.mp4", formatBox("moov", fmt.Sprint(index)))
+		}
+		if limit := (recordBurstBytes + int64(time.Since(startedAt).Seconds()+1)*recordBytesPerSecond) / minRecordBytes; cluster.encoder.Revision > limit {
+			t.Errorf("%d writes in %v, expected at most %d", cluster.encoder.Revision, time.Since(startedAt), limit)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package directory
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	// announcementDelay is below the time for which a server waits for a file whose request has not begun.
+	announcementDelay = 500 * time.Millisecond
+	// A file is forwarded in up to maxForwardRounds, which cover the reports that a resumed node waits for.
+	maxForwardRounds  = 20
+	forwardRoundDelay = 250 * time.Millisecond
+)
+
+// forwardHLSFile reads and forwards a request of api.RouteHLSIngest. It returns an error only if it has written nothing.
+// The encoder repeats no request, and the server cannot order the files unless it knows of those that are arriving.
+func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Request, stream string) error {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	announcementPath := request.URL.Path + "/arriving"
+	announcement := time.AfterFunc(announcementDelay, func() { f.announceFile(ctx, stream, announcementPath) })
+	defer announcement.Stop()
+	return f.bodies.UseBody(writer, request, stream, request.PathValue("key"), func(body []byte) error {
+		announcement.Stop()
+		receivedAt := time.Now()
+		for round := 1; ; round++ {
+			err := f.forwardRequest(writer, request, stream, body)
+			isLastRound := round >= maxForwardRounds && !api.MayBeInitializationSection(request)
+			if err == nil || isLastRound || !timing.SleepFor(ctx, forwardRoundDelay) || time.Since(receivedAt) > api.InitializationSectionTimeout {
+				return err
+			}
+		}
+	})
+}
+
+// announceFile keeps a request of api.RouteHLSAnnouncement open at the stream's server until ctx ends.
+func (f *forwarder) announceFile(ctx context.Context, stream, path string) {
+	servers := f.listServers(stream)
+	if len(servers) == 0 {
+		return
+	}
+	body, bodyWriter := io.Pipe()
+	context.AfterFunc(ctx, func() { bodyWriter.Close() })
+	request := &http.Request{
+		Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: string(servers[0]), Path: path}, Header: make(http.Header), Body: body, ContentLength: -1,
+	}
+	// Without the announcement, later files only wait for a shorter time.
+	if response, err := f.transport.RoundTrip(request.WithContext(ctx)); err == nil {
+		response.Body.Close()
+	}
+}

@@ -1,0 +1,49 @@
+# Late ffmpeg files restarted or ended a broadcast
+
+Found by an independent, model-run test of the connectors.
+
+## Symptom
+
+One late file ended the broadcast and became the newest segment, with video from 60 s ago. A server that resumed from a pause saved file 0 again, or ended the
+next broadcast with an old `EXT-X-ENDLIST`. One late file of a killed ffmpeg made servers reject 28 s of its successor. A restart with higher numbers kept the old
+bitrate limit. Through a directory node, a slow file got 2 s instead of 8 s.
+
+## Cause
+
+A server guessed the run from the one file that it had seen last, and took every lower index for a restart and every higher one for a continuation.
+
+## Fix
+
+Each run has a record in etcd, and its ID is the prefix of its broadcast IDs. A server reads that record and the window's uploads, so a failover loses nothing,
+and a late request can only name a broadcast that is over. A file that directly follows the server's own last save reads nothing.
+
+ffmpeg gives no identity to a run. A restart repeats numbers and timestamps, and on the same input also the bytes. What a stray request cannot imitate is a running encoder.
+So a file off the current timeline waits until the current run is silent, and, if a known run can have sent it, until its successors arrive (`decision.go`).
+
+The directory node's request ID now reaches the owner. A directory node announces a body that takes over 0.5 s, and repeats a file for 5 s when no server
+seems healthy, as after its own pause. `cam19.ts` is followed by `cam110.ts` without a discontinuity. Lost files are counted from the window, so also across servers.
+
+## Wrong guesses
+
+The seeded test found all of these.
+
+- "A file that fits the current timeline belongs to it." The earlier run's lost files fit too. They need the right arrival time, or their playlist.
+- "The newest file shows the encoder's pace." If it was late, its successors look early and are dropped. Delays are never negative, so the earliest arrivals count.
+- "A listed file has just been sent." A slow link delays a file and its playlist together.
+- "A silent run can take any `EXT-X-ENDLIST` that fits." An old one ended a run whose next file was 1.5 s late.
+
+## Cost
+
+A start and an end each write to etcd once more. A restart without `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue. A restart on the same input starts one
+file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
+
+Some coincidences cannot be decided; `docs/publishing.md` states them, and the seeded test moves such requests. That test disturbs a quarter of all requests.
+With 1,200 seeds for each format instead of CI's 150, a few schedules still fail, each with three or more faults within seconds.
+
+## Tests
+
+`TestLateAndRepeatedFilesStartAndEndNothing`, `TestRunsSurviveRandomFaults`, `TestAnnouncedFileDelaysItsSuccessor`, `TestSlowFileIsAnnouncedToAServer`,
+`TestFileWaitsForTheReportsOfServers` and `TestLostFilesAreCountedAtTheStartAndAcrossServers`.
+
+Two cases of `TestUploadSequences` sent a restart on the same input one response at a time. They now send it at ffmpeg's pace, with the same expected result:
+a lone copy of file 0 must no longer start a broadcast.

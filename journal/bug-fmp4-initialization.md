@@ -1,0 +1,37 @@
+# fMP4 segments were saved with another run's initialization section
+
+Found by an independent, model-run test of the connectors.
+
+## Symptom
+
+After a crash between `init.mp4` and the first file, a whole broadcast was acknowledged with the previous broadcast's section and did not decode. Without a previous one,
+or after an etcd outage at the start, the loss of both holders, a silence of 330 s or a first segment of 32 s, every file got 400. A section whose upload
+had begun before a key's replacement entered the next broadcaster's segments, and such a file made the next encoder lose 30 s.
+
+## Cause
+
+The section was acknowledged from one server's memory, and its only other source was the newest segment of any broadcast. That memory belonged to the stream
+and not to the key, which was checked only before the body.
+
+## Fix
+
+The section is in etcd before its 204, as "unclaimed". The swap that [starts a run](bug-ffmpeg-runs.md) moves it into that run. Each ffmpeg process numbers its fragments from 1
+in `mfhd`, whatever its file numbers and timestamps, which identifies a run's first file. A section that has arrived with that file is taken at once. Any other must have
+arrived after the previous run stopped and while the new one was sending. A run without a section is recorded too: its files would otherwise continue the previous run
+once their numbers had caught up.
+
+A server's state is for one key, and the key is checked again after the body.
+
+## Wrong guesses
+
+- "Files can wait for a section that is missing." The waiting files of a dead run then claimed the next run's.
+- "A wrong restart costs only a discontinuity." It left the displaced run without a section for good. Such a run now gets its section back from the window.
+
+## Cost
+
+One more key for each stream in etcd, of about 3 KB with usual sections. A server limits each key's writes to 8 KiB/s after 512 KiB. A request for a `.mp4` file may be open
+for 2 minutes instead of 30 s. A new run waits 2 s after a failover between its section and its first file, or 8 s if the section equals a known run's.
+
+## Tests
+
+`TestFragmentsGetOnlyTheSectionOfTheirRun`, `TestRunsSurviveRandomFaults`, `TestRequestWithRevokedKeyChangesNothing` and `TestSectionsOfOneKeyCauseFewWritesToEtcd`.
