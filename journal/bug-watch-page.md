@@ -7,6 +7,7 @@
 | A paused or rewound page played taken-down video, missed a raid, and reported the end of a channel that had returned | hls.js reloads no playlist after `EXT-X-ENDLIST`, and the page asked nothing until its video ended | The page reloads an ended playlist every 3 s, and joins again when that fails or reopens |
 | A viewer whose server failed at the instant of a raid stayed, and read that the target had not admitted it | Every failure counted as a refusal. The notice tested only the clock | Only a 4xx or `no-capacity` is a refusal. After a network error the page joins the source elsewhere, which announces the raid again |
 | A viewer that was paused during a raid moved forward every 10 s | The switch marked the player as live, so hls.js sought to the edge | A paused player is never live |
+| The page asked an isolated server for ever (found by a later model-run test) | A refusal with `Retry-After` never changed the node | From the second failure in a row, each join goes to another node |
 | **Back 30 s** from an expired position jumped forward silently | No message existed | A notice says so |
 | The page of an ended broadcast counted as a viewer for ever | Its retries carried the token | It releases the slot, and retries without one |
 | A token in curly quotes showed "This directory node does not answer" | `fetch` throws for such a header | It is reported as invalid |

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -9,9 +11,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/web"
 )
 
 func (w *browserWindow) pauseLiveVideo() {
@@ -148,4 +153,18 @@ func TestDashboardRejectsATokenOutsideASCIIAndFitsAPhone(t *testing.T) {
 	if width := runInWindow(window, chromedp.Evaluate[int](`document.querySelector("#legend").scrollWidth`)); width > 320 {
 		t.Errorf("the legend needs %d px, expected at most 320", width)
 	}
+}
+
+func TestWatchPageLeavesANodeThatKeepsRefusing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	startDemoWithHistory(t, c, "show", 4)
+	mux := http.NewServeMux()
+	web.RegisterRoutes(mux, cluster.Member{}, cluster.NewRoster([]cluster.Member{{ID: "other", Role: cluster.RoleDirectory, PublicURL: c.DirectoryURLs[0], Live: true}}))
+	mux.HandleFunc(api.RouteHLSEntry, func(writer http.ResponseWriter, _ *http.Request) {
+		api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica, "isolated").WithRetryAfter(time.Second))
+	})
+	isolated := httptest.NewServer(mux)
+	t.Cleanup(isolated.Close)
+	openWindow(t, startBrowser(t), isolated.URL+"/watch/show").waitForText("#status", "Live")
 }

@@ -317,7 +317,8 @@ export class Player {
    */
   #retryJoin(status, retryAfter) {
     if (Number(retryAfter) > 0) {
-      this.#scheduleJoin(`No server is available; retrying in ${retryAfter} s`, Number(retryAfter) * 1000, false);
+      // An isolated node refuses every join, and cannot name another.
+      this.#scheduleJoin(`No server is available; retrying in ${retryAfter} s`, Number(retryAfter) * 1000, this.#failureCount++ > 0);
     } else {
       this.#scheduleJoin(status, Math.min(250 * 2 ** this.#failureCount++, MAX_BACKOFF_MS), true);
     }
