@@ -15,3 +15,14 @@ Serving the last entry without a receipt is unsafe: a lost epoch may have given 
 After a restore, offline streams get 503 for up to 315 s if a former server stays away.
 
 **Remaining limit.** The restore knows the servers in the backup and in etcd. If neither names a holder, a retry before its start can get a second number.
+
+## Later finds
+
+Another independent test found four more ways to the same result. Two drains in turn then lost the window.
+
+| Trigger | Fix |
+|---|---|
+| An old takedown made a starting holder read the absent record | Every read waits for the write-back |
+| etcd paused for 3 s, and the write-back had one attempt | It repeats |
+| A fetch made a server without a role adopt the absent record, whose expiry it kept when it became a holder | A record that is written back resets that expiry. The second case of `TestRetryKeepsItsNumberUntilItsRecordIsWrittenBack` shows it |
+| A restore of 160,000 keys took 385 s, which used up the 315 s for a write-back | A write-back has no time limit, and the restore has 32 transactions in flight |

@@ -52,6 +52,8 @@ type StreamRecord struct {
 	Ranges []EpochRange `json:"ranges,omitempty"`
 	// FormerHolders are other servers that may store segments of Ranges, most recent first.
 	FormerHolders []cluster.NodeID `json:"former_holders,omitempty"`
+	// FormerLastNumbers has the highest number that each of FormerHolders may store. An earlier release omits it.
+	FormerLastNumbers map[cluster.NodeID]uint64 `json:"former_last_numbers,omitempty"`
 }
 
 // SegmentRecord identifies a numbered segment and the upload that created it.

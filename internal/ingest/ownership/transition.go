@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,11 +12,8 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-const (
-	// maxEndedBroadcasts covers three windows at the highest rate of broadcast starts.
-	maxEndedBroadcasts = 256
-	maxFormerHolders   = 8
-)
+// maxEndedBroadcasts covers three windows at the highest rate of broadcast starts.
+const maxEndedBroadcasts = 256
 
 // transition is the attempt of this server, the coordinator, to start the next epoch.
 type transition struct {
@@ -245,7 +243,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 
 	next.ExpiredThrough = min(max(previous.ExpiredThrough, s.window.expiredThrough), next.FirstNumber-1)
 	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
-	next.FormerHolders = listFormerHolders(previous, next)
+	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
 	return next
 }
 
@@ -253,21 +251,23 @@ func (s *stream) buildRetiredRecord() metadata.StreamRecord {
 	retired := s.record
 	retired.Epoch++
 	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
-	retired.Ranges, retired.FormerHolders, retired.Voters = nil, nil, nil
+	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters = nil, nil, nil, nil
 	return retired
 }
 
-func listFormerHolders(previous, next metadata.StreamRecord) []cluster.NodeID {
+// listFormerHolders keeps each server until all numbers that it may store have expired. Its copy may be the only one.
+func listFormerHolders(previous, next metadata.StreamRecord) (ids []cluster.NodeID, lastNumbers map[cluster.NodeID]uint64) {
 	if len(next.Ranges) == 0 {
-		return nil
+		return nil, nil
 	}
-	var ids []cluster.NodeID
+	lastNumbers = make(map[cluster.NodeID]uint64)
 	for _, id := range append([]cluster.NodeID{previous.Owner.ID, previous.Backup.ID}, previous.FormerHolders...) {
-		if id != next.Owner.ID && id != next.Backup.ID && !slices.Contains(ids, id) && len(ids) < maxFormerHolders {
-			ids = append(ids, id)
+		lastNumber := cmp.Or(previous.FormerLastNumbers[id], next.FirstNumber-1)
+		if id != next.Owner.ID && id != next.Backup.ID && !slices.Contains(ids, id) && lastNumber > next.ExpiredThrough {
+			ids, lastNumbers[id] = append(ids, id), lastNumber
 		}
 	}
-	return ids
+	return ids, lastNumbers
 }
 
 // endBroadcast tombstones the current broadcast of record, if it has one.
