@@ -4,7 +4,9 @@
 
 **How it showed.** With both holders down, the retry got 409 `broadcast-ended` if the observers had restarted, or if restarts of other streams had filled their table.
 
-**Cause.** The observers' silence counted as evidence that the upload had no number. Their table had one limit for all streams.
+A lower index of an ended broadcast got it too, once the next broadcast had saved a segment.
+
+**Cause.** The tail of that next broadcast counted as evidence. The observers' silence also counted as evidence that the upload had no number. Their table had one limit for all streams.
 
 **Fix.** The 409 needs an observer's assignment of that epoch that is below the upload. An observer stays one for the whole epoch, learns of each new epoch, and keeps
 eight epochs of each stream.
@@ -12,7 +14,7 @@ eight epochs of each stream.
 **Cost.** Without such an assignment, a publisher that only repeats 503 stays offline until a holder returns or the range expires.
 The simulation's check of progress allows that wait only if no running server has an assignment of the epoch.
 
-**Tests.** `TestRetryGetsNo409AfterItsObserversHaveRestarted`, `TestObserverKeepsFewEpochsOfOneStream`.
+**Tests.** `TestRetryGetsNo409AfterItsObserversHaveRestarted`, `TestObserverKeepsFewEpochsOfOneStream`, `TestRetryOfAnEndedBroadcastGetsNo409AfterTheNextHasSaved`.
 
 ## Still open
 

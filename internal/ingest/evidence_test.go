@@ -56,3 +56,14 @@ func TestPublisherThatRepeatsEvery503Gets409InAnEpochWithoutUploads(t *testing.T
 		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
 	})
 }
+
+func TestRetryOfAnEndedBroadcastGetsNo409AfterTheNextHasSaved(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		c.servers[0].endBroadcast(t, "a")
+		_, _, server := c.stopHoldersUntilJump()
+		server.expectSaved(t, "b", 0, http.StatusCreated, 6)
+		server.expectInterruptedFor(t, time.Minute, 2, makeBody("a", 2))
+	})
+}
