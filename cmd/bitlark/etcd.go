@@ -128,13 +128,20 @@ func (c *AddMemberCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 		if err != nil {
 			return err
 		}
-		var entries []string
-		for _, member := range members {
-			entries = append(entries, cmp.Or(member.Name, c.ID)+"="+member.PeerURL)
-		}
-		fmt.Printf("Start %s with an empty data-dir and these settings:\njoin-existing: true\ninitial-cluster: %s\n", c.ID, strings.Join(entries, ","))
+		fmt.Printf("Start %s with an empty data-dir and these settings, and give every other member the last one too:\njoin-existing: true\n", c.ID)
+		printInitialCluster(members, c.ID)
 		return nil
 	})
+}
+
+// printInitialCluster prints the setting for members. With an outdated one, members that lose their disks can start
+// a cluster of their own. unstartedID names a member that has not started.
+func printInitialCluster(members []metadata.EtcdMember, unstartedID string) {
+	var entries []string
+	for _, member := range members {
+		entries = append(entries, cmp.Or(member.Name, unstartedID)+"="+member.PeerURL)
+	}
+	fmt.Println("initial-cluster:", strings.Join(entries, ","))
 }
 
 // RemoveMemberCommand removes an etcd member.
@@ -144,7 +151,14 @@ type RemoveMemberCommand struct {
 
 // Run removes the member from etcd's quorum.
 func (c *RemoveMemberCommand) Run(ctx context.Context, parent *EtcdCommand) error {
-	return parent.useEtcd(func(etcd *metadata.Maintenance) error { return etcd.RemoveEtcdMember(ctx, c.Member) })
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
+		members, err := etcd.RemoveEtcdMember(ctx, c.Member)
+		if err == nil {
+			fmt.Println("Unless you add a member next, give every member this setting:")
+			printInitialCluster(members, "NEW-MEMBER")
+		}
+		return err
+	})
 }
 
 // CompactCommand reclaims etcd's space.

@@ -85,7 +85,7 @@ func (s *Service) listTroubledStreams(report streamReport) []api.StreamCondition
 	var live, offline []api.StreamCondition
 	for stream, uploads := range report.Uploads {
 		condition := s.summarizeStream(report, stream).StreamCondition
-		if hasFailures := countFailures(condition) > 0; condition.Live && (hasFailures || uploads.OverdueOwner == s.options.Directory.GetLocation(stream).Owner) {
+		if hasFailures := countFailures(condition) > 0; condition.Live && (hasFailures || uploads.IsOverdue()) {
 			live = append(live, condition)
 		} else if hasFailures {
 			offline = append(offline, condition)

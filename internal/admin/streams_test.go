@@ -154,10 +154,3 @@ func BenchmarkFullScale(b *testing.B) {
 		})
 	}
 }
-
-func TestOnlyTheCurrentOwnerMakesAStreamOverdue(t *testing.T) {
-	report := streamReport{Uploads: health.Reports{"moved": {OverdueOwner: "former"}, "silent": {OverdueOwner: "owner"}}}
-	if actual := newFakeFleet(t, 1, 0).entry.listTroubledStreams(report); len(actual) != 1 || actual[0].Name != "silent" {
-		t.Errorf("troubled streams = %+v, expected only silent", actual)
-	}
-}

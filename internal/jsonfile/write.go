@@ -10,13 +10,13 @@ import (
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 )
 
-// WriteValue replaces the file at path atomically and durably with the JSON encoding of value.
+// WriteValue replaces the file at path atomically and durably with the JSON encoding of value, and a checksum.
 func WriteValue(path string, value any) error {
 	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	if err := ioutil.WriteAndSyncFile(path+".tmp", content, 0o600); err != nil {
+	if err := ioutil.WriteAndSyncFile(path+".tmp", appendChecksum(content), 0o600); err != nil {
 		return err
 	}
 	if err := os.Rename(path+".tmp", path); err != nil {

@@ -49,8 +49,36 @@ func NewMaintenance(options Options) (*Maintenance, error) {
 // Close closes the connections.
 func (m *Maintenance) Close() { m.client.endpoints.closeClients() }
 
-// CreateBackup reads the takedowns and the stream keys. Nodes may be running.
+// CreateBackup reads the takedowns and the stream keys. Nodes may be running. It returns ErrHistoryLost for an
+// etcd that is empty, fenced or being restored, whose backup would replace a complete one as the newest.
 func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (Backup, error) {
+	before, err := m.readIntactGeneration(ctx)
+	if err != nil {
+		return Backup{}, err
+	}
+	backup, err := m.readBackup(ctx, now)
+	if err != nil {
+		return Backup{}, err
+	}
+	if after, err := m.readIntactGeneration(ctx); err != nil || after != before {
+		return Backup{}, cmp.Or(err, errGenerationChanged)
+	}
+	return backup, nil
+}
+
+func (m *Maintenance) readIntactGeneration(ctx context.Context) (Generation, error) {
+	response, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
+	if err != nil {
+		return Generation{}, err
+	}
+	current, err := decodeRead[fence](response.Responses[0])
+	if err != nil || current.ID == "" || current.Loss != "" {
+		return Generation{}, fmt.Errorf("etcd is empty, fenced or being restored, so its backup would be incomplete: %w", ErrHistoryLost)
+	}
+	return current.Generation, nil
+}
+
+func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, error) {
 	// A takedown between the two reads must be newer than the backup's, so that a restore omits its key.
 	takedowns, _, err := listValues[Takedown](ctx, m.client, takedownPrefix)
 	if err != nil {

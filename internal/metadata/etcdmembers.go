@@ -52,22 +52,22 @@ func (m *Maintenance) AddEtcdMember(ctx context.Context, peerURL string) ([]Etcd
 	return convertEtcdMembers(response.Members), nil
 }
 
-// RemoveEtcdMember removes the member with the given name or peer URL.
-func (m *Maintenance) RemoveEtcdMember(ctx context.Context, nameOrURL string) error {
+// RemoveEtcdMember removes the member with the given name or peer URL, and returns the others.
+func (m *Maintenance) RemoveEtcdMember(ctx context.Context, nameOrURL string) ([]EtcdMember, error) {
 	members, err := m.ListEtcdMembers(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	index := slices.IndexFunc(members, func(member EtcdMember) bool { return member.Name == nameOrURL || member.PeerURL == nameOrURL })
 	if index < 0 {
-		return fmt.Errorf("etcd has no member with the name or peer URL %q", nameOrURL)
+		return nil, fmt.Errorf("etcd has no member with the name or peer URL %q", nameOrURL)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if _, err := m.getPreferredClient().MemberRemove(ctx, members[index].id); err != nil {
-		return fmt.Errorf("remove etcd member %q: %w", nameOrURL, err)
+		return nil, fmt.Errorf("remove etcd member %q: %w", nameOrURL, err)
 	}
-	return nil
+	return slices.Delete(members, index, index+1), nil
 }
 
 // getPreferredClient is for requests that are not safe to repeat.

@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -46,6 +48,7 @@ func getWatchPause(observer prefixObserver) time.Duration {
 // A fenced etcd knows less than observer does, so the watch continues at the fence without a list.
 func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefixObserver, barrier *watchBarrier) {
 	var revision int64
+	hasState := false
 	for fenceID := c.GetFenceID(); ; {
 		if fleet, isFleet := observer.(fleetObserver); isFleet {
 			revision = fleet.followRelay(ctx, revision)
@@ -54,15 +57,13 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			fenceID, revision = current.ID, current.revision
 		}
 		var err error
-		if revision == 0 {
-			var entries []*mvccpb.KeyValue
-			if entries, revision, err = c.listPrefix(ctx, prefix); err == nil {
-				observer.resetKeys(entries, revision)
-			}
+		if hasState = hasState || revision != 0; revision == 0 {
+			revision, err = c.loadPrefix(ctx, prefix, observer, hasState)
 		} else if small, isSmall := observer.(smallObserver); isSmall {
 			revision = c.skipUnchangedRevisions(ctx, prefix, revision, small.countKeys())
 		}
 		if err == nil {
+			hasState = true
 			revision, err = c.watchPrefix(ctx, prefix, fenceID, revision, observer, barrier)
 		}
 		if errors.Is(err, rpctypes.ErrCompacted) {
@@ -73,6 +74,34 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 			return
 		}
 	}
+}
+
+// loadPrefix gives observer the contents of prefix and returns their revision, or 0 with an error. If observer
+// has state and etcd has lost data, observer keeps its state and receives only the keys that follow the fence.
+func (c *Client) loadPrefix(ctx context.Context, prefix string, observer prefixObserver, hasState bool) (int64, error) {
+	entries, revision, err := c.listPrefix(ctx, prefix)
+	if err == nil && hasState {
+		_, err = c.commitVerified(ctx, readAccess)
+	}
+	if err == nil {
+		observer.resetKeys(entries, revision)
+		return revision, nil
+	}
+	fence := c.history.getHistory().fence
+	if !errors.Is(err, ErrHistoryLost) || fence.ID == "" {
+		return 0, err
+	}
+	slices.SortFunc(entries, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+	var events []*clientv3.Event
+	for _, entry := range entries {
+		if entry.ModRevision > fence.revision {
+			events = append(events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: entry})
+		}
+	}
+	if len(events) > 0 {
+		observer.applyEvents(events)
+	}
+	return revision, nil
 }
 
 // skipUnchangedRevisions returns etcd's current revision if prefix still has exactly the keyCount keys that it

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,8 +15,8 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// ErrRestored indicates that a restore has started a new generation. The node must discard its
-// memory and start again.
+// ErrRestored indicates that a restore has started a new generation, or that etcd has its lost data
+// back. The node must discard its memory and start again.
 var ErrRestored = errors.New("etcd was restored")
 
 // Generation identifies the contents of etcd from the cluster's creation, or from one restore.
@@ -67,11 +68,11 @@ func (c *Client) joinGeneration(ctx context.Context) bool {
 // adoptGeneration moves the position to etcd's generation, if the node has none or an earlier one.
 func (c *Client) adoptGeneration(ctx context.Context) error {
 	own := c.GetPosition().Generation
-	current, err := c.updateGeneration(ctx, func(current fence) *fence {
-		if current.ID != "" || own.ID != "" {
-			return nil
+	current, err := c.updateGeneration(ctx, func(current fence) (next *fence, _ error) {
+		if current.ID == "" && own.ID == "" {
+			next = &fence{Generation: Generation{ID: rand.Text()}}
 		}
-		return &fence{Generation: Generation{ID: rand.Text()}}
+		return next, nil
 	})
 	if err != nil || (own.ID != "" && current.NumberFloor <= own.NumberFloor) {
 		return err
@@ -122,11 +123,11 @@ func (c *Client) checkHistory(ctx context.Context) error {
 		return loss
 	}
 	floor := c.GetPosition().Generation.NumberFloor
-	current, err := c.updateGeneration(ctx, func(current fence) *fence {
-		if current.Loss != "" || current.NumberFloor > floor {
-			return nil
+	current, err := c.updateGeneration(ctx, func(current fence) (next *fence, err error) {
+		if current.Loss == "" && current.NumberFloor <= floor {
+			next, err = &fence{Generation: Generation{ID: rand.Text(), NumberFloor: floor}, Loss: loss.Error()}, c.confirmLoss(ctx, current)
 		}
-		return &fence{Generation: Generation{ID: rand.Text(), NumberFloor: floor}, Loss: loss.Error()}
+		return next, err
 	})
 	switch {
 	case err != nil:
@@ -141,8 +142,22 @@ func (c *Client) checkHistory(ctx context.Context) error {
 	return nil
 }
 
+// confirmLoss returns nil if the unfenced etcd with the generation current lacks this node's position, and
+// ErrRestored if it has it. The loss may have been that of a wrong volume, which the right one has replaced.
+func (c *Client) confirmLoss(ctx context.Context, current fence) error {
+	position := c.GetPosition()
+	if position.Generation.ID == "" && current.ID != "" { // The node has started at a fence, and has no evidence.
+		return ErrRestored
+	}
+	_, err := c.commitIfContinued(ctx, position, readAccess)
+	if errors.Is(err, ErrHistoryLost) {
+		return nil
+	}
+	return cmp.Or(err, ErrRestored)
+}
+
 // updateGeneration stores the result of replace until that is nil, and returns the stored value.
-func (c *Client) updateGeneration(ctx context.Context, replace func(current fence) *fence) (fence, error) {
+func (c *Client) updateGeneration(ctx context.Context, replace func(current fence) (*fence, error)) (fence, error) {
 	for {
 		response, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
 		if err != nil {
@@ -153,9 +168,9 @@ func (c *Client) updateGeneration(ctx context.Context, replace func(current fenc
 			return fence{}, err
 		}
 		current.revision = getModRevision(response.Responses[0])
-		next := replace(current)
-		if next == nil {
-			return current, nil
+		next, err := replace(current)
+		if next == nil || err != nil {
+			return current, err
 		}
 		write := clientv3.OpTxn(compareSameGeneration(response.Responses[0]), []clientv3.Op{clientv3.OpPut(generationKey, encodeValue(next))}, nil)
 		if _, err := c.endpoints.commitOperations(ctx, write); err != nil {

@@ -69,11 +69,16 @@ func (c *Client) commitMembership(ctx context.Context, mode accessMode, operatio
 
 // commitAtPosition applies operations if etcd has this node's position and no fence.
 func (c *Client) commitAtPosition(ctx context.Context, mode accessMode, operations ...clientv3.Op) (transactionResult, error) {
-	known, startedAt := c.history.getHistory(), time.Now()
+	known := c.history.getHistory()
 	if known.loss != nil {
 		return transactionResult{}, known.loss
 	}
-	position := known.position
+	return c.commitIfContinued(ctx, known.position, mode, operations...)
+}
+
+// commitIfContinued is commitAtPosition without regard to an earlier loss.
+func (c *Client) commitIfContinued(ctx context.Context, position Position, mode accessMode, operations ...clientv3.Op) (transactionResult, error) {
+	startedAt := time.Now()
 	hasGeneration := clientv3.Compare(clientv3.Value(generationKey), "=", encodeValue(position.Generation))
 	hasCheckpoint := clientv3.Compare(clientv3.ModRevision(position.Checkpoint.Writer.getKey()), ">", position.Checkpoint.Revision-1)
 	if operations = slices.Clip(operations); mode == writeAccess {

@@ -48,7 +48,8 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
-	m.addServices(service.Run, m.metadata.RunWriterPruning)
+	pauses := new(admin.PauseGuard)
+	m.addServices(service.Run, pauses.Run, m.metadata.RunWriterPruning)
 	m.waitUntilReady = service.WaitUntilReady
-	return m.runServices(ctx, mux, func(context.Context) error { return nil })
+	return m.runServices(ctx, pauses.WrapHandler(mux), func(context.Context) error { return nil })
 }

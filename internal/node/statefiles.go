@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -32,12 +30,11 @@ const (
 // readState returns the zero State for a new data-dir. So it does for a damaged file, which is no
 // worse than a lost disk.
 func readState[State any](path string) (state State, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	state, err = jsonfile.ReadValue[State](path)
+	if errors.Is(err, jsonfile.ErrDamaged) {
+		slog.Warn("state file ignored", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state, fmt.Errorf("data-dir: %w", err)
-	}
-	if json.Unmarshal(content, &state) != nil {
-		state = *new(State)
 	}
 	return state, nil
 }

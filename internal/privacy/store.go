@@ -2,12 +2,10 @@ package privacy
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -25,11 +23,7 @@ func readDeclarations(dataDirectory string) (declarationTable, error) {
 	if dataDirectory == "" {
 		return declarations, nil
 	}
-	content, err := os.ReadFile(filepath.Join(dataDirectory, fileName))
-	var stored declarationTable
-	if err == nil {
-		err = json.Unmarshal(content, &stored)
-	}
+	stored, err := jsonfile.ReadValue[declarationTable](filepath.Join(dataDirectory, fileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("data-dir: read %s: %w", fileName, err)
 	}

@@ -7,13 +7,15 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // Selection is a set of streams: the union of what its fields select.
 type Selection struct {
 	IncludesAll bool
-	// IncludesTroubled selects the streams with a dropped or rejected upload, or an overdue save.
+	// IncludesTroubled selects the streams with a dropped or rejected upload, or an overdue save. It also
+	// selects those that another server has recently saved, because that one reports them as overdue.
 	IncludesTroubled bool
 	Names            []string
 }
@@ -25,6 +27,9 @@ type Report struct {
 	OverdueOwner cluster.NodeID `json:"overdue_owner,omitempty"`
 }
 
+// IsOverdue is valid once the reports of all nodes are merged.
+func (r Report) IsOverdue() bool { return r.OverdueOwner != "" }
+
 // Reports maps stream names to their reports.
 type Reports map[string]Report
 
@@ -35,8 +40,9 @@ func (t *Tracker) ListReports(selection Selection) Reports {
 	now, reports := time.Now(), make(Reports)
 	t.removeExpired(now)
 	for stream, e := range t.entries {
-		isOverdue := now.Sub(e.savedAt) > e.newest.Duration+timeouts.FreshnessBound
-		if selection.IncludesAll || selection.IncludesTroubled && (isOverdue || len(e.failures) > 0) || slices.Contains(selection.Names, stream) {
+		age, isTakenOver := now.Sub(e.savedAt), now.Sub(e.tookOverAt) <= segment.WindowDuration
+		isOverdue := age > e.newest.Duration+timeouts.FreshnessBound && age <= segment.WindowDuration
+		if selection.IncludesAll || selection.IncludesTroubled && (isOverdue || isTakenOver || len(e.failures) > 0) || slices.Contains(selection.Names, stream) {
 			report := Report{StreamHealth: e.describeHealth(now)}
 			if isOverdue {
 				report.OverdueOwner = t.self

@@ -44,7 +44,9 @@ type Tracker struct {
 }
 
 type entry struct {
-	newest                    metadata.SegmentRecord
+	newest metadata.SegmentRecord
+	// tookOverAt is the latest save that has followed one of another server.
+	tookOverAt                time.Time
 	savedAt                   time.Time
 	recentBits, recentSeconds float64
 	rejection                 api.UploadRejection
@@ -72,7 +74,7 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRec
 	t.updateEntry(stream, true, func(e *entry, now time.Time) {
 		previous := e.newest
 		if epochTail.Number > previous.Number {
-			previous = epochTail
+			previous, e.tookOverAt = epochTail, now
 		}
 		if saved.Number < previous.Number {
 			return

@@ -1,0 +1,15 @@
+package admin
+
+import (
+	"testing"
+
+	"bitlark.example/bitlark/internal/ingest/health"
+)
+
+func TestSilentStreamStaysTroubledAtANewOwner(t *testing.T) {
+	service := New(Options{Directory: fakeNode{}})
+	troubled := service.listTroubledStreams(streamReport{Uploads: health.Reports{"silent": {OverdueOwner: "former-owner"}, "saving": {}}})
+	if len(troubled) != 1 || troubled[0].Name != "silent" {
+		t.Errorf("troubled streams = %+v, expected only the stream silent", troubled)
+	}
+}

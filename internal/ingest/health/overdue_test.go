@@ -1,0 +1,33 @@
+package health
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+func TestSaveIsOverdueUntilAnyOwnerSavesTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		former, current := NewTracker("former", slog.New(slog.DiscardHandler)), NewTracker("current", slog.New(slog.DiscardHandler))
+		checkOverdue := func(expected bool) {
+			t.Helper()
+			merged := former.ListReports(Selection{IncludesTroubled: true})
+			merged.MergeReports(current.ListReports(Selection{IncludesTroubled: true}))
+			if actual := merged["show"].IsOverdue(); actual != expected {
+				t.Errorf("IsOverdue of %+v = %t, expected %t", merged["show"], actual, expected)
+			}
+		}
+		tail := newSegment("first", 0, 1)
+		former.RecordSave("show", tail, metadata.SegmentRecord{})
+		time.Sleep(time.Minute)
+		checkOverdue(true)
+		for index := range uint64(200) {
+			current.RecordSave("show", newSegment("first", 1+index, 2+index), tail)
+			time.Sleep(2 * time.Second)
+			checkOverdue(false)
+		}
+	})
+}

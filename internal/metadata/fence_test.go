@@ -1,0 +1,133 @@
+package metadata_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// replaceVolume restarts the only member of etcd with dataDirectory, and returns its previous one.
+func replaceVolume(t *testing.T, etcd *metadatatest.Etcd, dataDirectory string) (previous string) {
+	t.Helper()
+	etcd.StopMember[0]()
+	previous, etcd.Settings[0].DataDir = etcd.Settings[0].DataDir, dataDirectory
+	requireSuccess(t, etcd.StartMember(t, 0))
+	return previous
+}
+
+func waitForFence(t *testing.T, clients ...*metadata.Client) {
+	t.Helper()
+	for _, client := range clients {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if client.GetFenceID() == "" {
+				return errors.New("etcd is not fenced")
+			}
+			return nil
+		})
+	}
+}
+
+func TestCompactionOfAFencedEtcdKeepsWhatNodesKnow(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	client := etcd.StartClient(t, newMember("a"))
+	streams := watchRecords(t, client)
+	swapRecord(t, client, metadata.StreamRecord{Stream: "running"})
+	checkObserved(t, client, streams, "running", true)
+	replaceVolume(t, etcd, t.TempDir())
+	waitForFence(t, client)
+	republishStream := func(stream string) {
+		requireSuccess(t, client.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: stream, Epoch: 1}}))
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if _, found := streams.records.Load(stream); !found {
+				return errors.New("the watch lacks stream " + stream)
+			}
+			return nil
+		})
+	}
+	republishStream("before")
+	for range 2 { // The watch resumes at the first of these revisions.
+		requireSuccess(t, client.PublishWindows(t.Context(), []string{"running"}, time.Hour))
+	}
+	requireSuccess(t, openMaintenance(t, etcd).ReclaimSpace(t.Context()))
+	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
+	republishStream("after")
+	if _, found := streams.records.Load("running"); !found {
+		t.Error("the watch has replaced its streams with those of the fenced etcd")
+	}
+}
+
+func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	runClient := func(id cluster.NodeID) (*metadata.Client, <-chan error) {
+		client, err := metadata.NewClient(etcd.NewOptions(t, newMember(id)))
+		requireSuccess(t, err)
+		result := make(chan error, 1)
+		peertest.StartService(t, func(ctx context.Context) error { result <- client.Run(ctx); return nil })
+		requireSuccess(t, client.WaitForRegistration(t.Context()))
+		return client, result
+	}
+	witness, witnessResult := runClient("witness")
+	record := swapRecord(t, witness, metadata.StreamRecord{Stream: "s"})
+	rightVolume := replaceVolume(t, etcd, t.TempDir())
+	waitForFence(t, witness)
+	_, newcomerResult := runClient("newcomer")
+	replaceVolume(t, etcd, rightVolume)
+	for _, result := range []<-chan error{witnessResult, newcomerResult} {
+		select {
+		case err := <-result:
+			if !errors.Is(err, metadata.ErrRestored) {
+				t.Errorf("Run = %v, expected ErrRestored", err)
+			}
+		case <-time.After(30 * time.Second):
+			t.Fatal("the node does not restart")
+		}
+	}
+	options := etcd.NewOptions(t, newMember("witness"))
+	options.Position = witness.GetPosition()
+	swapRecord(t, metadatatest.StartClient(t, options), record)
+}
+
+func TestBackupOfALostHistoryFails(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	checkBackup := func(state string, expected error) {
+		t.Helper()
+		if _, err := openMaintenance(t, etcd).CreateBackup(t.Context(), time.Now()); !errors.Is(err, expected) {
+			t.Errorf("backup of an etcd that is %s = %v, expected %v", state, err, expected)
+		}
+	}
+	checkBackup("empty", metadata.ErrHistoryLost)
+	client := etcd.StartClient(t, newMember("a"))
+	checkBackup("intact", nil)
+	replaceVolume(t, etcd, t.TempDir())
+	waitForFence(t, client)
+	checkBackup("fenced", metadata.ErrHistoryLost)
+}
+
+func TestRestoreNeverDeletesTheRecordOfARunningStream(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	options := etcd.NewOptions(t, newMember("a"))
+	options.Position.Generation.ID = "lost"
+	t.Run("write-back", func(t *testing.T) {
+		holder := metadatatest.StartClient(t, options)
+		requireSuccess(t, holder.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "running", Epoch: 1, Live: true}}))
+	})
+	maintenance := openMaintenance(t, etcd)
+	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	requireSuccess(t, err)
+	// etcd counts the versions of a key from its last deletion, which would have emptied the stream lists.
+	response, err := maintenance.GetEtcdClient().Get(t.Context(), "/bitlark/streams/running")
+	if err != nil || len(response.Kvs) != 1 || response.Kvs[0].Version != 2 {
+		t.Errorf("record after the restore = %v, %v; expected the second version of the republished key", response, err)
+	}
+}

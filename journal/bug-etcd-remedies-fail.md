@@ -1,0 +1,14 @@
+# The manual's remedies for etcd fenced the right volume, or hung
+
+**Found by** an independent, model-run test of the operator's tools, at 074a7c2.
+
+**How it showed.** After etcd had started from an empty volume, its start from the right one was fenced too. A metadata node that had started without a quorum
+ignored SIGTERM. A scheduled backup of a fenced etcd saved no keys and exited 0, and its restore stopped every broadcast.
+
+**Causes.** A node's loss was permanent, so it fenced every unfenced etcd without asking. etcd's `Close` waits for a client listener that starts only with a quorum.
+The backup never read the generation.
+
+**Fix.** A node tests its position again before it writes a fence, and restarts in its process if etcd has it. So does a node that started at a fence and has no position.
+A member that was never ready is stopped before it is closed. A backup requires the same intact generation before and after its reads. None of this cost anything.
+
+**Tests.** `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.

@@ -1,0 +1,35 @@
+# Late copies of writes undid restores, takedowns and cancellations
+
+**Found by** four independent, model-run tests at 074a7c2: of the operator's tools, of access control, of the clients, and of earlier leads.
+
+**How it showed.** A link that was delayed for 8 s, 3 s of packet loss, or a paused etcd leader delivered a write after its hedged copy had succeeded.
+A restore's records came back, and numbers got a second content. A finished restore was marked as interrupted. A taken-down key and a canceled
+raid returned. Behind nginx, a paused directory node repeated a takedown and deleted the next broadcast's segments. With no fault, a raid that
+was announced during a takedown survived it.
+
+**Cause.** Every request to etcd is hedged and was required to be "safe to repeat", but nothing said what that means. Some writes had no condition.
+Others required an absent key, which a deletion makes true again.
+
+**Fix.** `internal/metadata/write.go` states one rule: a write has a condition that it, and every later write of its subject, makes false for good.
+
+| Write | Condition |
+|---|---|
+| Key, takedown, raid, cancellation | The revision of `commands/NAME`, which each of them modifies and nothing deletes |
+| Restore | The generation that it read, and then a random value of this run |
+| Registration, removal | The revisions of the member, its lease, the generation and `removals/ID` |
+| Window hint | No change since its lease was granted |
+
+The admin API has the same rule. The Go client first learns the version of the stream or node from a 409, and sends the change with it. A call ID
+keeps the retry at a second node from having a second effect. An ID alone was not enough: it does not stop a call that failed everywhere from arriving after a later one.
+An interrupted restore now also sets `bitlark_node_etcd_history_lost`.
+
+For callers without these headers, `deploy/nginx.conf` cancels abandoned admin requests. I tried `option abortonclose` for HAProxy 2.6.12, which still kept the
+request for the 20 s of the test. So a node also refuses such calls for 1 s after it was paused.
+
+**Cost.** An admin change takes one more request and one more etcd read. etcd keeps one more key for each stream. Raids and their cancellation get 503 while etcd is fenced.
+
+**Limits.** A call without the headers can still be applied late if a proxy's link delays it. etcd's own membership changes take no condition; they are sent once.
+
+**Tests.** `TestLateCopiesOfAllWritesChangeNothing` records every write, replays all of them after each step, and fails if the package has a key that no step writes.
+`TestFailedCommandCannotFollowALaterOne`, `TestNoRaidFollowsATakedown`, `TestRepeatedAndLateCallsDoNotUndoLaterOnes`, `TestLateDrainAndRemovalSpareTheNextProcess`,
+`TestCallWithoutAVersionIsRefusedAfterAPause` and `TestNginxSettingsCancelAnAbandonedAdminCall` cover the rest.
