@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
@@ -10,4 +11,12 @@ import (
 func (s *Service) GetRequiredRepairBps() (requiredBps int64) {
 	s.useNode(func(node *ownership.Node, now time.Time) { requiredBps = node.GetRequiredRepairBps(now) })
 	return requiredBps
+}
+
+// repairReceiver is the receiver of the repair connections.
+type repairReceiver struct{ receiver }
+
+// HandleProgress implements peer.ProgressHandler.
+func (r repairReceiver) HandleProgress(from cluster.NodeID) {
+	r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleFetchProgress(now, from) })
 }

@@ -156,9 +156,9 @@ func New(options Options) (*Service, error) {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
 	s.saves = peer.NewMessenger(options.Network, "ingest-save", receiver{s, false})
-	s.repairs = []*peer.Messenger{peer.NewMessenger(options.Network, "ingest-repair", receiver{s, false})}
+	s.repairs = []*peer.Messenger{peer.NewMessenger(options.Network, "ingest-repair", repairReceiver{receiver{service: s}})}
 	for index := 1; index < ownership.RepairConnectionCount; index++ {
-		s.repairs = append(s.repairs, peer.NewMessenger(options.Network, fmt.Sprint("ingest-repair-", index), receiver{s, false}))
+		s.repairs = append(s.repairs, peer.NewMessenger(options.Network, fmt.Sprint("ingest-repair-", index), repairReceiver{receiver{service: s}}))
 	}
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
 	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)

@@ -20,6 +20,12 @@ type Handler interface {
 	HandleDisconnect(peer cluster.NodeID)
 }
 
+// ProgressHandler is a Handler that must tell a slow message from silence.
+type ProgressHandler interface {
+	// HandleProgress reports, up to twice a second for each connection, that more bytes of a message have arrived.
+	HandleProgress(from cluster.NodeID)
+}
+
 // Messenger exchanges messages of one protocol with other nodes. Messages arrive at most once,
 // and in order within a session. A pair of nodes uses one connection in both directions.
 type Messenger struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 	maxQueuedFrames    = 1 << 16
 	maxQueuedBytes     = MaxMessageBytes
 	bufferBytes        = 8 << 10
+	// Each maxWriteBytes of a message have their own silenceTimeout.
+	maxWriteBytes    = 1 << 20
+	progressInterval = 500 * time.Millisecond
 )
 
 // session is the send queue and the connections of one peer. It writes to one connection, and
@@ -147,8 +151,10 @@ func (s *session) readAttachedConnection() {
 func (s *session) readFrames(connection net.Conn) {
 	defer s.cancel()
 	context.AfterFunc(s.ctx, func() { connection.Close() })
-	reader := bufio.NewReaderSize(&activityReader{connection: connection, session: s}, bufferBytes)
+	activity := &activityReader{connection: connection, session: s}
+	reader := bufio.NewReaderSize(activity, bufferBytes)
 	for {
+		activity.isInsideFrame = false
 		message, err := readFrame(reader)
 		if err != nil || s.ctx.Err() != nil {
 			return
@@ -161,7 +167,7 @@ func (s *session) readFrames(connection net.Conn) {
 }
 
 func (s *session) writeFrames(connection net.Conn) error {
-	writer := bufio.NewWriterSize(connection, bufferBytes)
+	writer := bufio.NewWriterSize(activityWriter{connection}, bufferBytes)
 	timer := time.NewTimer(getHeartbeatDelay())
 	defer timer.Stop()
 	var lastWriteAt time.Time
@@ -184,9 +190,6 @@ func (s *session) writeFrames(connection net.Conn) error {
 		}
 		for _, message := range frames {
 			lastWriteAt = time.Now()
-			if err := connection.SetWriteDeadline(lastWriteAt.Add(silenceTimeout)); err != nil {
-				return err
-			}
 			if err := writeFrame(writer, message); err != nil {
 				return err
 			}
@@ -222,10 +225,34 @@ func (s *session) checkActivity() error {
 type activityReader struct {
 	connection net.Conn
 	session    *session
+	// isInsideFrame is true after the first read of a frame, which is the only one of a heartbeat.
+	isInsideFrame bool
+	progressAt    time.Time
 }
 
 func (r *activityReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.connection.Read(buffer)
 	r.session.recordTime(&r.session.lastReadAt)
+	if handler, isObserved := r.session.messenger.handler.(ProgressHandler); isObserved && r.isInsideFrame && err == nil && time.Since(r.progressAt) >= progressInterval {
+		r.progressAt = time.Now()
+		handler.HandleProgress(r.session.peer)
+	}
+	r.isInsideFrame = true
 	return byteCount, err
+}
+
+// activityWriter is the counterpart of activityReader: it renews the write deadline while the peer accepts bytes.
+type activityWriter struct{ connection net.Conn }
+
+func (w activityWriter) Write(data []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(data, maxWriteBytes) {
+		if err := w.connection.SetWriteDeadline(time.Now().Add(silenceTimeout)); err != nil {
+			return writtenCount, err
+		}
+		byteCount, err := w.connection.Write(chunk)
+		if writtenCount += byteCount; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
 }

@@ -7,6 +7,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -61,6 +63,14 @@ func (s *stream) listMissing() []entryKey {
 	return missing
 }
 
+// isMissing reports whether key is a saved segment of the window, and this holder needs its body.
+func (s *stream) isMissing(key entryKey) bool {
+	closed, isClosed := s.record.FindRange(key.number)
+	isSaved := isClosed && !closed.Unresolved && closed.Epoch == key.epoch ||
+		key.epoch == s.record.Epoch && key.number >= s.record.FirstNumber && key.number <= s.tail.Number
+	return isSaved && s.role != roleNone && key.number > s.window.expiredThrough && s.window.entries[key].needsBody()
+}
+
 func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
 	if index := sourceIndex % (1 + len(s.record.FormerHolders)); index > 0 {
 		return s.record.FormerHolders[index-1]
@@ -98,7 +108,7 @@ func (s *stream) advanceRepair() {
 		!n.now.Before(r.pausedUntil) && n.canHold() {
 		next := r.takeNextFetch()
 		key := next.key
-		if key.number <= s.window.expiredThrough || !s.window.entries[key].needsBody() || r.findFetch(key.number) >= 0 {
+		if !s.isMissing(key) || r.findFetch(key.number) >= 0 {
 			continue
 		}
 		source := s.getRepairSource(next.sourceIndex)
@@ -149,11 +159,16 @@ func (s *stream) prioritizeRepair(request *Request) {
 	}
 }
 
-// isFetchOverdue allows a fetch more time while its source keeps delivering others. Asking again
-// would only lengthen the queue on a slow link.
+// HandleFetchProgress reports that a part of an answer to a repair fetch has arrived from server id.
+func (n *Node) HandleFetchProgress(now time.Time, id cluster.NodeID) {
+	n.beginEvent(now)
+	n.openPeer(id).fetchedAt = now
+}
+
+// isFetchOverdue allows a fetch any time while its source keeps delivering. Asking again would only
+// lengthen the queue on a slow link. A lost fetch is repeated once the others have ended.
 func (n *Node) isFetchOverdue(f fetch) bool {
-	age := n.now.Sub(f.startedAt)
-	return age > maxFetchTime || min(age, n.now.Sub(n.openPeer(f.source).fetchedAt)) > fetchTimeout
+	return n.now.Sub(timing.GetLater(f.startedAt, n.openPeer(f.source).fetchedAt)) > fetchTimeout
 }
 
 func (r *repair) countMissing() int { return len(r.queue) + len(r.retries) + len(r.fetches) }
@@ -228,32 +243,34 @@ func (s *stream) adoptExpiry(number uint64) {
 }
 
 func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, body []byte) {
-	s.node.openPeer(from).fetchedAt = s.node.now
-	index := s.repair.findFetch(answer.Number)
-	if index < 0 {
-		return
+	now, r := s.node.now, &s.repair
+	if answer.Segment != nil || answer.Busy { // The refusals of another stream could otherwise keep a lost fetch waiting.
+		s.node.openPeer(from).fetchedAt = now
 	}
-	s.adoptExpiry(answer.ExpiredThrough)
-	requested := s.repair.fetches[index]
-	if requested.key.number <= s.window.expiredThrough {
-		s.removeFetch(index)
-		return
+	index := r.findFetch(answer.Number)
+	if index >= 0 {
+		s.adoptExpiry(answer.ExpiredThrough)
 	}
-	fetched := newEntry(s.node.now, ingestpb.DecodeSegment(answer.Segment), true)
-	if fetched.getKey() != requested.key {
-		switch {
-		case from != requested.source:
-		case answer.Busy: // Another source may be the lost server, and this one would release its reservation.
-			s.repair.retries = append(s.repair.retries, s.removeFetch(index))
-			s.repair.pausedUntil, s.repair.isStalled = s.node.now.Add(TickInterval), false
-		default:
-			s.failFetch(index)
+	fetched := newEntry(now, ingestpb.DecodeSegment(answer.Segment), true)
+	fetched.savedAt = now.Add(-segment.WindowDuration) // The time of its request may be forgotten.
+	switch key := fetched.getKey(); {
+	case answer.Segment != nil && s.isMissing(key): // A late answer counts too.
+		if index >= 0 {
+			fetched.savedAt = s.removeFetch(index).startedAt.Add(-time.Duration(answer.AgeNanos))
+		} else {
+			r.queue = slices.DeleteFunc(r.queue, func(queued entryKey) bool { return queued == key })
 		}
-		return
+		r.failureCount, r.isStalled = 0, false
+		fetched.startRetention(now.Add(time.Duration(answer.RemainingNanos)))
+		s.storeEntry(fetched, body)
+	case index < 0:
+	case !s.isMissing(r.fetches[index].key):
+		s.removeFetch(index)
+	case from != r.fetches[index].source:
+	case answer.Busy: // Another source may be the lost server, and this one would release its reservation.
+		r.retries = append(r.retries, s.removeFetch(index))
+		r.pausedUntil, r.isStalled = now.Add(TickInterval), false
+	default:
+		s.failFetch(index)
 	}
-	s.removeFetch(index)
-	s.repair.failureCount, s.repair.isStalled = 0, false
-	fetched.savedAt = requested.startedAt.Add(-time.Duration(answer.AgeNanos))
-	fetched.startRetention(s.node.now.Add(time.Duration(answer.RemainingNanos)))
-	s.storeEntry(fetched, body)
 }

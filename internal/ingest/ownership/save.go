@@ -71,7 +71,7 @@ func (s *stream) advanceSave() {
 	if !pending.replicating {
 		pending.replicating, pending.replicatingAt, pending.timeoutAt = true, now, now.Add(appendTimeout)
 	}
-	pending.retryAt, s.node.openPeer(s.record.Backup.ID).bodySentAt = now.Add(appendRetryInterval), now
+	pending.retryAt, s.node.openPeer(s.record.Backup.ID).bodySentAt = now.Add(max(appendRetryInterval, pending.Duration)), now
 	message := &ingestpb.Append{Segment: ingestpb.EncodeSegment(pending.SegmentRecord)}
 	s.sendMessage(s.record.Backup.ID, &ingestpb.Message{Kind: &ingestpb.Message_Append{Append: message}}, pending.body)
 }

@@ -34,7 +34,7 @@ const (
 	confirmationLifetime = 3 * time.Second
 
 	// A connection loses no message unless it closes, which is handled at once. An earlier retry
-	// would only add to the queue of a slow link.
+	// would only add to the queue of a slow link, so a longer segment also gets its duration.
 	appendRetryInterval = 4 * time.Second
 	// appendTimeout is the wait for an acknowledgement that replaces a responsive backup.
 	appendTimeout = 10 * time.Second
@@ -91,7 +91,6 @@ const (
 
 	// fetchTimeout is the silence of a repair source after which the next is asked.
 	fetchTimeout     = 3 * time.Second
-	maxFetchTime     = 15 * time.Second
 	repairRetryDelay = 2 * time.Second
 )
 
