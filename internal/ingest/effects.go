@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -74,7 +73,7 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 			}
 			s.metrics.repairBytes.Add(float64(fetched.Segment.Size))
 		}
-		body, isReadable := s.readBody(key)
+		body, isReadable := s.readBody(s.lifetime, key)
 		if fetched, report := message.GetFetched(), message.GetTailReport(); !isReadable {
 			switch {
 			case fetched != nil: // The requester asks the next source at once.
@@ -94,18 +93,6 @@ func (e effects) SendStored(to cluster.NodeID, message *ingestpb.Message, key se
 			e.SendMessage(to, message, body)
 		}
 	})
-}
-
-// readBody reads an entry from the log, and reports the outcome to the node.
-func (s *Service) readBody(key segmentlog.Key) ([]byte, bool) {
-	stored, err := s.options.Log.ReadEntry(key)
-	if err != nil && !errors.Is(err, segmentlog.ErrNotFound) { // The entry may have expired since the lookup.
-		s.readFailureLog.Do(func() {
-			s.options.Logger.Warn("unreadable segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
-		})
-	}
-	s.useNode(func(node *ownership.Node, now time.Time) { node.HandleEntryRead(now, key, err) })
-	return stored.Body, err == nil
 }
 
 func (e effects) WriteEntry(entry segmentlog.Entry) {

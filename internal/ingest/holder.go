@@ -39,18 +39,19 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	}
 	outcomes := make(chan ownership.Outcome, 1)
 	queued := ownership.Request{
-		ID:          request.RequestId,
-		Stream:      request.Stream,
-		BroadcastID: request.BroadcastId,
-		End:         request.End,
-		Index:       request.Index,
-		Duration:    time.Duration(request.DurationNanos),
-		BitrateBps:  request.BitrateBps,
-		ContentType: request.ContentType,
-		Body:        request.Body,
-		Digest:      sha256.Sum256(request.Body),
-		Deadline:    time.Now().Add(queueTimeout),
-		Respond:     func(outcome ownership.Outcome) { outcomes <- outcome },
+		ID:               request.RequestId,
+		Stream:           request.Stream,
+		BroadcastID:      request.BroadcastId,
+		End:              request.End,
+		Index:            request.Index,
+		UnusedIndexCount: request.UnusedIndexCount,
+		Duration:         time.Duration(request.DurationNanos),
+		BitrateBps:       request.BitrateBps,
+		ContentType:      request.ContentType,
+		Body:             request.Body,
+		Digest:           sha256.Sum256(request.Body),
+		Deadline:         time.Now().Add(queueTimeout),
+		Respond:          func(outcome ownership.Outcome) { outcomes <- outcome },
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -88,8 +89,8 @@ func (h localHolder) DescribeStream(_ context.Context, request *ingestpb.Describ
 	return response, nil
 }
 
-func (h localHolder) ReadSegment(_ context.Context, request *ingestpb.ReadRequest, _ ...grpc.CallOption) (*ingestpb.ReadResponse, error) {
-	return h.service.attachBody(request, h.service.lookUpSegment(request)), nil
+func (h localHolder) ReadSegment(ctx context.Context, request *ingestpb.ReadRequest, _ ...grpc.CallOption) (*ingestpb.ReadResponse, error) {
+	return h.service.attachBody(ctx, request, h.service.lookUpSegment(request)), nil
 }
 
 func (s *Service) lookUpSegment(request *ingestpb.ReadRequest) *ingestpb.ReadResponse {
@@ -100,12 +101,12 @@ func (s *Service) lookUpSegment(request *ingestpb.ReadRequest) *ingestpb.ReadRes
 	return response
 }
 
-// attachBody reads the segment that response describes, if any. A damaged one becomes unknown.
-func (s *Service) attachBody(request *ingestpb.ReadRequest, response *ingestpb.ReadResponse) *ingestpb.ReadResponse {
+// attachBody reads the segment that response describes, if any. An unreadable one becomes unknown.
+func (s *Service) attachBody(ctx context.Context, request *ingestpb.ReadRequest, response *ingestpb.ReadResponse) *ingestpb.ReadResponse {
 	if response.Segment == nil {
 		return response
 	}
-	body, isReadable := s.readBody(segmentlog.Key{Stream: request.Stream, Epoch: response.Segment.Epoch, Number: request.Number})
+	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: request.Stream, Epoch: response.Segment.Epoch, Number: request.Number})
 	if !isReadable {
 		return &ingestpb.ReadResponse{Route: response.Route}
 	}
@@ -154,5 +155,5 @@ func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadReq
 	default:
 		s.options.Egress.ChargeBytes(size)
 	}
-	return s.attachBody(request, response), nil
+	return s.attachBody(ctx, request, response), nil
 }

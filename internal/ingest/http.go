@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -127,16 +129,27 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	request = httpserver.AllowHalfClose(request)
 	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()
-	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, func() (*segment.Segment, error) {
+	finishSearch := s.startHolderSearch(ctx, stream, number)
+	remote, _ := netip.ParseAddrPort(request.RemoteAddr)
+	address := admission.GetAddressKey(remote.Addr())
+	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, address, func(ctx context.Context) (*segment.Segment, error) {
 		return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
-	}, func(saved *segment.Segment) error {
-		return s.writeSegment(writer, request, saved, deadline)
+	}, func(retained context.Context, saved *segment.Segment) error {
+		finishSearch()
+		defer context.AfterFunc(retained, func() { httpserver.AbortRequest(request.Context()) })()
+		return s.writeSegment(retained, writer, request, saved, deadline)
 	})
+	if holderURL := finishSearch(); holderURL != "" && errors.Is(err, context.DeadlineExceeded) {
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header().Set("Location", holderURL+request.URL.RequestURI())
+		writer.WriteHeader(http.StatusTemporaryRedirect)
+		return nil
+	}
 	return api.ConvertReadError(err, number)
 }
 
 // writeSegment returns an error only if it has not begun the response.
-func (s *Service) writeSegment(writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
+func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, saved.Info)
 	cacheScope := "public"
@@ -145,9 +158,9 @@ func (s *Service) writeSegment(writer http.ResponseWriter, request *http.Request
 	}
 	header.Set("Cache-Control", cacheScope+", max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
-	err := s.options.Egress.WriteBody(request.Context(), writer, egress.ClassWindow, saved.Body, deadline)
+	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
-		return nil // Any other error means that the response has begun and the client has left.
+		return nil // Any other error means that the response has begun and the client has left or is evicted.
 	}
 	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest} {
 		header.Del(name)

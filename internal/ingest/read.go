@@ -160,7 +160,7 @@ func (s *Service) lookUpRecord(ctx context.Context, stream string) (metadata.Str
 	return record, err
 }
 
-// listReadSources returns the holders of route, the nearer one first, and then its former holders.
+// listReadSources returns the holders of route, the nearer one first, and then its former holders, those with a lease first.
 func (s *Service) listReadSources(route *ingestpb.Route) []string {
 	if route.GetOwner() == "" {
 		return nil
@@ -177,5 +177,13 @@ func (s *Service) listReadSources(route *ingestpb.Route) []string {
 	if getDistance(route.Backup) < getDistance(route.Owner) {
 		slices.Reverse(holders)
 	}
-	return append(holders, route.FormerHolders...)
+	var stopped []string // Each silent server costs readHedgeDelay.
+	for _, id := range route.FormerHolders {
+		if member, _ := roster.GetMember(cluster.NodeID(id)); member.Live {
+			holders = append(holders, id)
+		} else {
+			stopped = append(stopped, id)
+		}
+	}
+	return append(holders, stopped...)
 }

@@ -109,6 +109,7 @@ type Service struct {
 	rpcListener    net.Listener
 
 	storedSends   *semaphore.Weighted
+	diskReads     *semaphore.Weighted
 	windowFetches *sharedSegments
 	recordLookups *semaphore.Weighted
 
@@ -132,6 +133,7 @@ func New(options Options) (*Service, error) {
 		startedAt:       time.Now(),
 		routes:          newRouteCache(),
 		storedSends:     semaphore.NewWeighted(maxStoredSends),
+		diskReads:       semaphore.NewWeighted(maxDiskReads),
 		windowFetches:   newSharedSegments(options.MaxSegmentBytes),
 		recordLookups:   semaphore.NewWeighted(maxRecordLookups),
 

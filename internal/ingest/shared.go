@@ -3,9 +3,8 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/segment"
@@ -27,15 +26,22 @@ type segmentKey struct {
 type sharedSegment struct {
 	done    chan struct{}
 	segment *segment.Segment // Nil after a failed read. Valid once done is closed.
+	// retained ends when the segment is evicted.
+	retained    context.Context
+	reservation fetchReservation
 
 	referenceCount int // Guarded by sharedSegments.mu.
-	reservedBytes  int64
+}
+
+func newSharedSegment(address netip.Addr) *sharedSegment {
+	retained, evict := context.WithCancel(context.Background())
+	return &sharedSegment{done: make(chan struct{}), retained: retained, reservation: fetchReservation{address: address, evict: evict}}
 }
 
 // sharedSegments lets concurrent window fetches of one segment share its bytes, and bounds the
 // memory of all fetches.
 type sharedSegments struct {
-	memory         *semaphore.Weighted
+	memory         fetchMemory
 	estimatedBytes int64
 
 	mu      sync.Mutex // Guards entries.
@@ -44,21 +50,25 @@ type sharedSegments struct {
 
 func newSharedSegments(maxSegmentBytes int) *sharedSegments {
 	return &sharedSegments{
-		memory:         semaphore.NewWeighted(fetchMemorySegments * int64(maxSegmentBytes)),
+		memory:         fetchMemory{freeBytes: fetchMemorySegments * int64(maxSegmentBytes), clients: make(map[netip.Addr]*fetchClient)},
 		estimatedBytes: int64(maxSegmentBytes)/sizeEstimateDivisor + 1,
 		entries:        make(map[segmentKey]*sharedSegment),
 	}
 }
 
 // useSegment calls use with the result of read, or of another caller's successful read. A failure
-// is never shared, because "not saved yet" may be outdated for a caller that arrived later.
+// is never shared, because "not saved yet" may be outdated for a caller that arrived later. A new
+// read is charged to address. use must return at once when retained ends.
 func (s *sharedSegments) useSegment(
-	ctx context.Context, key segmentKey, read func() (*segment.Segment, error), use func(*segment.Segment) error,
+	ctx context.Context, key segmentKey, address netip.Addr,
+	read func(context.Context) (*segment.Segment, error), use func(retained context.Context, saved *segment.Segment) error,
 ) error {
 	s.mu.Lock()
-	shared, isJoined := s.entries[key]
+	shared := s.entries[key]
+	// The read of another address may be waiting for memory that the caller would get.
+	isJoined := shared != nil && shared.retained.Err() == nil && (shared.reservation.address == address || s.memory.isReserved(&shared.reservation))
 	if !isJoined {
-		shared = &sharedSegment{done: make(chan struct{})}
+		shared = newSharedSegment(address)
 		s.entries[key] = shared
 	}
 	shared.referenceCount++
@@ -71,33 +81,36 @@ func (s *sharedSegments) useSegment(
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if shared.segment != nil {
-			return use(shared.segment)
+		if shared.segment != nil && shared.retained.Err() == nil {
+			return use(shared.retained, shared.segment)
 		}
-		shared = &sharedSegment{done: make(chan struct{}), referenceCount: 1}
+		shared = newSharedSegment(address)
+		shared.referenceCount = 1
 		defer s.releaseSegment(key, shared)
 	}
 	err := s.readSegment(ctx, shared, read)
 	if err != nil {
 		s.forgetSegment(key, shared)
+		s.memory.tryReserve(&shared.reservation, 0)
 	}
 	close(shared.done)
 	if err != nil {
 		return err
 	}
-	return use(shared.segment)
+	return use(shared.retained, shared.segment)
 }
 
-func (s *sharedSegments) readSegment(ctx context.Context, shared *sharedSegment, read func() (*segment.Segment, error)) error {
-	isReserved := s.memory.Acquire(ctx, s.estimatedBytes) == nil
-	if isReserved {
-		shared.reservedBytes = s.estimatedBytes
-		saved, err := read()
+func (s *sharedSegments) readSegment(ctx context.Context, shared *sharedSegment, read func(context.Context) (*segment.Segment, error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(shared.retained, cancel)()
+	if s.memory.reserveBytes(ctx, &shared.reservation, s.estimatedBytes) {
+		saved, err := read(ctx)
 		if err != nil {
 			return err
 		}
-		if excessBytes := max(int64(len(saved.Body))-s.estimatedBytes, 0); excessBytes == 0 || s.memory.TryAcquire(excessBytes) {
-			shared.segment, shared.reservedBytes = saved, s.estimatedBytes+excessBytes
+		if shared.retained.Err() == nil && s.memory.tryReserve(&shared.reservation, int64(len(saved.Body))) {
+			shared.segment = saved
 			return nil
 		}
 	}
@@ -116,7 +129,7 @@ func (s *sharedSegments) releaseSegment(key segmentKey, shared *sharedSegment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if shared.referenceCount--; shared.referenceCount == 0 {
-		s.memory.Release(shared.reservedBytes)
+		s.memory.tryReserve(&shared.reservation, 0)
 		if s.entries[key] == shared {
 			delete(s.entries, key)
 		}

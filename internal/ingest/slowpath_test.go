@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"context"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,8 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // slowPathConn writes 100 bytes at a time, at the rate that its path sets.
@@ -89,5 +93,34 @@ func TestLongSegmentIsNotSentAgainDuringItsTransfer(t *testing.T) {
 			}
 			time.Sleep(time.Until(startedAt.Add(10 * time.Second)))
 		}
+	})
+}
+
+// slowBodyEgress makes each segment that a server reads for another one take 4 s.
+type slowBodyEgress struct{ Egress }
+
+func (e slowBodyEgress) AcquireGrant(ctx context.Context, _ egress.Class, _ int, _ time.Time) error {
+	timing.SleepFor(ctx, 4*time.Second)
+	return ctx.Err()
+}
+
+func TestFetchThatIsTooSlowBetweenServersIsRedirectedToAHolder(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 1)
+		c.wrapEgress = func(inner Egress) Egress { return slowBodyEgress{inner} }
+		for _, server := range c.servers {
+			server.stop()
+			c.startServer(server.index, server.disk.SimulateRestart())
+		}
+		c.servers[0].publishSegments(t, 0, 1)
+		const path = "/v1/streams/" + testStream + "/segments/1?signature=s"
+		startedAt := time.Now()
+		response := c.getBystander().serveRequest(httptest.NewRequest(http.MethodGet, path, nil))
+		owner, backup := c.getHolders()
+		expected := []string{owner.options.Self.PublicURL + path, backup.options.Self.PublicURL + path}
+		if location := response.Header().Get("Location"); response.Code != http.StatusTemporaryRedirect || !slices.Contains(expected, location) || time.Since(startedAt) > readTimeout {
+			t.Fatalf("fetch = %d with Location %q after %v, expected 307 to one of %q within %v", response.Code, location, time.Since(startedAt), expected, readTimeout)
+		}
+		owner.expectSegment(t, 0)
 	})
 }

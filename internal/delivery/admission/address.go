@@ -36,11 +36,11 @@ func (u AddressUsage) CanGrow(kind placement.ViewerKind, freeBps int64, maxSlotC
 type AddressTable map[netip.Addr]AddressUsage
 
 // GetUsage returns the usage that address counts against.
-func (t AddressTable) GetUsage(address netip.Addr) AddressUsage { return t[getAddressKey(address)] }
+func (t AddressTable) GetUsage(address netip.Addr) AddressUsage { return t[GetAddressKey(address)] }
 
 // AddUsage adds to the usage of address. Negative values release.
 func (t AddressTable) AddUsage(address netip.Addr, slotCount int, reservedBps int64) {
-	key := getAddressKey(address)
+	key := GetAddressKey(address)
 	if usage := (AddressUsage{t[key].SlotCount + slotCount, t[key].ReservedBps + reservedBps}); key.IsValid() && (usage.SlotCount > 0 || usage.ReservedBps > 0) {
 		t[key] = usage
 	} else {
@@ -48,7 +48,8 @@ func (t AddressTable) AddUsage(address netip.Addr, slotCount int, reservedBps in
 	}
 }
 
-func getAddressKey(address netip.Addr) netip.Addr {
+// GetAddressKey returns the same value for the addresses that count as one client, and the zero value for loopback.
+func GetAddressKey(address netip.Addr) netip.Addr {
 	switch address = address.Unmap(); {
 	case address.IsLoopback():
 		return netip.Addr{}

@@ -11,12 +11,14 @@ import (
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 )
 
-// diskHealth tracks failed and slow writes.
+// diskHealth tracks failed writes, and slow reads and writes.
 type diskHealth struct {
-	writes       map[segmentlog.Key]time.Time // Start times of the writes in flight.
-	stalled      bool
-	backoff      time.Duration
-	backoffUntil time.Time
+	writes  map[segmentlog.Key]time.Time // Start times of the writes in flight.
+	stalled bool
+	// stalledReadCount is the number of reads in flight that have taken ReadStallTimeout.
+	stalledReadCount int
+	backoff          time.Duration
+	backoffUntil     time.Time
 }
 
 func (d *diskHealth) isHealthy(now time.Time) bool {
@@ -24,11 +26,17 @@ func (d *diskHealth) isHealthy(now time.Time) bool {
 }
 
 func (d *diskHealth) checkWrites(now time.Time) {
-	d.stalled = false
+	d.stalled = d.stalledReadCount > 0
 	for _, startedAt := range d.writes {
 		d.stalled = d.stalled || now.Sub(startedAt) > writeTimeout
 	}
 }
+
+// ReadStallTimeout is the duration of one disk read that makes a server hand its streams over.
+const ReadStallTimeout = writeTimeout
+
+// CountStalledReads adds delta to the number of reads in flight that have taken ReadStallTimeout.
+func (n *Node) CountStalledReads(delta int) { n.disk.stalledReadCount += delta }
 
 func (d *diskHealth) recordFailure(now time.Time) {
 	if now.Before(d.backoffUntil) {

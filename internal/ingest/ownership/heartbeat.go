@@ -196,7 +196,7 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 // hasPartnerFailed reports whether the partner of a holder must be replaced.
 func (s *stream) hasPartnerFailed() bool {
 	now := s.node.now
-	isOverdue := s.isAppendOverdue() || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
+	isOverdue := s.isAppendOverdue() || now.Before(s.appendLag.replaceUntil) || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
 	return s.partnerRestarted || (isOverdue && !s.mayPartnerBeSlow())
 }
 

@@ -65,6 +65,9 @@ func (s *stream) advanceSave() {
 		s.sendAppendAck()
 		return
 	}
+	if pending.replicating {
+		s.checkAppendLag()
+	}
 	if !s.isOpen() || now.Before(pending.retryAt) {
 		return
 	}
@@ -120,6 +123,9 @@ func (s *stream) handleAppendAck(ack *ingestpb.AppendAck) {
 // commitPending exposes the pending segment, which is durable on both holders.
 func (s *stream) commitPending() {
 	saved := s.pending
+	if s.role == roleOwner {
+		s.appendLag.lag = s.computeAppendLag()
+	}
 	s.pending, s.tail = nil, saved.SegmentRecord
 	s.window.markSaved(s.node.now, saved.getKey())
 	s.publishSegment(saved)

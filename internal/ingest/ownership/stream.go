@@ -48,6 +48,8 @@ type stream struct {
 	// idleSince is the same, plus the time in which this server could not have received an upload.
 	idleSince time.Time
 	rateLimit rateLimit
+	// nextLagFailoverAt is the earliest replacement of a slow backup.
+	nextLagFailoverAt time.Time
 	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
 	startsPaidUntil time.Time
 
@@ -73,6 +75,7 @@ type epochState struct {
 	// pending is the only segment that is being saved.
 	pending   *unsavedSegment
 	observers observerCache
+	appendLag appendLag
 
 	// silentSince starts the partner's timeout. A grace period moves it into the future.
 	silentSince      time.Time
