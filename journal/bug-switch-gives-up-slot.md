@@ -15,6 +15,7 @@ admitted viewers with neither stream. A switch to an ended stream, or a move to 
 **The way back from a move.** A header in the 307 would not reach a client that follows redirects automatically. So the redirect waits for a
 response that names the source as the first standby, which clients of 074a7c2 already obey. A paused target later answers the abandoned request and
 claims the viewer; the source ignores that claim once. After three returns the slot goes with the redirect, or a client that ignores redirects would block a drain.
+A request with `hops=3` was also redirected by a move. It is now served, and counts as a return.
 
 | Option | Why not |
 |---|---|

@@ -62,7 +62,7 @@ func TestLeaveDoesNotRestoreCredit(t *testing.T) {
 }
 
 func TestJoinsThatLeaveAtOnceCountAgainstTheirAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, testCapacityBps, 256)
 		joinCount := 0
 		for startedAt := time.Now(); time.Since(startedAt) < segmentDuration/2; time.Sleep(time.Millisecond) {

@@ -3,7 +3,6 @@ package delivery
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"testing"
 	"time"
@@ -25,9 +24,6 @@ func TestFullServerSendsEveryOwedSegmentOfABacklog(t *testing.T) {
 						saveSegment(0)
 						ctx, cancel := context.WithCancel(t.Context())
 						network := f.startNetwork()
-						if duration == 2*time.Second { // On a shared link, these cases show known violation 12 of docs/promises.md.
-							network["a"].link.capacityBps = math.MaxInt64
-						}
 						var viewers sync.WaitGroup
 						for index := range slotCount * 88 / 100 {
 							viewer := &shapedViewer{

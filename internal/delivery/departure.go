@@ -3,9 +3,10 @@ package delivery
 import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// maxReturnCount bounds the moves that one slot can abandon, so that a client that ignores redirects cannot block a drain.
+// maxReturnCount bounds the moves that one slot can abandon or postpone, so that a client that ignores redirects cannot block a drain.
 const maxReturnCount = 3
 
 // departure is the last stage of a planned move, at its source. The slot stays until the target has served the
@@ -35,6 +36,9 @@ func (s *Session) advanceDeparture() {
 		s.moveTarget, s.abandonedTarget = "", state.redirectedTo
 		state.redirectedTo, state.abandonedTarget = "", state.redirectedTo
 		state.returnCount++
+	case s.moveTarget != "" && s.Hops >= api.MaxHops && state.returnCount < maxReturnCount: // The Link leads to the move.
+		s.moveTarget = ""
+		state.returnCount++
 	case state.isOwnStandby:
 		state.redirectedTo = s.moveTarget
 	default:
@@ -42,7 +46,7 @@ func (s *Session) advanceDeparture() {
 	}
 }
 
-// completeMove returns a *Redirect if another server has reserved a slot for the viewer.
+// completeMove returns a *Redirect if another server has reserved a slot for the viewer, or a refusal at the hop limit.
 func (s *Session) completeMove() error {
 	s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.abandonedTarget)
 	if s.moveTarget == "" {
@@ -53,6 +57,9 @@ func (s *Session) completeMove() error {
 	s.slot.applyUpdate(func(moved *slot) { mayReturn = moved.departure.returnCount < maxReturnCount })
 	if redirect != nil && !mayReturn {
 		s.service.relocateViewer(s.slot.viewerID, s.moveTarget)
+		if !s.IsPlayer && s.Hops >= api.MaxHops {
+			return s.newRefusal(causeFull).WithRetryAfter(timeouts.ResumeAllowance)
+		}
 	}
 	return redirect
 }

@@ -53,6 +53,8 @@ type shapedViewer struct {
 	getRateBps              func() int64
 	// faults, unless nil, draws failures of the viewer's server, and the server of each resume.
 	faults *rand.Rand
+	// recordFailure, unless nil, receives the violations instead of the test.
+	recordFailure func(message string)
 
 	lastNumber uint64
 	// owedNumber is the next segment that must arrive or be covered, or 0 while the viewer is not served.
@@ -65,7 +67,12 @@ type shapedViewer struct {
 }
 
 func (v *shapedViewer) reportFailure(format string, arguments ...any) {
-	v.f.t.Errorf("%s, kind %d: %s:\n%s", v.trace[0], v.kind, fmt.Sprintf(format, arguments...), strings.Join(v.trace[max(len(v.trace)-8, 1):], "\n"))
+	message := fmt.Sprintf("%s, kind %d: %s:\n%s", v.trace[0], v.kind, fmt.Sprintf(format, arguments...), strings.Join(v.trace[max(len(v.trace)-8, 1):], "\n"))
+	if v.recordFailure != nil {
+		v.recordFailure(message)
+	} else {
+		v.f.t.Error(message)
+	}
 }
 
 func (v *shapedViewer) checkLag() {

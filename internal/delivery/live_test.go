@@ -21,9 +21,13 @@ func runScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
 }
 
 func runScenarioWithCapacity(t *testing.T, capacityBps int64, scenario func(t *testing.T, f *fixture)) {
+	runInBubble(t, func(t *testing.T) { scenario(t, newFixture(t, capacityBps, 0)) })
+}
+
+func runInBubble(t *testing.T, test func(t *testing.T)) {
 	// The race detector of Go 1.26 crashes when two threads fire timers of one bubble.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) { scenario(t, newFixture(t, capacityBps, 0)) })
+	synctest.Test(t, test)
 }
 
 func TestJoinPollAndEnd(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -145,7 +144,7 @@ func TestTokenReplayedAcrossServersIsOneSlot(t *testing.T) {
 }
 
 func TestAddressLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, testCapacityBps, 2)
 		links := f.joinViewers("a", 2)
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)

@@ -204,3 +204,18 @@ func TestSwitchBackGetsNewestSegmentButNoDuplicate(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveDoesNotRedirectAtTheHopLimit(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.setRouteTarget("b")
+		f.servers["a"].options.Hub.SetDraining(testStream, true)
+		link = f.expectStatus(link, http.StatusNoContent).next
+		for range maxReturnCount {
+			f.saveSegment(testStream, testBitrateBps)
+			link = f.expectStatus(link+"&hops=3", http.StatusOK).next
+		}
+		f.expectStatus(link+"&hops=3", http.StatusServiceUnavailable)
+		f.expectViewerCounts(0, 1, 0)
+	})
+}

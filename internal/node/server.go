@@ -101,6 +101,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err != nil {
 		return nil, err
 	}
+	if err := s.keepOutageStart(settings.DataDir); err != nil {
+		return nil, err
+	}
 	takedownsPath := filepath.Join(settings.DataDir, takedownsFileName)
 	takedowns, err := readState[knownTakedowns](takedownsPath)
 	if err != nil {

@@ -24,6 +24,22 @@ func (s *Signer) RecordOutage(now time.Time) {
 	s.outage.Store(extended)
 }
 
+// GetOutageStart returns from when an outage would count if the node stopped at now.
+func (s *Signer) GetOutageStart(now time.Time) time.Time {
+	if last := s.outage.Load(); last.isRecent(now) {
+		return last.startedAt
+	}
+	return now
+}
+
+// LimitStartOutage shortens the outage that the Signer assumes before its start, if startedAt is later than its
+// beginning. startedAt is the last GetOutageStart of the previous process. The call must precede any RecordOutage.
+func (s *Signer) LimitStartOutage(startedAt time.Time) {
+	if assumed := s.outage.Load(); startedAt.After(assumed.startedAt) && startedAt.Before(assumed.endedAt) {
+		s.outage.Store(&outage{startedAt: startedAt, endedAt: assumed.endedAt})
+	}
+}
+
 func (s *Signer) hasExpired(expiresAt, now time.Time) bool {
 	last := s.outage.Load()
 	return s.origin.getEarlierReading(now).After(expiresAt) && (!last.isRecent(now) || s.origin.getEarlierReading(last.startedAt).After(expiresAt))

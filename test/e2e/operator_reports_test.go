@@ -79,7 +79,7 @@ func forwardWithDelay(ctx context.Context, sender net.Conn, target string, delay
 
 // Four routers with 5 s old load figures must not stampede onto one server.
 func TestBurstOfJoinsOnStaleReports(t *testing.T) {
-	const serverSlotCount, burstSize = 100, 800
+	const serverSlotCount, reserveSlotCount, burstSize = 100, 10, 800
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 10, DirectoriesPerRegion: 4, ServerCapacityMbps: 114})
 	var delay atomic.Int64
 	for _, id := range c.ListIDs(cluster.RoleDirectory) {
@@ -112,8 +112,11 @@ func TestBurstOfJoinsOnStaleReports(t *testing.T) {
 	})
 	t.Logf("all joined after %v", time.Since(startedAt))
 	for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
-		if count := readNodeMetric(t, server, "bitlark_delivery_viewers"); count > serverSlotCount {
-			t.Errorf("%s has %v viewers, expected at most %d", server.ID, count, serverSlotCount)
+		// A viewer that times out on a busy machine resumes, and may then use the reserve for displaced viewers.
+		count := readNodeMetric(t, server, "bitlark_delivery_viewers")
+		resumeCount := readNodeMetric(t, server, `bitlark_delivery_admissions_total{kind="displaced"}`)
+		if count > serverSlotCount+min(resumeCount, reserveSlotCount) {
+			t.Errorf("%s has %v viewers after %v resumes, expected at most %d besides those", server.ID, count, resumeCount, serverSlotCount)
 		}
 	}
 	checkViewersContinue(t, broadcast, existing)

@@ -115,7 +115,8 @@ func chooseByDeadline(state State) Choice {
 		if isOwed := choice.ReplayedUntil.Sub(state.Successor.SavedAt) <= timeouts.OwedAge+timeouts.PathAllowance/2; isOwed {
 			queueDelay -= timeouts.PathAllowance + busyDelay
 		} else if mayBeAdequate { // No later segment may come to carry a marker for the newest, and no refusal may cover it.
-			choice.limitStart(lastNewestStart.Add(-busyDelay - successorTime))
+			// The viewers in the queue will ask for this successor too, which takes the link as long again.
+			choice.limitStart(lastNewestStart.Add(-busyDelay - successorTime - max(queueDelay, 0)))
 		}
 		if state.Now.Add(max(queueDelay, 0)).Before(choice.LatestStart) {
 			choice.Deadline = choice.Deadline.Add(min(busyDelay, timeouts.ResumeAllowance))
@@ -129,7 +130,9 @@ func chooseByDeadline(state State) Choice {
 	isAdequate := newestTime <= timeouts.SegmentDuration || mayBeAdequate && (state.IsFirst || state.Now.Before(lastNewestStart))
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
 		choice := state.planBody(SendNewest, state.Newest, deadline)
-		if isAdequate && (busyDelay > 0 || !state.Now.Before(choice.LatestStart)) { // Nothing newer could replace a late body.
+		// At the end of a backlog the queue can be empty while the bodies that it has started still share the link.
+		mayBeSlowed := state.IsBehind && state.Estimate.Size > 0 && deadline.Sub(state.Now) < min(state.Newest.Duration, timeouts.SegmentDuration)
+		if isAdequate && (busyDelay > 0 || mayBeSlowed || !state.Now.Before(choice.LatestStart)) { // Nothing newer could replace a late body.
 			choice.Deadline = timing.GetLater(deadline, state.computeFirstDeadline())
 		}
 		if choice.LatestStart = timing.GetLater(choice.LatestStart, state.Now); state.IsBehind {

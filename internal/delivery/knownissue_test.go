@@ -1,0 +1,148 @@
+package delivery
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/token"
+)
+
+func TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		ratio float64
+		sizes []int // In percent of shapedSegmentSize.
+	}{
+		"at the bitrate":    {1, []int{100, 100, 100}},
+		"below the bitrate": {0.85, []int{93, 84, 84}}, // Like schedule 113 of TestViewersOnShapedLinksMeetEveryDeadline.
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWithCapacity(t, 1000*shapedBitrateBps, func(t *testing.T, f *fixture) {
+				f.saveShapedSegment()
+				var failures []string
+				viewer := &shapedViewer{
+					f: f, kind: measuringClient, isAdequate: testCase.ratio >= 1, trace: []string{name},
+					getRateBps:    func() int64 { return int64(testCase.ratio * shapedBitrateBps) },
+					recordFailure: func(message string) { failures = append(failures, message) },
+				}
+				viewer.transport = f.startNetwork().newTransport(1, viewer.getRateBps)
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+				defer cancel()
+				var viewers sync.WaitGroup
+				viewers.Go(func() { viewer.watchStream(ctx) })
+				time.Sleep(3 * time.Second)
+				for _, percent := range testCase.sizes {
+					time.Sleep(time.Millisecond)
+					f.saveSegmentOfSize(shapedStream, shapedBitrateBps, segmentDuration, shapedSegmentSize*percent/100)
+				}
+				if viewers.Wait(); viewer.deliveryCount < 2 {
+					t.Fatalf("the viewer got %d segments, expected a part of the backlog: %v", viewer.deliveryCount, viewer.trace)
+				}
+				knownissue.ExpectFailure(t, func(t testing.TB) {
+					for _, failure := range failures {
+						t.Error(failure)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestClockStepSkipsNoSegment(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		for range 2 {
+			f.saveSegment(testStream, testBitrateBps)
+		}
+		f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+		time.Sleep(time.Second)
+		response := f.expectStatus(link, http.StatusOK)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if response.number != 2 {
+				t.Errorf("segment %d follows segment 1, expected the owed segment 2", response.number)
+			}
+		})
+	})
+}
+
+func TestClockStepDropsNoViewerWhoseProofIsLate(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		server, link := f.servers["a"], f.joinViewers("a", 1)[0]
+		server.isCutOff.Store(true) // For far less than timeouts.MaxProofAge.
+		time.AfterFunc(timeouts.ProofRenewalTime+100*time.Millisecond, func() { server.isCutOff.Store(false) })
+		server.clockOffset.Store(int64(7 * time.Minute))
+		response := f.sendRequest(http.MethodGet, link)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if response.Code != http.StatusNoContent {
+				t.Errorf("status = %d, expected 204", response.Code)
+			}
+		})
+		time.Sleep(time.Second)
+	})
+}
+
+func TestResetBodyIsRefusedOnlyToItsOwnViewer(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		// address repeats the join of the viewer at 192.0.2.1, whose body has been reset.
+		address  byte
+		expected int
+	}{
+		"same viewer at another address":     {2, http.StatusServiceUnavailable},
+		"another viewer at the same address": {1, http.StatusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWithCapacity(t, 100*shapedBitrateBps, func(t *testing.T, f *fixture) {
+				f.saveShapedSegment()
+				network := f.startNetwork()
+				if _, isComplete := f.receiveOnLink(network, shapedJoinURL, 20*time.Second); isComplete {
+					t.Fatal("a body of 20s is complete, expected a reset")
+				}
+				transport := network.newTransport(testCase.address, func() int64 { return 100 * shapedBitrateBps })
+				defer transport.CloseIdleConnections()
+				response, err := (&http.Client{Transport: transport}).Get(replaceServer(shapedJoinURL, "b"))
+				if err != nil {
+					t.Fatal(err)
+				}
+				response.Body.Close()
+				knownissue.ExpectFailure(t, func(t testing.TB) {
+					if response.StatusCode != testCase.expected {
+						t.Errorf("status = %d, expected %d", response.StatusCode, testCase.expected)
+					}
+				})
+				time.Sleep(time.Second) // The links finish their last packets.
+			})
+		})
+	}
+}
+
+func TestTokenThatRefusalsKeepValidIsOneSlot(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		// The arbiter of this viewer ID is server c.
+		claims := token.Claims{ViewerID: 5, Stream: testStream, Server: "a", ExpiresAt: time.Now().Add(token.Lifetime)}
+		copied := formatJoinURL("a") + "?after=1&token=" + f.servers["a"].options.Signer.SignToken(claims)
+		link := f.expectStatus(replaceServer(copied, "b"), http.StatusNoContent).next
+		f.servers["c"].copyBps.Store(testCapacityBps)
+		f.servers["c"].GetLoad()
+		for startedAt := time.Now(); time.Since(startedAt) < token.Lifetime+time.Second; {
+			link = f.expectStatus(link, http.StatusNoContent).next
+			renewed, err := url.Parse(f.expectStatus(replaceServer(copied, "c"), http.StatusServiceUnavailable).next)
+			if err != nil || !renewed.Query().Has(api.QueryToken) {
+				t.Fatalf("the refusal's Link is %v, %v, expected a renewed token", renewed, err)
+			}
+			copied = "http://a" + renewed.RequestURI()
+		}
+		f.sendRequest(http.MethodGet, copied)
+		time.Sleep(time.Millisecond)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if slotCount := f.servers["a"].GetLoad().ViewerCount + f.servers["b"].GetLoad().ViewerCount; slotCount != 1 {
+				t.Errorf("the viewer has %d slots, expected 1", slotCount)
+			}
+		})
+	})
+}
