@@ -26,6 +26,18 @@ func (w *browserWindow) pauseLiveVideo() {
 	w.waitForText("#status", "Paused")
 }
 
+// publishVideo starts a broadcast with segments, all at once.
+func publishVideo(t *testing.T, c *testcluster.Cluster, stream, key string, segments []media.Segment) *client.Publisher {
+	t.Helper()
+	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: c.DirectoryURLs, Stream: stream, Key: key})
+	requireNoError(t, err)
+	for _, segment := range segments {
+		_, err := publisher.PublishSegment(t.Context(), client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS})
+		requireNoError(t, err)
+	}
+	return publisher
+}
+
 // waitForEndList returns once the server that the page uses has closed its playlist, and the page has had the time for a reload.
 func waitForEndList(t *testing.T, c *testcluster.Cluster, stream string) {
 	t.Helper()
@@ -46,18 +58,9 @@ func TestWatchPageFollowsItsStreamAfterTheEndOfThePlaylist(t *testing.T) {
 	startDemoWithHistory(t, c, "other", 4)
 	segments := encodeBrowserSegments(t, 20, "160x90", "-c:a", "aac")
 	pages, keys := make(map[string]*browserWindow), make(map[string]string)
-	publishSegments := func(stream string, segments []media.Segment) *client.Publisher {
-		publisher, err := client.NewPublisher(client.PublisherOptions{URLs: c.DirectoryURLs, Stream: stream, Key: keys[stream]})
-		requireNoError(t, err)
-		for _, segment := range segments {
-			_, err := publisher.PublishSegment(t.Context(), client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS})
-			requireNoError(t, err)
-		}
-		return publisher
-	}
 	for _, stream := range []string{"removed", "ended", "returning"} {
 		keys[stream] = c.CreateKey(stream)
-		publisher := publishSegments(stream, segments[:7])
+		publisher := publishVideo(t, c, stream, keys[stream], segments[:7])
 		pages[stream] = openWindow(t, browser, c.DirectoryURLs[0]+"/watch/"+stream)
 		if stream == "ended" {
 			pages[stream].waitForText("#status", "Waiting for the broadcaster")
@@ -73,7 +76,7 @@ func TestWatchPageFollowsItsStreamAfterTheEndOfThePlaylist(t *testing.T) {
 	c.RunCommand("takedown", "removed")
 	pages["removed"].waitForText("#status", "The stream is offline")
 
-	publishSegments("returning", segments[7:])
+	publishVideo(t, c, "returning", keys["returning"], segments[7:])
 	announceRaid(t, c, "returning", "other", time.Second)
 	pages["returning"].waitForText("h1", "other")
 
@@ -167,4 +170,29 @@ func TestWatchPageLeavesANodeThatKeepsRefusing(t *testing.T) {
 	isolated := httptest.NewServer(mux)
 	t.Cleanup(isolated.Close)
 	openWindow(t, startBrowser(t), isolated.URL+"/watch/show").waitForText("#status", "Live")
+}
+
+func TestWatchPagePlaysUpToAChangeOfTracksAndBeyond(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	key := c.CreateKey("show")
+	silent := encodeBrowserSegments(t, 14, "160x90", "-c:a", "ac3") // Chromium plays no AC-3.
+	audible := encodeBrowserSegments(t, 40, "160x90", "-c:a", "aac")
+	publisher := publishVideo(t, c, "show", key, silent)
+	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	page.waitForText("#status", "Waiting for the broadcaster")
+	page.runScript(`document.querySelector("video").pause()`)
+	page.waitForText("#status", "Paused")
+	page.runScript(`document.querySelector("#rewind").click()`)
+	page.checkPausedAt(0)
+	page.runScript(`new MutationObserver(() => window.hasFailed ||= /cannot decode/.test(document.body.innerText)).observe(document.body, {childList: true, subtree: true})`)
+	requireNoError(t, publisher.Close(t.Context()))
+	publishVideo(t, c, "show", key, audible)
+
+	page.runScript(`meter.playedSeconds = 0; void document.querySelector("video").play()`)
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`document.querySelector("video").webkitAudioDecodedByteCount > 0`, chromedp.WithPollingTimeout(progressTimeout)))
+	if hasFailed := runInWindow(page.browserWindow, chromedp.Evaluate[bool]("window.hasFailed === true")); hasFailed || page.getPlayedTime() < 10*time.Second {
+		t.Errorf("the page has played %v of the 14 s before the change; decoder error shown: %t", page.getPlayedTime(), hasFailed)
+	}
 }

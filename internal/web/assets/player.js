@@ -48,6 +48,8 @@ export class Player {
   #failureCount = 0;
   #progressAt = 0;
   #previousTime = 0;
+  /** @type {{sn: number, start: number} | undefined} A segment ahead that the current decoder rejects, as after a change of tracks. */
+  #rejectedFragment;
 
   /**
    * @param {HTMLVideoElement} video
@@ -229,7 +231,10 @@ export class Player {
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
     hls.on(Hls.Events.ERROR, (_, error) => {
-      if (error.fatal) {
+      if (error.type === Hls.ErrorTypes.MEDIA_ERROR && error.frag && this.#isAfterDiscontinuity(error.frag)) {
+        this.#rejectedFragment ??= { sn: Number(error.frag.sn), start: error.frag.start };
+        hls.pauseBuffering(); // The buffer plays out, and the playlist still reloads.
+      } else if (error.fatal) {
         const status = error.type === Hls.ErrorTypes.NETWORK_ERROR ? "Reconnecting" : describeMediaError(error.error.message);
         this.#retryJoin(status, getResponseHeader(error.networkDetails, "Retry-After"));
       }
@@ -255,6 +260,12 @@ export class Player {
     this.#origin = new URL(url).origin;
   }
 
+  /** @param {{cc: number}} fragment */
+  #isAfterDiscontinuity({ cc }) {
+    const current = this.#hls?.latestLevelDetails?.fragments.findLast(({ start }) => start <= this.#video.currentTime);
+    return current !== undefined && current.cc < cc;
+  }
+
   #isPlaylistCurrent() {
     const details = this.#hls?.latestLevelDetails;
     return Boolean(details && details.misses > 0);
@@ -273,6 +284,7 @@ export class Player {
     this.#hls?.destroy();
     this.#hls = undefined;
     this.#previousTime = 0;
+    this.#rejectedFragment = undefined;
     this.server = "";
   }
 
@@ -357,6 +369,13 @@ export class Player {
   }
 
   #checkProgress() {
+    const rejected = this.#rejectedFragment;
+    if (rejected && this.#video.currentTime > rejected.start - TOLERANCE_SECONDS / 2) {
+      this.#stopPlayback();
+      this.#position = { segmentNumber: rejected.sn, offsetSeconds: 0 };
+      this.joinStream();
+      return;
+    }
     const details = this.#hls?.latestLevelDetails;
     if (!details || this.#video.paused || this.getLatency() < TOLERANCE_SECONDS) {
       this.#progressAt = performance.now(); // No other server has more to play.
