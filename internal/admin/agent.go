@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,8 +45,9 @@ type Node interface {
 // Server is the part of a server that its internal routes expose.
 type Server interface {
 	Node
-	// StartDrain does not block, and may be called repeatedly.
-	StartDrain()
+	// StartDrainIfReplaceable returns metadata.ErrTooFewServers unless minOtherCount other servers are in
+	// service. It does not wait for the drain, and may be called repeatedly.
+	StartDrainIfReplaceable(ctx context.Context, minOtherCount int) error
 	CountReplicas() int
 }
 
@@ -62,7 +65,13 @@ func NewServerHandler(self cluster.Member, server Server, uploads *health.Tracke
 		if err := (api.Command{IfVersion: request.URL.Query().Get(queryVersion)}).CheckVersion(metadata.FormatMemberVersion(self)); err != nil {
 			return api.ServerStatus{}, err
 		}
-		server.StartDrain()
+		ctx, cancel := context.WithTimeout(request.Context(), commandTimeout-time.Second) // Its answer must reach the caller.
+		defer cancel()
+		if err := server.StartDrainIfReplaceable(ctx, holderCount); errors.Is(err, metadata.ErrTooFewServers) {
+			return api.ServerStatus{}, newDrainRefusal(self.ID)
+		} else if err != nil {
+			return api.ServerStatus{}, err
+		}
 		return getStatus(request)
 	}))
 	return mux
@@ -124,8 +133,10 @@ func callNode[Result any](ctx context.Context, transport http.RoundTripper, meth
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusOK {
 			err = json.NewDecoder(response.Body).Decode(&result)
+		} else if problem := new(api.Problem); json.NewDecoder(response.Body).Decode(problem) == nil && problem.Type == api.ProblemNodeInUse {
+			return result, problem
 		} else {
-			err = errors.New(response.Status)
+			err = errors.New(strings.TrimSpace(response.Status + " " + problem.Detail))
 		}
 	}
 	if err != nil {

@@ -38,7 +38,10 @@ type commandCluster struct {
 }
 
 func (*commandCluster) CheckLive(context.Context, string) error { return nil }
-func (c *commandCluster) StartDrain()                           { c.drainCount++ }
+func (c *commandCluster) StartDrainIfReplaceable(context.Context, int) error {
+	c.drainCount++
+	return nil
+}
 
 func (*commandCluster) RequireAdmin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

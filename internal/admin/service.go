@@ -141,7 +141,8 @@ func (s *Service) getServerStatus(request *http.Request) (api.ServerStatus, erro
 	return s.pollServer(ctx, server), nil
 }
 
-// drainServer refuses a drain that could not finish, because only a restart undoes a drain.
+// drainServer refuses a drain that could not finish, because only a restart undoes a drain. The roster may be
+// outdated, so the server checks that again in etcd, unless it runs an earlier release.
 func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 	server, err := s.findServer(request)
 	if err != nil {
@@ -158,12 +159,16 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 		}
 	}
 	if otherCount < holderCount && !server.Draining {
-		return api.ServerStatus{}, api.NewProblem(http.StatusConflict, api.ProblemNodeInUse,
-			"draining server %q would leave %d in service, but each segment is saved on %d", server.ID, otherCount, holderCount)
+		return api.ServerStatus{}, newDrainRefusal(server.ID)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
 	defer cancel()
 	return callNode[api.ServerStatus](ctx, s.options.Transport, http.MethodPost, server.ID, pathDrain+"?"+queryVersion+"="+version)
+}
+
+func newDrainRefusal(id cluster.NodeID) error {
+	return api.NewProblem(http.StatusConflict, api.ProblemNodeInUse,
+		"draining server %q would leave too few in service: each segment is saved on %d", id, holderCount)
 }
 
 func (s *Service) removeNode(request *http.Request) (struct{}, error) {

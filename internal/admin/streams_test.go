@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -48,12 +49,12 @@ type fakeNode struct {
 	viewerCounts map[string]int
 }
 
-func (fakeNode) GetState() api.NodeState                     { return api.NodeServing }
-func (fakeNode) ListWarnings() []string                      { return nil }
-func (fakeNode) StartDrain()                                 {}
-func (fakeNode) CountReplicas() int                          { return 0 }
-func (fakeNode) GetLookupCounts() map[string]uint64          { return nil }
-func (fakeNode) RequireAdmin(next http.Handler) http.Handler { return next }
+func (fakeNode) GetState() api.NodeState                            { return api.NodeServing }
+func (fakeNode) ListWarnings() []string                             { return nil }
+func (fakeNode) StartDrainIfReplaceable(context.Context, int) error { return nil }
+func (fakeNode) CountReplicas() int                                 { return 0 }
+func (fakeNode) GetLookupCounts() map[string]uint64                 { return nil }
+func (fakeNode) RequireAdmin(next http.Handler) http.Handler        { return next }
 func (fakeNode) GetLocation(string) cluster.StreamLocation {
 	return cluster.StreamLocation{Live: true, Owner: "owner"}
 }

@@ -24,7 +24,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)
-	liveBps, moves := s.options.GetCopyBps(), moveCandidates{round: round, region: s.options.Self.Region}
+	liveBps, moves := s.options.GetCopyBps(), moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
 	for _, watching := range table.audiences {
 		declaredBps, reservedBps := watching.getDeclaredBitrate(), watching.computeReservedBitrate()
 		for visited := range watching.slots {

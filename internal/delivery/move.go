@@ -25,6 +25,8 @@ const (
 type moveCandidates struct {
 	round  uint64
 	region string
+	// isDraining is true if the server waits for the departure of every viewer.
+	isDraining bool
 	// due are on a draining replica, or belong to another region. others move only from an overfull server.
 	due, others []*slot
 	// movingBps is the rate of the slots whose move has started.
@@ -37,15 +39,21 @@ func (m *moveCandidates) addSlot(now time.Time, added *slot) {
 	if added.audience.replica.IsDraining() || added.region != m.region && (added.viewerID+m.round)%returnRoundCount == 0 {
 		list = &m.due
 	}
-	if len(*list) < maxMovesPerRound && added.formerServer == "" && added.lease.CanMove(now) {
+	if len(*list) < maxMovesPerRound && added.formerServer == "" && m.canMove(now, added) {
 		*list = append(*list, added)
 	}
+}
+
+// canMove requires moved.mu. A viewer that asks rarely needs a move that lasts until its next request, which
+// only a drain justifies.
+func (m *moveCandidates) canMove(now time.Time, moved *slot) bool {
+	return moved.lease.CanMove(now) || m.isDraining && moved.lease.GetState(now) == admission.LeaseActive
 }
 
 // startMoves moves the due candidates, and at least excessBps. It requires s.slots.mu.
 func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBps int64) {
 	startMove := func(moved *slot) {
-		if !moved.lease.CanMove(now) { // A reservation may have begun since addSlot.
+		if !candidates.canMove(now, moved) { // A reservation may have begun since addSlot.
 			return
 		}
 		move := placement.RouteRequest{

@@ -122,7 +122,7 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 		return err
 	}
 	leaseRevision := getModRevision(current[leaseKey])
-	if leaseRevision != 0 {
+	if getModRevision(current[memberKey]) != 0 { // A process that cannot reach etcd has no lease, but runs.
 		holder, err := decodeRead[cluster.Member](current[memberKey])
 		if err != nil {
 			return err

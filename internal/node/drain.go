@@ -16,7 +16,11 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-const drainPollInterval = 50 * time.Millisecond
+const (
+	drainPollInterval = 50 * time.Millisecond
+	// drainingFlagTimeout covers an election, and the four round trips of a registration.
+	drainingFlagTimeout = 5 * time.Second
+)
 
 // drainState is the progress of a server's only drain.
 type drainState struct {
@@ -31,8 +35,14 @@ func newDrainState() *drainState {
 	return &drainState{started: started, markStarted: sync.OnceFunc(func() { close(started) })}
 }
 
-// StartDrain implements admin.Server.
-func (s *server) StartDrain() { s.drain.markStarted() }
+// StartDrainIfReplaceable implements admin.Server.
+func (s *server) StartDrainIfReplaceable(ctx context.Context, minOtherCount int) error {
+	err := s.metadata.SetDrainingIfReplaceable(ctx, minOtherCount)
+	if err == nil {
+		s.drain.markStarted()
+	}
+	return err
+}
 
 // GetState implements admin.Server.
 func (s *server) GetState() api.NodeState {
@@ -52,7 +62,7 @@ func (s *server) checkHealth() error {
 	return nil
 }
 
-// runDrain hands over viewers, ownership and the window after StartDrain. It has no timeout: the
+// runDrain hands over viewers, ownership and the window once the drain has started. It has no timeout: the
 // server keeps serving whatever no other server can take.
 func (s *server) runDrain(ctx context.Context) error {
 	select {
@@ -86,7 +96,7 @@ func (s *server) runDrain(ctx context.Context) error {
 // waitForDrain starts the drain and waits for it. It does not wait for a part that needs more
 // servers than remain in service, so a whole cluster stops without delay.
 func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error {
-	s.StartDrain()
+	s.drain.markStarted()
 	s.process.stopDeadline = cmp.Or(s.process.stopDeadline, time.Now().Add(timeout))
 	ctx, cancel := context.WithDeadline(ctx, s.process.stopDeadline)
 	defer cancel()
@@ -97,6 +107,7 @@ func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error 
 			if hasViewers || hasWindow {
 				s.Logger.Warn("too few servers remain for a drain; the window stays in data-dir", "remaining_servers", otherCount)
 			}
+			s.waitForDrainingFlag(ctx)
 			return nil
 		}
 		if !timing.SleepFor(ctx, drainPollInterval) {
@@ -106,10 +117,22 @@ func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error 
 	}
 }
 
+// waitForDrainingFlag gives etcd the time to store that this server is draining. Other servers would
+// otherwise take it for crashed, and wait for its return.
+func (s *server) waitForDrainingFlag(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, drainingFlagTimeout)
+	defer cancel()
+	for ok := true; ok; ok = timing.SleepFor(ctx, drainPollInterval) {
+		if self, _ := s.metadata.GetRoster().GetMember(s.self.ID); self.Draining {
+			return
+		}
+	}
+}
+
 // resumeDrain keeps a server that has been draining out of service from its first message.
 func (s *server) resumeDrain() {
 	if s.process.isDraining {
-		s.StartDrain()
+		s.drain.markStarted()
 		s.metadata.SetDraining()
 		s.ingest.StartDrain()
 	}
