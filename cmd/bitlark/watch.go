@@ -12,6 +12,9 @@ import (
 	"bitlark.example/bitlark/client"
 )
 
+// finalWriteTimeout lets a reader that is running get a whole last segment.
+const finalWriteTimeout = time.Second
+
 // WatchCommand receives a live stream.
 type WatchCommand struct {
 	StreamArguments
@@ -76,11 +79,33 @@ func (c *WatchCommand) copySegments(ctx context.Context, viewer *client.Viewer, 
 		isLive, stream = true, delivery.Stream
 		segmentCount++
 		fmt.Fprintln(os.Stderr, describeDelivery(delivery))
-		if _, err := output.Write(delivery.Body); err != nil {
+		if err := writeSegment(ctx, output, delivery.Body); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("write segment %d: %w", delivery.Number, err)
 		}
 	}
 	return nil
+}
+
+// writeSegment abandons a write that is still blocked finalWriteTimeout after ctx has ended. The process must then exit.
+func writeSegment(ctx context.Context, output io.Writer, body []byte) error {
+	written := make(chan error, 1)
+	go func() {
+		_, err := output.Write(body)
+		written <- err
+	}()
+	select {
+	case err := <-written:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-written:
+		return err
+	case <-time.After(finalWriteTimeout):
+		return ctx.Err()
+	}
 }
 
 func describeDelivery(delivery client.Delivery) string {

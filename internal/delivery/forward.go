@@ -52,10 +52,12 @@ func (s *Session) selectArbiter() cluster.NodeID {
 func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 	now, slots := time.Now(), s.slots
 	slots.mu.Lock()
+	var firstServer cluster.NodeID
 	otherServers := []cluster.NodeID{slots.forwards[viewerID].target}
 	if relocated := slots.getSlot(viewerID); relocated != nil {
 		relocated.mu.Lock()
-		otherServers = append(otherServers, relocated.lease.GetMoveTarget(now), relocated.formerServer)
+		otherServers = append(otherServers, relocated.lease.GetMoveTarget(now), relocated.formerServer, relocated.firstServer)
+		firstServer = relocated.firstServer
 		slots.releaseSlot(now, relocated)
 		relocated.mu.Unlock()
 	}
@@ -64,6 +66,10 @@ func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 	}
 	slots.mu.Unlock()
 	s.sendRelocated(viewerID, server, otherServers...)
+	if firstServer != "" && server != "" { // Otherwise each move would add a redirect to all later requests of some players.
+		first := &deliverypb.FirstServer{Server: string(firstServer)}
+		s.sendMessage(server, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_FirstServer{FirstServer: first}})
+	}
 }
 
 // sendRelocated calls relocateViewer on each of recipients that is a third server.

@@ -39,6 +39,8 @@ func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 				moving.departure.takeAbandonedTarget(from)
 			}
 		})
+	case *deliverypb.SlotMessage_FirstServer:
+		s.slots.updateSlot(message.ViewerId, func(arrived *slot) { arrived.firstServer = cluster.NodeID(kind.FirstServer.Server) })
 	case *deliverypb.SlotMessage_LostBodies:
 		s.recordLostBodies(from, kind.LostBodies.ViewerIds)
 	case *deliverypb.SlotMessage_Relocated:

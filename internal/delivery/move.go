@@ -65,7 +65,7 @@ func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBp
 		}
 		excessBps -= moved.bitrateBps
 		moved.lease.RequestMove(now)
-		s.requestMove(move, moved.address)
+		s.requestMove(move, moved)
 	}
 	for _, moved := range candidates.due {
 		moved.applyUpdate(startMove)
@@ -84,11 +84,14 @@ func (s *Service) queueMoveStep(step func(context.Context)) {
 	}
 }
 
-// requestMove asks the server that the directory names to reserve a slot for the viewer at address.
-func (s *Service) requestMove(move placement.RouteRequest, address netip.Addr) {
+// requestMove asks the server that the directory names to reserve a slot for the viewer of moved.
+func (s *Service) requestMove(move placement.RouteRequest, moved *slot) {
 	s.queueMoveStep(func(ctx context.Context) {
 		if target, _, _ := s.routeViewer(ctx, move, timeouts.PathAllowance); target.Role == cluster.RoleServer {
-			reserve := &deliverypb.Reserve{Stream: move.Stream, Urgent: move.Kind == placement.ViewerDisplaced, Address: address.AsSlice()}
+			reserve := &deliverypb.Reserve{Stream: move.Stream, Urgent: move.Kind == placement.ViewerDisplaced, Address: moved.address.AsSlice()}
+			if !moved.enteredAt.IsZero() {
+				reserve.WatchedNanoseconds = int64(time.Since(moved.enteredAt))
+			}
 			s.sendMessage(target.ID, &deliverypb.SlotMessage{ViewerId: move.ViewerID, Kind: &deliverypb.SlotMessage_Reserve{Reserve: reserve}})
 		}
 	})
@@ -102,6 +105,9 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 	}
 	if session.address, _ = netip.AddrFromSlice(reserve.Address); reserve.Urgent {
 		session.kind = placement.ViewerDisplaced
+	}
+	if reserve.WatchedNanoseconds > 0 {
+		session.enteredAt = session.receivedAt.Add(-time.Duration(reserve.WatchedNanoseconds))
 	}
 	if !session.attachSlot(s.slots.getSlot(viewerID)) && session.admitViewer(ctx) != nil {
 		return

@@ -27,6 +27,8 @@ type Session struct {
 	kind   placement.ViewerKind
 	// address is set only if the viewer needs admission.
 	address netip.Addr
+	// enteredAt is that of the slot from which a reservation moves the viewer.
+	enteredAt time.Time
 	// isReservation is true if another server asks, ahead of a planned move.
 	isReservation bool
 	// hasSlot is true if the viewer had a slot on this server before this request, for any stream.
@@ -105,6 +107,9 @@ func (s *Session) beginRequest(attached *slot) {
 	} else {
 		s.moveTarget = attached.lease.BeginRequest(s.receivedAt)
 		s.advanceDeparture()
+		if s.IsPlayer && attached.firstServer == "" {
+			attached.firstServer = s.service.options.Self.ID
+		}
 	}
 }
 

@@ -19,7 +19,7 @@ type slot struct {
 	audience  *audience
 	address   netip.Addr
 	createdAt time.Time
-	// enteredAt is when the viewer joined the stream or switched to it, or zero if that was on another server.
+	// enteredAt is when the viewer joined the stream or switched to it, or zero if it has resumed here.
 	enteredAt time.Time
 
 	// standbyRoster is the roster from which the viewer's standby servers were chosen.
@@ -41,6 +41,8 @@ type slot struct {
 	// formerServer has reserved this slot for a move, and keeps the viewer's until the next CommitSlot.
 	formerServer cluster.NodeID
 	departure    departure
+	// firstServer is set for an HLS player. Its forward always names the server that has the slot.
+	firstServer cluster.NodeID
 	// slowStream is the target of the latest switch that was refused for a slow link.
 	slowStream string
 	viewerProgress

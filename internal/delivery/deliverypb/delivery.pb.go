@@ -31,6 +31,7 @@ type SlotMessage struct {
 	//	*SlotMessage_Reserved
 	//	*SlotMessage_Relocated
 	//	*SlotMessage_LostBodies
+	//	*SlotMessage_FirstServer
 	Kind          isSlotMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -116,6 +117,15 @@ func (x *SlotMessage) GetLostBodies() *LostBodies {
 	return nil
 }
 
+func (x *SlotMessage) GetFirstServer() *FirstServer {
+	if x != nil {
+		if x, ok := x.Kind.(*SlotMessage_FirstServer); ok {
+			return x.FirstServer
+		}
+	}
+	return nil
+}
+
 type isSlotMessage_Kind interface {
 	isSlotMessage_Kind()
 }
@@ -136,6 +146,10 @@ type SlotMessage_LostBodies struct {
 	LostBodies *LostBodies `protobuf:"bytes,5,opt,name=lost_bodies,json=lostBodies,proto3,oneof"`
 }
 
+type SlotMessage_FirstServer struct {
+	FirstServer *FirstServer `protobuf:"bytes,6,opt,name=first_server,json=firstServer,proto3,oneof"`
+}
+
 func (*SlotMessage_Reserve) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Reserved) isSlotMessage_Kind() {}
@@ -144,6 +158,8 @@ func (*SlotMessage_Relocated) isSlotMessage_Kind() {}
 
 func (*SlotMessage_LostBodies) isSlotMessage_Kind() {}
 
+func (*SlotMessage_FirstServer) isSlotMessage_Kind() {}
+
 // Reserve asks the receiver for a slot ahead of a planned move. A refusal has no reply.
 type Reserve struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -151,9 +167,11 @@ type Reserve struct {
 	// Urgent moves may use the budget for displaced viewers.
 	Urgent bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The viewer's IP address, or empty if it is unknown.
-	Address       []byte `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address []byte `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// How long ago the viewer joined the stream or switched to it, or 0 if that is unknown.
+	WatchedNanoseconds int64 `protobuf:"varint,4,opt,name=watched_nanoseconds,json=watchedNanoseconds,proto3" json:"watched_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
@@ -207,6 +225,58 @@ func (x *Reserve) GetAddress() []byte {
 	return nil
 }
 
+func (x *Reserve) GetWatchedNanoseconds() int64 {
+	if x != nil {
+		return x.WatchedNanoseconds
+	}
+	return 0
+}
+
+// FirstServer answers a Relocated of an HLS player. It names the server to which the player may send every request.
+type FirstServer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstServer) Reset() {
+	*x = FirstServer{}
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstServer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstServer) ProtoMessage() {}
+
+func (x *FirstServer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstServer.ProtoReflect.Descriptor instead.
+func (*FirstServer) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FirstServer) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
 // Reserved states that the sender has a slot for the viewer and a current replica of stream.
 type Reserved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -217,7 +287,7 @@ type Reserved struct {
 
 func (x *Reserved) Reset() {
 	*x = Reserved{}
-	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[2]
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +299,7 @@ func (x *Reserved) String() string {
 func (*Reserved) ProtoMessage() {}
 
 func (x *Reserved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[2]
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +312,7 @@ func (x *Reserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
 func (*Reserved) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{2}
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reserved) GetStream() string {
@@ -262,7 +332,7 @@ type Relocated struct {
 
 func (x *Relocated) Reset() {
 	*x = Relocated{}
-	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[3]
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +344,7 @@ func (x *Relocated) String() string {
 func (*Relocated) ProtoMessage() {}
 
 func (x *Relocated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[3]
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +357,7 @@ func (x *Relocated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocated.ProtoReflect.Descriptor instead.
 func (*Relocated) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{3}
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relocated) GetServer() string {
@@ -309,7 +379,7 @@ type LostBodies struct {
 
 func (x *LostBodies) Reset() {
 	*x = LostBodies{}
-	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +391,7 @@ func (x *LostBodies) String() string {
 func (*LostBodies) ProtoMessage() {}
 
 func (x *LostBodies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[4]
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +404,7 @@ func (x *LostBodies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostBodies.ProtoReflect.Descriptor instead.
 func (*LostBodies) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{4}
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LostBodies) GetViewerIds() map[uint64]uint64 {
@@ -348,19 +418,23 @@ var File_internal_delivery_deliverypb_delivery_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xa1\x02\n" +
+	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xe5\x02\n" +
 	"\vSlotMessage\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x125\n" +
 	"\areserve\x18\x02 \x01(\v2\x19.bitlark.delivery.ReserveH\x00R\areserve\x128\n" +
 	"\breserved\x18\x03 \x01(\v2\x1a.bitlark.delivery.ReservedH\x00R\breserved\x12;\n" +
 	"\trelocated\x18\x04 \x01(\v2\x1b.bitlark.delivery.RelocatedH\x00R\trelocated\x12?\n" +
 	"\vlost_bodies\x18\x05 \x01(\v2\x1c.bitlark.delivery.LostBodiesH\x00R\n" +
-	"lostBodiesB\x06\n" +
-	"\x04kind\"S\n" +
+	"lostBodies\x12B\n" +
+	"\ffirst_server\x18\x06 \x01(\v2\x1d.bitlark.delivery.FirstServerH\x00R\vfirstServerB\x06\n" +
+	"\x04kind\"\x84\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\fR\aaddress\"\"\n" +
+	"\aaddress\x18\x03 \x01(\fR\aaddress\x12/\n" +
+	"\x13watched_nanoseconds\x18\x04 \x01(\x03R\x12watchedNanoseconds\"%\n" +
+	"\vFirstServer\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\"\"\n" +
 	"\bReserved\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\"#\n" +
 	"\tRelocated\x12\x16\n" +
@@ -385,26 +459,28 @@ func file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP() []byte {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescData
 }
 
-var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
 	(*SlotMessage)(nil), // 0: bitlark.delivery.SlotMessage
 	(*Reserve)(nil),     // 1: bitlark.delivery.Reserve
-	(*Reserved)(nil),    // 2: bitlark.delivery.Reserved
-	(*Relocated)(nil),   // 3: bitlark.delivery.Relocated
-	(*LostBodies)(nil),  // 4: bitlark.delivery.LostBodies
-	nil,                 // 5: bitlark.delivery.LostBodies.ViewerIdsEntry
+	(*FirstServer)(nil), // 2: bitlark.delivery.FirstServer
+	(*Reserved)(nil),    // 3: bitlark.delivery.Reserved
+	(*Relocated)(nil),   // 4: bitlark.delivery.Relocated
+	(*LostBodies)(nil),  // 5: bitlark.delivery.LostBodies
+	nil,                 // 6: bitlark.delivery.LostBodies.ViewerIdsEntry
 }
 var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
 	1, // 0: bitlark.delivery.SlotMessage.reserve:type_name -> bitlark.delivery.Reserve
-	2, // 1: bitlark.delivery.SlotMessage.reserved:type_name -> bitlark.delivery.Reserved
-	3, // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
-	4, // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
-	5, // 4: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 1: bitlark.delivery.SlotMessage.reserved:type_name -> bitlark.delivery.Reserved
+	4, // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
+	5, // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
+	2, // 4: bitlark.delivery.SlotMessage.first_server:type_name -> bitlark.delivery.FirstServer
+	6, // 5: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_deliverypb_delivery_proto_init() }
@@ -417,6 +493,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 		(*SlotMessage_Reserved)(nil),
 		(*SlotMessage_Relocated)(nil),
 		(*SlotMessage_LostBodies)(nil),
+		(*SlotMessage_FirstServer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -424,7 +501,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_deliverypb_delivery_proto_rawDesc), len(file_internal_delivery_deliverypb_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

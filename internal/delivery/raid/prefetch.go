@@ -17,7 +17,18 @@ import (
 // prefetch is a goroutine that holds the replica of one target.
 type prefetch struct {
 	cancel    context.CancelFunc
+	startedAt time.Time
 	isOffline atomic.Bool
+	source    atomic.Pointer[replica.Replica] // Nil while no replica is held.
+}
+
+// isUnavailable reports whether a switch to the target would fail: it is offline, or has long had no freshness proof.
+func (p *prefetch) isUnavailable(now time.Time) bool {
+	provenAt := p.startedAt
+	if source := p.source.Load(); source != nil {
+		provenAt = timing.GetLater(provenAt, source.GetCurrentAt())
+	}
+	return p.isOffline.Load() || now.Sub(provenAt) > timeouts.MaxProofAge
 }
 
 // JoinPreparer fetches what a join needs besides the newest segment of a replica.
@@ -38,7 +49,7 @@ func (s *Service) Run(ctx context.Context, hasAudience func(stream string) bool,
 		}
 		for stream := range targets {
 			prefetchContext, cancel := context.WithCancel(ctx)
-			started := &prefetch{cancel: cancel}
+			started := &prefetch{cancel: cancel, startedAt: time.Now()}
 			s.prefetches.Store(stream, started)
 			goroutines.Go(func() {
 				for isRunning := true; isRunning; isRunning = timing.SleepFor(prefetchContext, timeouts.RestartWait) {
@@ -72,6 +83,8 @@ func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, stream str
 		return
 	}
 	defer source.ReleaseReference()
+	p.source.Store(source)
+	defer p.source.Store(nil)
 	hub.SetDraining(stream, false)
 	for ctx.Err() == nil {
 		snapshot := source.GetSnapshot()

@@ -55,7 +55,7 @@ func (s *Service) GetNotice(stream string, viewerID uint64, enteredAt time.Time)
 	if !found || !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) {
 		return Notice{}
 	}
-	if target, found := s.prefetches.Load(raid.To); found && target.(*prefetch).isOffline.Load() {
+	if target, found := s.prefetches.Load(raid.To); found && target.(*prefetch).isUnavailable(time.Now()) {
 		return Notice{}
 	}
 	return Notice(raid)

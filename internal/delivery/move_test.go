@@ -1,0 +1,101 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/raid"
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// requestAsPlayer starts at server a, as ffmpeg and VLC do, and returns the servers of its redirects and its next token.
+func (f *fixture) requestAsPlayer(signed string) (targets []cluster.NodeID, renewed string) {
+	f.t.Helper()
+	for server := cluster.NodeID("a"); len(targets) < 10; {
+		session, err := f.servers[server].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, Token: signed, IsPlayer: true})
+		if err == nil {
+			defer session.Close()
+			return targets, session.SignToken()
+		}
+		redirect, isRedirect := errors.AsType[*Redirect](err)
+		if !isRedirect {
+			f.t.Fatalf("OpenSession at %s = %v, expected a session or a redirect", server, err)
+		}
+		server, signed, targets = redirect.Target.ID, redirect.Token, append(targets, redirect.Target.ID)
+	}
+	f.t.Fatalf("the redirects to %v do not end", targets)
+	return nil, ""
+}
+
+func TestPlayerNeedsOneRedirectAfterSeveralMoves(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, signed := f.requestAsPlayer("")
+		source := cluster.NodeID("a")
+		for _, target := range []cluster.NodeID{"b", "c", "b"} {
+			f.setRouteTarget(target)
+			f.servers[source].options.Hub.SetDraining(testStream, true)
+			time.Sleep(2 * maintenanceInterval)
+			f.servers[source].options.Hub.SetDraining(testStream, false)
+			f.requestAsPlayer(signed)
+			time.Sleep(time.Millisecond)
+			if targets, _ := f.requestAsPlayer(signed); len(targets) != 1 || targets[0] != target {
+				t.Fatalf("after the move to %s the player is redirected to %v, expected one redirect", target, targets)
+			}
+			source = target
+		}
+	})
+}
+
+func TestMoveKeepsWhetherARaidAppliesToTheViewer(t *testing.T) {
+	for switchDelay, expected := range map[time.Duration]string{-2 * time.Second: "", 20 * time.Second: "other"} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			for _, server := range f.servers {
+				server.options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: time.Now().Add(switchDelay)}})
+			}
+			_, location := f.startMoveToB()
+			if actual := f.expectStatus(location, http.StatusNoContent).Header().Get(api.HeaderRaid); actual != expected {
+				t.Errorf("with a switch %v after the join, the move's target announces %q, expected %q", switchDelay, actual, expected)
+			}
+		})
+	}
+}
+
+func TestRaidIsWithdrawnWhileItsTargetHasNoProof(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		server := f.servers["a"]
+		synctest.Wait()
+		server.options.Raids = raid.New(server.options.Hub)
+		peertest.StartService(t, func(ctx context.Context) error {
+			return server.options.Raids.Run(ctx, server.HasAudience, func(context.Context, *replica.Replica) {})
+		})
+		publishTarget := func() {
+			location := cluster.StreamLocation{Stream: "other", Epoch: 1, Owner: "a", Backup: "b", BitrateBps: testBitrateBps, Live: true}
+			server.options.Hub.PublishSegment(location, &segment.Segment{SavedAt: time.Now(), Info: segment.Info{Number: 1}})
+			server.options.Hub.PublishProof(location, segment.Proof{NewestNumber: 1, ValidAt: time.Now()})
+		}
+		publishTarget()
+		link := f.joinViewers("a", 1)[0]
+		server.options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: time.Now().Add(time.Minute)}})
+		expectTarget := func(expected string) {
+			t.Helper()
+			if actual := f.expectStatus(link, http.StatusNoContent).Header().Get(api.HeaderRaid); actual != expected {
+				t.Errorf("the announced target is %q, expected %q", actual, expected)
+			}
+		}
+		expectTarget("other")
+		time.Sleep(timeouts.MaxProofAge)
+		expectTarget("")
+		publishTarget()
+		expectTarget("other")
+	})
+}
