@@ -5,10 +5,15 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // toleratedRatePercent keeps rounding and jitter from changing reservations.
 const toleratedRatePercent = 102
+
+// maxBurstTime is the link time that one segment of each stream may take on a full server. The rest of
+// timeouts.OwedAge covers the copy to this server, the last transfer, and the next segments of other streams.
+const maxBurstTime = timeouts.OwedAge - timeouts.ResumeAllowance
 
 // audience is the viewers of one stream. It holds one reference to the replica while it has a slot
 // or a pending switch.
@@ -27,9 +32,19 @@ type audience struct {
 
 func (a *audience) getDeclaredBitrate() int64 { return a.replica.GetSnapshot().Location.BitrateBps }
 
-// computeReservedBitrate returns what admission counts for one viewer: the declared bitrate, or the
-// rate of the recent segments if the broadcaster exceeds it.
+// computeReservedBitrate returns what admission counts for one viewer. All viewers need a segment by the same
+// deadline, whatever its duration, so the reservation must carry the longest recent one in maxBurstTime.
 func (a *audience) computeReservedBitrate() int64 {
+	snapshot := a.replica.GetSnapshot()
+	longest := maxBurstTime
+	for _, recent := range snapshot.Segments {
+		longest = max(longest, recent.Duration)
+	}
+	return max(a.computeMeanBitrate(), int64(float64(snapshot.Location.BitrateBps)*longest.Seconds()/maxBurstTime.Seconds()))
+}
+
+// computeMeanBitrate returns the declared bitrate, or the rate of the recent segments if the broadcaster exceeds it.
+func (a *audience) computeMeanBitrate() int64 {
 	snapshot := a.replica.GetSnapshot()
 	var byteCount int
 	var duration time.Duration

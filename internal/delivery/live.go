@@ -44,6 +44,8 @@ type poll struct {
 	// body is the chosen segment, or nil for a 204.
 	body   *segment.Segment
 	choice selection.Choice
+	// isOversized is true if body exceeds slot.getMaxLiveBytes.
+	isOversized bool
 	// linkValue and timeoutValue save the allocation of two header values.
 	linkValue, timeoutValue [1]string
 }
@@ -178,6 +180,10 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	if hasGap || p.isResume() || p.skipsHold { // These headers have an earlier deadline than the body.
 		transfer.FlushAt = p.receivedAt
 	}
+	if p.isOversized { // If it expires after its headers, the connection ends, and the viewer asks again.
+		transfer.Class, transfer.FlushAt = egress.ClassCatchUp, p.receivedAt
+		transfer.Deadline = timing.GetLater(p.choice.LatestStart, time.Now().Add(egress.MaxTimeoutDelay))
+	}
 	if hasGap || p.body.Discontinuity || p.followsSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
@@ -187,7 +193,11 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 		p.startDeadline(ctx, header, startAt)
 		return chunkDeadline
 	}
-	return p.sendSegment(ctx, writer, p.body, transfer)
+	err := p.sendSegment(ctx, writer, p.body, transfer)
+	if errors.Is(err, egress.ErrLinkBusy) { // If the headers are still unsent, they must not describe an empty segment.
+		header["Content-Length"] = []string{strconv.Itoa(len(p.body.Body))}
+	}
+	return err
 }
 
 // commitResponse directly precedes the headers, so a request that is cancelled in the egress queue

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -26,7 +27,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	table.expireReleasedSlots(now)
 	liveBps, moves := s.options.GetCopyBps(), moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
 	for _, watching := range table.audiences {
-		declaredBps, reservedBps := watching.getDeclaredBitrate(), watching.computeReservedBitrate()
+		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
 		for visited := range watching.slots {
 			visited.mu.Lock()
 			if table.removeIfExpired(now, visited) {
@@ -34,9 +35,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 			} else if visited.lease.IsMoving(now) {
 				moves.movingBps += visited.bitrateBps
 			} else if visited.bitrateBps != reservedBps && visited.isValid() {
-				table.budget.ForceBitrate(visited.bitrateBps, reservedBps)
-				table.addresses.AddUsage(visited.address, 0, reservedBps-visited.bitrateBps)
-				visited.bitrateBps = reservedBps
+				table.resizeSlot(visited, meanBps, reservedBps)
 			}
 			lost.addSlot(visited)
 			moves.addSlot(now, visited)
@@ -55,6 +54,17 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	if load.Draining || !s.options.IsCongested() {
 		s.startMoves(now, &moves, excessBps)
 	}
+}
+
+// resizeSlot makes resized reserve reservedBps. Above meanBps that needs free capacity, or one stream's longer
+// segments would take the link from the viewers of others. It requires t.mu and the lock of resized.
+func (t *slotTable) resizeSlot(resized *slot, meanBps, reservedBps int64) {
+	if reservedBps-resized.bitrateBps > t.budget.GetFreeBps(placement.ViewerNew) {
+		reservedBps = max(resized.bitrateBps, meanBps)
+	}
+	t.budget.ForceBitrate(resized.bitrateBps, reservedBps)
+	t.addresses.AddUsage(resized.address, 0, reservedBps-resized.bitrateBps)
+	resized.bitrateBps = reservedBps
 }
 
 // removeIfExpired also cancels a pending switch whose requests have ended. It requires t.mu and the lock of candidate.

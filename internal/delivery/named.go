@@ -35,7 +35,8 @@ func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 }
 
 // WriteSegment sends a segment that the viewer has named, as a 200 response. Such a viewer cannot skip,
-// so the body has no deadline, and waits for the reserved rate if there is no spare capacity. A segment
+// so the body has no deadline, and waits for the reserved rate if there is no spare capacity. An oversized one
+// waits for spare capacity. A segment
 // that the slot has received too often is a window fetch. After egress.ErrLinkBusy nothing has been
 // sent; after another error the caller must not write.
 func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
@@ -47,11 +48,18 @@ func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, 
 			if transfer.Class = egress.ClassLive; isFirst {
 				transfer.Class = egress.ClassFirst
 			}
-			s.grantedBytes, served.grantedBytes = served.grantedBytes, 0
+			if s.grantedBytes, served.grantedBytes = served.grantedBytes, 0; len(requested.Body) > served.getMaxLiveBytes() {
+				transfer.Class, s.grantedBytes = egress.ClassCatchUp, 0
+			}
 		}
 	})
 	for transfer.Class == egress.ClassLive && ctx.Err() == nil &&
 		!s.waitForCapacity(ctx, len(requested.Body), reservedBps, time.Now().Add(timeouts.HoldTime)) {
+	}
+	for transfer.Class == egress.ClassCatchUp && ctx.Err() == nil && s.grantedBytes == 0 {
+		if s.service.options.Scheduler.AcquireGrant(ctx, transfer.Class, len(requested.Body), time.Now().Add(timeouts.HoldTime)) == nil {
+			s.grantedBytes = len(requested.Body)
+		}
 	}
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
 	transfer.Deadline = timing.GetLater(requested.SavedAt.Add(timeouts.BodyDeadline-timeouts.PathAllowance), time.Now().Add(timeouts.HoldTime))

@@ -33,7 +33,8 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid { // A 204 ends the countdown.
 			switchAt, holdDeadline = notice.SwitchAt, timing.GetEarlier(holdDeadline, notice.SwitchAt)
 		}
-		wait = egress.Wait{NeedsGrant: p.canWaitForGrant(), GrantFrom: p.allowance.GetReadyTime()}
+		wait = egress.Wait{GrantFrom: p.allowance.GetReadyTime(), MaxGrantBytes: p.getMaxLiveBytes()}
+		wait.NeedsGrant = p.canWaitForGrant() && (!hasNext || len(findOldestAbove(proven.Snapshot, after).Body) <= wait.MaxGrantBytes)
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
 		switch p.body = nil; {
 		case wait.CanDefer && p.grantedBytes == 0 && p.deferResponse(writer, holdDeadline):
@@ -60,7 +61,13 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		}
 		if p.body != nil {
 			limit := timing.GetEarlier(p.getHoldDeadline(), p.choice.LatestHeaders)
-			if (p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)) && p.claimBody() {
+			var maySend bool
+			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes; !p.isOversized {
+				maySend = p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)
+			} else if maySend, err = p.waitForSpareCapacity(ctx, limit); err != nil {
+				return egress.Wait{}, err
+			}
+			if maySend && p.claimBody() {
 				return wait, nil
 			}
 			continue

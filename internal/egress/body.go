@@ -77,6 +77,9 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		}
 	}
 	chunk := s.cutChunk(body)
+	if transfer.Class == ClassCatchUp { // The chunks of many such bodies would alternate, and all would expire.
+		chunk = body
+	}
 	if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 		if errors.Is(err, ErrLinkBusy) {
 			writer.Header().Del("Content-Length")

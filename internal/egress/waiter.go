@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"errors"
@@ -30,6 +31,8 @@ type Wait struct {
 	// If NeedsGrant is true, a segment that exists at GrantFrom or later ends the wait only together with a ClassLive grant.
 	NeedsGrant bool
 	GrantFrom  time.Time
+	// MaxGrantBytes, unless 0, is the size above which a segment ends the wait without a grant.
+	MaxGrantBytes int
 	// CanDefer is true if the request has a much cheaper response than its segment. Once its timeout is
 	// MaxTimeoutDelay late, it wakes without a grant, and does not wait for an idle processor.
 	CanDefer bool
@@ -45,6 +48,7 @@ type Waiter struct {
 	transfer, timeout     Item[*Waiter]
 	changed               <-chan struct{}
 	grantFrom, enqueuedAt time.Duration
+	maxGrantBytes         int
 	resumer               httpserver.Resumer
 	timeouts              *itemHeap[*Waiter]
 	outcome               error
@@ -87,6 +91,7 @@ func (s *Scheduler) StartWait(w *Waiter, resumer httpserver.Resumer, wait Wait) 
 	defer s.mu.Unlock()
 	now := time.Since(s.origin)
 	w.resumer, w.grantFrom, w.timeout.Deadline = resumer, math.MaxInt64, wait.Deadline.Sub(s.origin)
+	w.maxGrantBytes = cmp.Or(wait.MaxGrantBytes, math.MaxInt)
 	if s.addTimeout(w, wait.CanDefer); wait.NeedsGrant && (!s.fairShare || wait.Pending != nil) {
 		w.grantFrom = wait.GrantFrom.Sub(s.origin)
 	}
@@ -129,7 +134,7 @@ func (s *Scheduler) ResumeWaiters(changed <-chan struct{}, added *segment.Segmen
 
 // applyChange queues the transfer of added for w, or else makes its timeout due. It requires s.mu.
 func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Segment) {
-	if w.changed = nil; added == nil || now < w.grantFrom {
+	if w.changed = nil; added == nil || now < w.grantFrom || len(added.Body) > w.maxGrantBytes {
 		heap.Remove(w.timeouts, w.timeout.heapIndex)
 		w.timeout.Deadline = min(w.timeout.Deadline, now)
 		heap.Push(w.timeouts, &w.timeout)

@@ -1,0 +1,18 @@
+# Long or large segments overloaded the link, and other streams' viewers were dropped
+
+**Found by** an independent, model-run test of delivery, on a server of 100 Mbit/s. With 68 viewers of 10 s segments, it counted 90 resets and 64 late bodies in 32 s.
+One segment of ten times its declared size, with 130 viewers, gave the three viewers of another stream resets, gaps and `slow-link`.
+
+**Cause.** Admission counted only the bitrate, but every viewer needs a segment within 5 s of its save: a share S of the link with segments of D seconds needs
+S × D seconds. A body of any size was a live delivery, and the queue starts all of those at their deadline.
+
+**Fix.** A slot reserves the bitrate that carries the longest recent segment in 3 s. A body that the reservation does not carry in 4 s gets only spare capacity,
+also as a first body, and also for an HLS player. A reservation grows for longer segments only into free capacity. Otherwise a broadcaster could gather an
+audience with short segments, and then take the link.
+
+The factor between 3 s and 4 s, or 2 s and 4 s for ordinary segments, keeps variable bitrates on the ordinary path.
+
+**Cost.** A server admits fewer viewers of segments above 3 s: half at 6 s, and 30% at 10 s. Directory nodes still estimate with the declared bitrate, so
+near a server's limit such a viewer may need a second redirect. On a busy server, viewers of an oversized segment skip it or lose one response.
+
+**Tests.** `internal/delivery/oversized_test.go`. Before the fix, one segment of ten times the size made 194 of the other stream's 266 deliveries late in its model of the link.
