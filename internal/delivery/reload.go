@@ -28,6 +28,14 @@ type blockedReload struct {
 	needsGrant bool
 }
 
+// ExtendSlot keeps the player's slot, if it has one, for duration from now. It is for the time in which
+// the player has no session because this server holds its request, or because its playlist makes it wait.
+func (s *Service) ExtendSlot(claims token.Claims, duration time.Duration) {
+	if kept := s.slots.getSlot(claims.ViewerID); kept != nil && kept.audience.stream == claims.Stream {
+		kept.applyUpdate(func(kept *slot) { kept.lease.ExtendExpiry(time.Now().Add(duration)) })
+	}
+}
+
 // BlockReload calls respond once the viewer's slot has the segment number, or its proof is overdue, or after
 // timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
 // of the viewer's next segment, so a stream's playlists leave at the link's pace.
@@ -37,6 +45,7 @@ func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, c
 		respond(writer, false)
 		return
 	}
+	s.ExtendSlot(claims, timeouts.SlotLease)
 	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, number: number, deadline: time.Now().Add(timeouts.HoldTime), respond: respond}
 	reload.ContinueRequest(ctx, writer)
 }

@@ -9,23 +9,27 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// ListWindow returns the segments of the window in ascending order, across broadcasts. During a
-// repair the list may have holes. It returns cluster.ErrStreamUnknown if there is no window.
-func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info, error) {
-	records, err := s.listSegments(ctx, stream)
+// ListWindow returns cluster.ErrStreamUnknown if there is no window.
+func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listing, error) {
+	response, err := s.listSegments(ctx, stream)
 	if err != nil {
-		return nil, err
+		return segment.Listing{}, err
 	}
-	infos := make([]segment.Info, len(records))
-	for index, record := range records {
-		infos[index] = record.Info
+	now, listing := time.Now(), segment.Listing{Segments: make([]segment.Listed, len(response.Segments)), IsComplete: response.MissingCount == 0}
+	for index, described := range response.Segments {
+		remaining := ownership.Retention
+		if index < len(response.RemainingNanos) {
+			remaining = time.Duration(response.RemainingNanos[index])
+		}
+		listing.Segments[index] = segment.Listed{Info: ingestpb.DecodeSegment(described).Info, ExpiresAt: now.Add(remaining)}
 	}
-	return infos, nil
+	return listing, nil
 }
 
 // ListUploads is ListWindow with the upload of each segment. Like an upload, it starts the recovery
@@ -33,19 +37,20 @@ func (s *Service) ListWindow(ctx context.Context, stream string) ([]segment.Info
 func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error) {
 	inspection := time.AfterFunc(ownerCheckDelay, func() { s.inspectStream(stream) })
 	defer inspection.Stop()
-	return s.listSegments(ctx, stream)
+	response, err := s.listSegments(ctx, stream)
+	records := make([]metadata.SegmentRecord, len(response.GetSegments()))
+	for index, described := range response.GetSegments() {
+		records[index] = ingestpb.DecodeSegment(described)
+	}
+	return records, err
 }
 
-func (s *Service) listSegments(ctx context.Context, stream string) ([]metadata.SegmentRecord, error) {
+func (s *Service) listSegments(ctx context.Context, stream string) (*ingestpb.DescribeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
 		if listing := s.requestListing(ctx, stream, route); listing != nil {
-			records := make([]metadata.SegmentRecord, len(listing.Segments))
-			for index, described := range listing.Segments {
-				records[index] = ingestpb.DecodeSegment(described)
-			}
-			return records, nil
+			return listing, nil
 		}
 		record, err := s.lookUpRecord(ctx, stream)
 		if err == nil && (record.Revision == 0 || record.Retired) {

@@ -38,7 +38,8 @@ func TestListingDoesNotWaitForASilentHolder(t *testing.T) {
 			}
 			reader, startedAt := c.getBystander(), time.Now()
 			mutedPair.Store([2]cluster.NodeID{reader.options.Self.ID, silent.options.Self.ID})
-			infos, err := reader.ListWindow(t.Context(), testStream)
+			listing, err := reader.ListWindow(t.Context(), testStream)
+			infos := listing.Segments
 			if elapsed := time.Since(startedAt); err != nil || len(infos) != 5 || elapsed >= readHedgeDelay {
 				t.Errorf("owner silent %v: ListWindow() = %d segments, %v after %v; expected 5 at once", isOwnerSilent, len(infos), err, elapsed)
 			}

@@ -18,6 +18,8 @@ const (
 	nullPID        = 0x1FFF
 	// maxSkippedBytes ends the search for a packet in input of another format.
 	maxSkippedBytes = 256 << 10
+	// confirmingPacketCount sync bytes must follow the first. Random data has such a series once in 2^40 bytes.
+	confirmingPacketCount = 4
 )
 
 // packet is one transport packet of packetSize bytes.
@@ -61,7 +63,7 @@ func (r *packetReader) readPacket() (packet, error) {
 	switch {
 	case err != nil && !isEnd:
 		return nil, fmt.Errorf("read MPEG-TS input: %w", err)
-	case skippedBytes == maxSkippedBytes, isEnd && r.offset == 0 && skippedBytes > 0:
+	case skippedBytes >= maxSkippedBytes, isEnd && r.offset == 0 && skippedBytes > 0:
 		return nil, fmt.Errorf("input has no packet in the %d bytes at offset %d, expected the MPEG-TS sync byte %#02x every %d bytes (ffmpeg: -f mpegts)",
 			skippedBytes, r.offset, syncByte, packetSize)
 	case skippedBytes > 0:
@@ -77,21 +79,31 @@ func (r *packetReader) readPacket() (packet, error) {
 }
 
 // skipToPacket discards input up to a whole packet. At the start of the input and after skipped
-// bytes, the sync byte of the following packet must confirm it.
+// bytes, the sync bytes of the following packets, as far as the input has any, must confirm it.
 func (r *packetReader) skipToPacket() (skippedBytes int, err error) {
 	for ; skippedBytes < maxSkippedBytes; skippedBytes++ {
 		size := packetSize
 		if r.offset == 0 || skippedBytes > 0 {
-			size++
+			size = confirmingPacketCount*packetSize + 1
 		}
 		window, err := r.input.Peek(size)
 		if len(window) < packetSize {
 			return skippedBytes + len(window), err
 		}
-		if window[0] == syncByte && (len(window) == packetSize || window[packetSize] == syncByte) {
+		if hasSyncBytes(window) {
 			break
 		}
 		_, _ = r.input.Discard(1) // The byte is buffered.
 	}
 	return skippedBytes, nil
+}
+
+// hasSyncBytes reports whether each packet that starts in window starts with the sync byte.
+func hasSyncBytes(window []byte) bool {
+	for offset := 0; offset < len(window); offset += packetSize {
+		if window[offset] != syncByte {
+			return false
+		}
+	}
+	return true
 }

@@ -46,6 +46,20 @@ type Segment struct {
 	Body    []byte
 }
 
+// Listing describes the window of a stream.
+type Listing struct {
+	// Segments are in ascending order, across broadcasts.
+	Segments []Listed
+	// IsComplete is false during a repair, when Segments may lack any saved segment.
+	IsComplete bool
+}
+
+// Listed describes a segment of the window.
+type Listed struct {
+	Info
+	ExpiresAt time.Time
+}
+
 // Proof states that at ValidAt no segment above NewestNumber had been saved.
 type Proof struct {
 	NewestNumber uint64

@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // LeaseState is the stage in the life of a slot.
@@ -31,6 +32,7 @@ type Lease struct {
 	state           LeaseState
 	requestCount    int
 	idleSince       time.Time
+	extendedUntil   time.Time
 	moveRequestedAt time.Time
 	moveTarget      cluster.NodeID
 }
@@ -38,7 +40,7 @@ type Lease struct {
 // GetState returns the state at now, after any timeout.
 func (l *Lease) GetState(now time.Time) LeaseState {
 	switch {
-	case l.requestCount == 0 && (l.state == LeaseTentative || now.Sub(l.idleSince) >= timeouts.SlotLease):
+	case l.requestCount == 0 && (l.state == LeaseTentative || (now.Sub(l.idleSince) >= timeouts.SlotLease && !now.Before(l.extendedUntil))):
 		return LeaseExpired
 	case l.state == LeaseMoveRequested && now.Sub(l.moveRequestedAt) >= timeouts.SilenceTimeout,
 		l.state == LeaseMoveReady && now.Sub(l.moveRequestedAt) >= timeouts.MoveLease:
@@ -90,6 +92,11 @@ func (l *Lease) EndRequest(now time.Time) {
 
 // RenewExpiry records a request of the viewer that does not use the slot.
 func (l *Lease) RenewExpiry(now time.Time) { l.idleSince = now }
+
+// ExtendExpiry keeps a committed lease until expiresAt at least, even without a request.
+func (l *Lease) ExtendExpiry(expiresAt time.Time) {
+	l.extendedUntil = timing.GetLater(l.extendedUntil, expiresAt)
+}
 
 // CanMove reports whether a move may start. A slot for a viewer that has gone silent would only waste
 // the target's capacity.

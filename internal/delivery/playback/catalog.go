@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
@@ -19,25 +21,18 @@ const (
 	indexIdleTimeout = 30 * time.Second
 	// maxListedDuration leaves a player time to fetch the oldest listed segment before it expires.
 	maxListedDuration = segment.WindowDuration - 10*time.Second
+	expiryMargin      = 15 * time.Second
 	// maxListedCount bounds a playlist of very short segments.
 	maxListedCount = 1000
 	listTimeout    = time.Second
 	// minListInterval limits the window listings of one stream while its index has a hole.
-	minListInterval = 2 * time.Second
-	// maxListAge is how long the rewind playlist can list a segment that has expired because the
-	// broadcaster paused.
+	minListInterval = retryInterval
+	// maxListAge is how long the rewind playlist can list a segment that a holder has deleted early.
 	maxListAge = 10 * time.Second
 )
 
-// selection describes the segments of a playlist.
-type selection struct {
-	// firstNumber is a lower bound. The newest segment is listed even if it is below it.
-	firstNumber uint64
-	// maxCount is 0 for the whole window.
-	maxCount int
-	// viewerID, unless 0, keeps the first segment of that viewer's playlists from moving back.
-	viewerID uint64
-}
+// errListingNeeded indicates that the request must be repeated after refreshIndex.
+var errListingNeeded = errors.New("this server lacks the descriptions of older segments")
 
 // catalog remembers the descriptions of more segments than a replica retains.
 type catalog struct {
@@ -51,146 +46,177 @@ type catalog struct {
 
 // streamIndex is what this server knows of the window of one stream.
 type streamIndex struct {
-	infos    map[uint64]segment.Info
+	segments map[uint64]description
 	usedAt   time.Time
-	listedAt time.Time // When the latest window listing ended, even if it failed.
-	// expiredBelow is the oldest number of the latest window listing.
-	expiredBelow uint64
+	listedAt time.Time // When the latest finished window listing began, even if it failed.
+	// listedThrough is the newest number at the latest listing that a holder has answered.
+	listedThrough uint64
+	// The latest complete listing has shown that the numbers below expiredBelow have expired, and
+	// has covered those up to completeThrough.
+	expiredBelow, completeThrough uint64
 
-	floors map[uint64]playlistFloor // By viewer ID.
+	sessions map[uint64]progress // By viewer ID.
 
 	// newest and changed are from the latest snapshot. seenBy holds the viewers of markSeen whose
 	// playlist has listed newest.
 	newest  *segment.Segment
 	changed <-chan struct{}
 	seenBy  map[uint64]bool
+	// isLive is true if the latest snapshot has not ended. endedAt is when that was last seen to change.
+	isLive  bool
+	endedAt time.Time
 }
 
-// playlistFloor is the first number of a viewer's latest playlist. No later one may start below it.
-type playlistFloor struct {
-	number   uint64
-	listedAt time.Time
-	// isLive is false for a rewind playlist, which the floor of a live one does not bound.
-	isLive bool
-	// targetDuration is that playlist's EXT-X-TARGETDURATION, which must not fall either.
-	targetDuration time.Duration
+// description is what a playlist needs of a segment.
+type description struct {
+	segment.Info
+	// listableUntil leaves a player expiryMargin to fetch the segment. Unless isFromListing, it is only a lower bound.
+	listableUntil time.Time
+	isFromListing bool
 }
 
 func newCatalog(window Window, logger *slog.Logger) *catalog {
 	return &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex)}
 }
 
-// listSegments returns consecutive segments that end with the newest of snapshot, which must have
-// one. It returns fewer than listed asks for if the window cannot be read.
-func (c *catalog) listSegments(ctx context.Context, stream string, snapshot *replica.Snapshot, listed selection) []segment.Info {
-	infos, needsListing := c.readIndex(stream, snapshot, listed, true)
-	if !needsListing {
-		return infos
-	}
-	_, _, _ = c.listings.Do(stream, func() (any, error) {
-		c.refreshIndex(context.WithoutCancel(ctx), stream)
-		return nil, nil
-	})
-	infos, _ = c.readIndex(stream, snapshot, listed, false)
-	return infos
-}
-
 // useIndex requires c.mu.
 func (c *catalog) useIndex(stream string) *streamIndex {
 	index := c.indexes[stream]
 	if index == nil {
-		index = &streamIndex{infos: make(map[uint64]segment.Info), floors: make(map[uint64]playlistFloor)}
+		index = &streamIndex{segments: make(map[uint64]description), sessions: make(map[uint64]progress)}
 		c.indexes[stream] = index
 	}
 	index.usedAt = time.Now()
 	return index
 }
 
-// readIndex asks for a window listing only if mayList is true. Otherwise infos is final.
-func (c *catalog) readIndex(stream string, snapshot *replica.Snapshot, listed selection, mayList bool) (infos []segment.Info, needsListing bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	index := c.useIndex(stream)
+// addSnapshot returns the newest segment of snapshot, which must have one.
+func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 	for _, retained := range snapshot.Segments {
-		index.infos[retained.Number] = retained.Info
+		if _, isKnown := i.segments[retained.Number]; !isKnown {
+			i.segments[retained.Number] = description{Info: retained.Info, listableUntil: retained.SavedAt.Add(segment.WindowDuration)}
+		}
 	}
-	newest := snapshot.Segments[len(snapshot.Segments)-1].Info
-	if index.newest == nil || newest.Number > index.newest.Number {
-		index.newest, index.seenBy = snapshot.Segments[len(snapshot.Segments)-1], make(map[uint64]bool)
+	newest := snapshot.GetNewest()
+	if i.newest == nil || newest.Number > i.newest.Number {
+		i.newest, i.seenBy = newest, make(map[uint64]bool)
 	}
-	if newest.Number == index.newest.Number {
-		index.changed = snapshot.Changed
+	if newest.Number == i.newest.Number {
+		if i.isLive && snapshot.Ended {
+			i.endedAt = time.Now()
+		}
+		i.changed, i.isLive = snapshot.Changed, !snapshot.Ended
 	}
-	if len(index.infos) > maxListedCount+liveSegmentCount {
-		maps.DeleteFunc(index.infos, func(number uint64, _ segment.Info) bool { return number+maxListedCount <= newest.Number })
+	if len(i.segments) > maxListedCount+liveSegmentCount {
+		for _, number := range slices.Sorted(maps.Keys(i.segments))[:len(i.segments)-maxListedCount] {
+			delete(i.segments, number)
+		}
 	}
-	isLive := listed.maxCount != 0
-	if floor := index.floors[listed.viewerID]; isLive || !floor.isLive {
-		listed.firstNumber = max(listed.firstNumber, floor.number)
-	}
-	infos, hasHole := index.collectSegments(newest, listed)
-	listAge := time.Since(index.listedAt)
-	needsListing = mayList && ((hasHole && listAge > minListInterval) || (listed.maxCount == 0 && listAge > maxListAge))
-	if !needsListing && listed.viewerID != 0 {
-		floor := index.floors[listed.viewerID]
-		floor.number, floor.listedAt, floor.isLive = max(listed.firstNumber, infos[0].Number), index.usedAt, isLive
-		index.floors[listed.viewerID] = floor
-	}
-	return infos, needsListing
+	return newest
 }
 
-// collectSegments walks back from newest. It stops at a jump of the numbers, because media
-// sequence numbers are consecutive, and at a change of container, because no tag ends EXT-X-MAP.
-func (i *streamIndex) collectSegments(newest segment.Info, listed selection) (infos []segment.Info, hasHole bool) {
-	maxCount := listed.maxCount
-	if maxCount == 0 {
-		maxCount = maxListedCount
-	}
-	infos = append(make([]segment.Info, 0, min(maxCount, len(i.infos))), newest)
-	for oldest, duration := newest, newest.Duration; len(infos) < maxCount; {
+// collectSegments returns up to maxCount consecutive segments of the window from firstNumber, and at least
+// newest. It stops at a jump of the numbers, because media sequence numbers are consecutive, and at a change
+// of container, because no tag ends EXT-X-MAP. hasHole is true if it has stopped at a segment that is not known.
+func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint64, maxCount int) (infos []segment.Info, hasHole bool) {
+	infos = append(make([]segment.Info, 0, liveSegmentCount+1), newest.Info)
+	now := time.Now()
+	for oldest, duration := newest.Info, newest.Duration; len(infos) < maxCount; {
 		number := oldest.PreviousNumber
-		if number == 0 || number != oldest.Number-1 || number < max(listed.firstNumber, i.expiredBelow) {
+		if number == 0 || number != oldest.Number-1 || number < max(firstNumber, i.expiredBelow) {
 			break
 		}
-		previous, isKnown := i.infos[number]
-		if duration += previous.Duration; !isKnown || duration > maxListedDuration || isMP4(previous) != isMP4(newest) {
-			hasHole = !isKnown
+		previous, isKnown := i.segments[number]
+		if duration += previous.Duration; duration > maxListedDuration || (isKnown && isMP4(previous.Info) != isMP4(newest.Info)) {
 			break
 		}
-		infos, oldest = append(infos, previous), previous
+		if now.After(previous.listableUntil) {
+			hasHole = !previous.isFromListing
+			break
+		}
+		infos, oldest = append(infos, previous.Info), previous.Info
 	}
 	slices.Reverse(infos)
 	return infos, hasHole
 }
 
-func (c *catalog) refreshIndex(ctx context.Context, stream string) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	infos, err := c.window.ListWindow(ctx, stream)
-	if err != nil {
-		c.logger.Debug("list window for HLS failed", "stream", stream, "error", err)
+// listInitialSegments returns the segments with which a new session starts. They end with the newest of
+// snapshot, which must have one. They are fewer than initialSegmentCount if the window cannot be read.
+func (c *catalog) listInitialSegments(ctx context.Context, stream string, snapshot *replica.Snapshot) []segment.Info {
+	readIndex := func() ([]segment.Info, bool) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		index := c.useIndex(stream)
+		return index.collectSegments(index.addSnapshot(snapshot), 0, initialSegmentCount)
 	}
+	infos, hasHole := readIndex()
+	if hasHole {
+		c.refreshIndex(ctx, stream)
+		infos, _ = readIndex()
+	}
+	return infos
+}
+
+// findDiscontinuitySequence returns the newest segment with discontinuityCount, 0 if the window has
+// none, or errListingNeeded.
+func (c *catalog) findDiscontinuitySequence(stream string, snapshot *replica.Snapshot, discontinuityCount uint64) (number uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index := c.useIndex(stream)
-	index.listedAt = time.Now()
-	if err != nil || len(infos) == 0 {
-		return
+	newest := index.addSnapshot(snapshot)
+	if newest.DiscontinuityCount == discontinuityCount {
+		return newest.Number, nil
 	}
-	index.expiredBelow = infos[0].Number
-	for _, info := range infos {
-		index.infos[info.Number] = info
+	for _, known := range index.segments {
+		if known.DiscontinuityCount == discontinuityCount {
+			number = max(number, known.Number)
+		}
 	}
+	if number == 0 && discontinuityCount < newest.DiscontinuityCount && index.completeThrough+1 < newest.Number {
+		return 0, errListingNeeded
+	}
+	return number, nil
 }
 
-// getFloor returns the lower bounds of the viewer's next playlist, or the zero value.
-func (c *catalog) getFloor(stream string, viewerID uint64) playlistFloor {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if index := c.indexes[stream]; index != nil {
-		return index.floors[viewerID]
+// refreshIndex makes one attempt to list the window, which concurrent calls share.
+func (c *catalog) refreshIndex(ctx context.Context, stream string) {
+	_, _, _ = c.listings.Do(stream, func() (any, error) {
+		c.mu.Lock()
+		index := c.useIndex(stream)
+		delay, newest := minListInterval-time.Since(index.listedAt), index.newest
+		c.mu.Unlock()
+		time.Sleep(delay)
+		startedAt := time.Now()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
+		defer cancel()
+		listing, err := c.window.ListWindow(ctx, stream)
+		if errors.Is(err, cluster.ErrStreamUnknown) {
+			listing, err = segment.Listing{IsComplete: true}, nil
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if index.listedAt = startedAt; err != nil {
+			c.logger.Debug("list window for HLS failed", "stream", stream, "error", err)
+		} else if newest != nil {
+			index.addListing(listing, newest.Number)
+		}
+		return nil, nil
+	})
+}
+
+// addListing takes a listing that was requested after the save of newestNumber.
+func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
+	for _, listed := range listing.Segments {
+		i.segments[listed.Number] = description{Info: listed.Info, listableUntil: listed.ExpiresAt.Add(-expiryMargin), isFromListing: true}
 	}
-	return playlistFloor{}
+	i.listedThrough = newestNumber
+	if !listing.IsComplete {
+		return
+	}
+	i.completeThrough, i.expiredBelow = newestNumber, newestNumber
+	if len(listing.Segments) > 0 {
+		i.expiredBelow = listing.Segments[0].Number
+	}
 }
 
 // markSeen records that the viewer has received a playlist with the newest segment.
@@ -224,8 +250,10 @@ func computeOverdueTime(newest *segment.Segment) time.Time {
 func (c *catalog) removeIdleState(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool { return now.Sub(index.usedAt) > indexIdleTimeout })
-	for _, index := range c.indexes {
-		maps.DeleteFunc(index.floors, func(_ uint64, floor playlistFloor) bool { return now.Sub(floor.listedAt) > indexIdleTimeout })
-	}
+	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool {
+		maps.DeleteFunc(index.sessions, func(_ uint64, latest progress) bool {
+			return now.Sub(latest.listedAt) > max(indexIdleTimeout, minTargetDurationCount*latest.targetDuration)
+		})
+		return len(index.sessions) == 0 && now.Sub(index.usedAt) > indexIdleTimeout
+	})
 }

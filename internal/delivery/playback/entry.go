@@ -71,7 +71,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 		var infos []segment.Info
 		waitUntil := restartDeadline
 		if len(snapshot.Segments) > 0 && (acceptsEnded || !snapshot.Ended) {
-			infos = s.catalog.listSegments(ctx, stream, fetchInitialSegments(ctx, session.FetchSegment, snapshot), selection{maxCount: initialSegmentCount})
+			infos = s.catalog.listInitialSegments(ctx, stream, fetchInitialSegments(ctx, session.FetchSegment, snapshot))
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
@@ -94,7 +94,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream stri
 func (s *Service) PrepareJoin(ctx context.Context, source *replica.Replica) {
 	source.PrefetchPredecessors()
 	if snapshot := source.GetSnapshot(); len(snapshot.Segments) > 0 {
-		s.catalog.listSegments(ctx, snapshot.Location.Stream, fetchInitialSegments(ctx, source.FetchSegment, snapshot), selection{maxCount: initialSegmentCount})
+		s.catalog.listInitialSegments(ctx, snapshot.Location.Stream, fetchInitialSegments(ctx, source.FetchSegment, snapshot))
 	}
 }
 

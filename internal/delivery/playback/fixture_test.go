@@ -16,8 +16,12 @@ import (
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
+
+// retention is how long holders keep a segment.
+const retention = segment.WindowDuration + 15*time.Second
 
 // fixture is a Service on the server east-0, whose replica of stream "show" retains one segment.
 // It is also the Service's Session and Window.
@@ -37,6 +41,10 @@ type fixture struct {
 	listCount  int
 	// unlistedCount is the number of oldest segments that ListWindow omits.
 	unlistedCount int
+	// ageError makes the replica's segment seem older than it is.
+	ageError time.Duration
+	// slotExpiresAt is the latest time to which the slot has been extended.
+	slotExpiresAt time.Time
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -53,6 +61,9 @@ func newFixture(t testing.TB) *fixture {
 		Self: f.members[0], Window: f, Roster: f, Signer: signer, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.service.openSession = f.openSession
+	f.service.extendSlot = func(_ token.Claims, duration time.Duration) {
+		f.changeState(func() { f.slotExpiresAt = timing.GetLater(f.slotExpiresAt, time.Now().Add(duration)) })
+	}
 	f.service.RegisterRoutes(f.mux)
 	return f
 }
@@ -113,8 +124,10 @@ func (f *fixture) SignToken() string {
 func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	newest := *f.saved[len(f.saved)-1]
+	newest.SavedAt = newest.SavedAt.Add(-f.ageError)
 	return &replica.Snapshot{
-		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: f.saved[len(f.saved)-1:], Ended: f.hasEnded, Changed: f.changed,
+		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, Changed: f.changed,
 	}, nil
 }
 
@@ -139,15 +152,22 @@ func (f *fixture) WriteSegment(_ context.Context, writer http.ResponseWriter, re
 
 func (f *fixture) Close() {}
 
-func (f *fixture) ListWindow(context.Context, string) ([]segment.Info, error) {
+func (f *fixture) ListWindow(context.Context, string) (segment.Listing, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listCount++
-	var infos []segment.Info
+	listing := segment.Listing{IsComplete: f.unlistedCount == 0}
 	for _, saved := range f.saved[f.unlistedCount:] {
-		if time.Since(saved.SavedAt) <= segment.WindowDuration {
-			infos = append(infos, saved.Info)
+		if time.Since(saved.SavedAt) <= retention {
+			listing.Segments = append(listing.Segments, segment.Listed{Info: saved.Info, ExpiresAt: saved.SavedAt.Add(retention)})
 		}
 	}
-	return infos, f.listErr
+	return listing, f.listErr
+}
+
+// changeState calls change while no request uses f.
+func (f *fixture) changeState(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
 }

@@ -36,6 +36,11 @@ type sessionPath struct {
 	targetDuration time.Duration
 }
 
+// getSlotClaims returns the claims that identify the session's slot.
+func (p sessionPath) getSlotClaims() token.Claims {
+	return token.Claims{ViewerID: p.viewerID, Stream: p.stream}
+}
+
 func (p sessionPath) buildPath(file string) string {
 	return fmt.Sprintf("/hls/%s/s/%s/%d/%s/%s", p.stream,
 		url.PathEscape(api.JoinTokenAndSignature(p.token, p.signature)), p.firstNumber, url.PathEscape(p.region), url.PathEscape(file))

@@ -31,6 +31,8 @@ const (
 	// playlistHoldTime fits between the expiry of a freshness proof and the 6 s promise.
 	playlistHoldTime = 1200 * time.Millisecond
 	segmentHoldTime  = 3 * time.Second
+	// listingHoldTime is the wait for the descriptions of older segments. With one more listing and playlistHoldTime, it is below the 6 s promise.
+	listingHoldTime = 3500 * time.Millisecond
 	// After its viewers have moved, a draining server redirects until no player has asked for
 	// lingerQuietTime, and for at most maxLingerTime, because some players never stop asking.
 	lingerQuietTime = 10 * time.Second
@@ -50,9 +52,9 @@ type Session interface {
 	Close()
 }
 
-// Window lists the saved segments of a stream in ascending order.
+// Window lists the saved segments of a stream. The error is cluster.ErrStreamUnknown if there are none.
 type Window interface {
-	ListWindow(ctx context.Context, stream string) ([]segment.Info, error)
+	ListWindow(ctx context.Context, stream string) (segment.Listing, error)
 }
 
 // Options configures a Service.
@@ -71,6 +73,7 @@ type Service struct {
 	options     Options
 	openSession func(*http.Request, delivery.SessionRequest) (Session, error)
 	blockReload func(context.Context, http.ResponseWriter, token.Claims, uint64, delivery.ReloadHandler)
+	extendSlot  func(token.Claims, time.Duration)
 	catalog     *catalog
 	requests    *prometheus.CounterVec
 	// redirectedAt is the time of the latest redirect of a session request, or nil.
@@ -85,6 +88,7 @@ func New(options Options) *Service {
 			return options.Delivery.OpenSession(request, viewer)
 		},
 		blockReload: options.Delivery.BlockReload,
+		extendSlot:  options.Delivery.ExtendSlot,
 		catalog:     newCatalog(options.Window, options.Logger),
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",
@@ -133,7 +137,7 @@ func (s *Service) runSession(request *http.Request, viewer delivery.SessionReque
 			err = respond(session)
 			session.Close()
 		}
-		if classifyOutcome(err) != outcomeRefused || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
+		if classifyOutcome(err) != outcomeRefused || errors.Is(err, errListingNeeded) || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
 			return err
 		}
 	}

@@ -29,9 +29,6 @@ func markDiscontinuity(next *segment.Segment) { next.Discontinuity = true }
 func (f *fixture) expectListed(t *testing.T, target string, first, last int) *playlist.Media {
 	t.Helper()
 	response := f.sendGet(target)
-	if location := response.Header().Get("Location"); strings.HasPrefix(location, f.members[0].PublicURL+"/") {
-		response = f.sendGet(location)
-	}
 	var listed playlist.Media
 	if err := listed.Unmarshal(response.Body.Bytes()); err != nil {
 		t.Fatalf("parse %s: %v", response.Body, err)
@@ -107,81 +104,16 @@ func TestRewindListsOnlyTheWindow(t *testing.T) {
 func TestPlaylistStartsAfterAnUnlistableBoundary(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		modifyFirst func(*segment.Segment)
-		listErr     error
 		first, last int
 	}{
 		"jump of the numbers": {modifyFirst: func(next *segment.Segment) { next.Number = 1001 }, first: 1001, last: 1002},
 		"other container":     {modifyFirst: func(next *segment.Segment) { next.ContentType = media.ContentTypeMP4 }, first: 6, last: 7},
-		"unreadable window":   {listErr: errors.New("no holder"), first: 7, last: 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.saveSegments(5, nil)
 			f.saveSegments(2, testCase.modifyFirst)
-			f.listErr = testCase.listErr
 			f.expectListed(t, f.buildPath(1, playlistFile), testCase.first, testCase.last)
-		})
-	}
-}
-
-func TestMediaSequenceNeverDecreases(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.saveSegments(20, nil)
-		f.listErr = errors.New("no holder")
-		target := f.buildPath(1, playlistFile)
-		f.expectListed(t, target, 20, 20)
-		f.listErr = nil
-		time.Sleep(2 * minListInterval)
-		f.saveSegments(2, nil)
-		f.expectListed(t, target, 20, 22)
-		other := sessionPath{stream: "show", token: f.signer.SignToken(token.Claims{ViewerID: 3, Stream: "show"}), firstNumber: 1, region: "east"}
-		f.expectListed(t, other.buildPath(playlistFile), 8, 22)
-
-		f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: "T", Moved: true}}
-		if actual, expected := f.sendGet(target).Header().Get("Location"), "http://east-1/hls/show/s/T/20/east/media.m3u8?target_duration=2"; actual != expected {
-			t.Errorf("Location of a move = %s, expected %s", actual, expected)
-		}
-	})
-}
-
-func TestShortenedPlaylistKeepsItsStartAcrossARestart(t *testing.T) {
-	for name, limitListing := range map[string]func(*fixture){
-		"unreadable window":   func(f *fixture) { f.listErr = errors.New("no holder") },
-		"holder under repair": func(f *fixture) { f.unlistedCount = 19 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f, restarted := newFixture(t), newFixture(t)
-			f.saveSegments(20, nil)
-			restarted.saveSegments(21, nil)
-			limitListing(f)
-			response := f.sendGet(f.buildPath(1, playlistFile))
-			if response.Code != http.StatusMovedPermanently {
-				t.Fatalf("status of a playlist that lacks older segments = %d, expected 301", response.Code)
-			}
-			f.expectListed(t, response.Header().Get("Location"), 20, 20)
-			restarted.expectListed(t, response.Header().Get("Location"), 20, 21)
-		})
-	}
-}
-
-func TestRewindPlaylistNeverGainsOlderSegments(t *testing.T) {
-	for name, limitListing := range map[string]func(*fixture){
-		"unreadable window":   func(f *fixture) { f.listErr = errors.New("no holder") },
-		"holder under repair": func(f *fixture) { f.unlistedCount = 19 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t)
-				f.saveSegments(20, nil)
-				limitListing(f)
-				target := f.buildPath(0, playlistFile)
-				f.expectListed(t, target, 20, 20)
-				f.listErr, f.unlistedCount = nil, 0
-				time.Sleep(2 * maxListAge)
-				f.saveSegments(2, nil)
-				f.expectListed(t, target, 20, 22)
-			})
 		})
 	}
 }

@@ -66,5 +66,5 @@ func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, can
 }
 
 func hasDiscontinuityTag(info segment.Info) bool {
-	return info.Discontinuity && info.PreviousNumber != 0 && info.DiscontinuityCount > 0
+	return info.Discontinuity && info.DiscontinuityCount > 0
 }

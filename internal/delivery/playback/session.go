@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,13 +23,6 @@ const (
 	resourceSegment        = "segment"
 	resourceInitialization = "initialization"
 	resourceUnknown        = "unknown"
-)
-
-const (
-	liveSegmentCount = 15
-	// endListDelay keeps the playlist open after the last segment of a broadcast. Players stop for
-	// good at EXT-X-ENDLIST, and a broadcaster that restarts ends its broadcast first.
-	endListDelay = 15 * time.Second
 )
 
 // parseFileName returns the resource that file names, and its segment number or discontinuity count.
@@ -79,6 +71,7 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 		// new segment. Players that time their reloads, such as hls.js, do not send it.
 		needsUnseenSegment := resource == resourcePlaylist && request.Header.Get("Range") != ""
 		if needsUnseenSegment {
+			s.extendSlot(path.getSlotClaims(), timeouts.SlotLease)
 			s.catalog.waitForUnseenSegment(request.Context(), path.stream, path.viewerID)
 		}
 		if err = s.serveSessionFile(writer, request, path, resource, number); err == nil && needsUnseenSegment {
@@ -87,12 +80,12 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
-		floor := s.catalog.getFloor(path.stream, path.viewerID)
+		previous := s.catalog.getProgress(path.stream, path.viewerID)
 		if resource == resourcePlaylist {
-			setTargetDuration(request.URL, max(path.targetDuration, floor.targetDuration))
+			setTargetDuration(request.URL, max(path.targetDuration, previous.targetDuration))
 		}
-		if path.firstNumber != 0 { // The next server may lag, or know older segments than this one has listed.
-			path.firstNumber = max(path.firstNumber, floor.number)
+		if path.firstNumber != 0 { // The next server may lag.
+			path.firstNumber = max(path.firstNumber, previous.firstNumber)
 		}
 		return path.buildPath(file)
 	})
@@ -119,7 +112,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 	ctx := request.Context()
 	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
-	return s.runSession(request, viewer, holdTime, func(session Session) error {
+	respond := func(session Session) error {
 		switch resource {
 		case resourcePlaylist:
 			return s.servePlaylist(ctx, writer, session, path)
@@ -128,7 +121,19 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		default:
 			return s.serveInitialization(ctx, writer, session, path.stream, number)
 		}
-	})
+	}
+	// Each attempt has a new session, so that the wait for a listing does not outdate the snapshot.
+	for deadline := time.Now().Add(listingHoldTime); ; {
+		attemptedAt := time.Now()
+		err := s.runSession(request, viewer, holdTime, respond)
+		if !errors.Is(err, errListingNeeded) {
+			return err
+		} else if attemptedAt.After(deadline) || ctx.Err() != nil {
+			return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+				"no holder of stream %s has described its older segments within %v", path.stream, listingHoldTime).WithRetryAfter(time.Second)
+		}
+		s.catalog.refreshIndex(ctx, path.stream)
+	}
 }
 
 func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath) error {
@@ -142,21 +147,18 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return api.NewOfflineProblem(path.stream)
 	}
 	session.CommitSlot()
-	listed := selection{firstNumber: path.firstNumber, viewerID: path.viewerID}
-	if path.firstNumber != 0 {
-		listed.maxCount = liveSegmentCount
+	listed, err := s.catalog.continuePlaylist(path, snapshot)
+	if err != nil {
+		return err
 	}
-	infos := s.catalog.listSegments(ctx, path.stream, snapshot, listed)
-	// Another server, or this one after a restart, may know older segments. Only the URL can tell it
-	// not to list them.
-	if first := infos[0]; len(infos) < listed.maxCount && first.Number > path.firstNumber && first.PreviousNumber == first.Number-1 {
-		return &delivery.Redirect{Target: s.options.Self, Token: session.SignToken(), Moved: true, Reason: api.RedirectReasonMove}
+	// RFC 8216, 6.3.4, makes a player wait for the target duration, and VLC waits for up to twice as long.
+	if reloadInterval := 2 * min(listed.targetDuration, media.MaxSegmentDuration); reloadInterval > timeouts.SlotLease {
+		s.extendSlot(path.getSlotClaims(), reloadInterval)
 	}
-	hasEnded := snapshot.Ended && time.Since(snapshot.Segments[len(snapshot.Segments)-1].SavedAt) > endListDelay
 	// A browser caches the 301 of a move for one exact URL, so a player that was redirected must keep its
 	// query constant. An announced switch needs an idle connection.
 	canBlockReload := path.targetDuration == 0 && (notice.To == "" || time.Until(notice.SwitchAt) > timeouts.SilenceTimeout)
-	writeDocument(writer, playlistContentType, formatMediaPlaylist(infos, s.catalog.raiseTargetDuration(path, infos), canBlockReload, hasEnded))
+	writeDocument(writer, playlistContentType, formatMediaPlaylist(listed.infos, listed.targetDuration, canBlockReload, listed.hasEnded))
 	return nil
 }
 
@@ -206,15 +208,12 @@ func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseW
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(stream)
 	}
-	listed := selection{}
-	if snapshot.Segments[len(snapshot.Segments)-1].DiscontinuityCount == discontinuityCount {
-		listed.maxCount = 1
+	number, err := s.catalog.findDiscontinuitySequence(stream, snapshot, discontinuityCount)
+	if err != nil {
+		return err
 	}
-	for _, info := range slices.Backward(s.catalog.listSegments(ctx, stream, snapshot, listed)) {
-		if info.DiscontinuityCount != discontinuityCount {
-			continue
-		}
-		fetched, err := fetchSegment(ctx, session, info.Number)
+	if number != 0 {
+		fetched, err := fetchSegment(ctx, session, number)
 		if err != nil {
 			return err
 		}
@@ -223,7 +222,6 @@ func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseW
 			writeDocument(writer, media.ContentTypeMP4, initialization)
 			return nil
 		}
-		break
 	}
 	return api.NewProblem(http.StatusNotFound, api.ProblemNotFound,
 		"no segment with discontinuity sequence %d starts with an MP4 initialization section", discontinuityCount)

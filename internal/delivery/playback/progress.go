@@ -1,0 +1,114 @@
+package playback
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// A live playlist keeps liveSegmentCount segments, minLiveDuration and minTargetDurationCount target
+	// durations, whichever is most. The second exceeds a broadcaster's backlog; RFC 8216, 6.2.2, requires the third.
+	liveSegmentCount       = 15
+	minLiveDuration        = 30 * time.Second
+	minTargetDurationCount = 3
+	// endListDelay keeps the playlist open after the last segment of a broadcast, and restartDelay after its end.
+	// Players stop for good at EXT-X-ENDLIST, and a broadcaster that restarts ends its broadcast first.
+	endListDelay = 15 * time.Second
+	restartDelay = 5 * time.Second
+)
+
+// progress describes the latest playlist of a session on this server.
+type progress struct {
+	firstNumber, lastNumber uint64
+	targetDuration          time.Duration
+	// isLive is false for a rewind playlist, which a live one of the same viewer does not bound.
+	isLive   bool
+	listedAt time.Time
+}
+
+// mediaPlaylist is the content of a session's playlist.
+type mediaPlaylist struct {
+	infos          []segment.Info
+	targetDuration time.Duration
+	hasEnded       bool
+}
+
+// continuePlaylist returns the session's playlist up to the newest segment of snapshot, which must have one.
+//
+// A playlist continues the previous one: it omits no saved segment without a marker, and neither its start nor its
+// target duration falls. Both follow from the session's URL and the window, so every server arrives at the same
+// values. A server that lacks a part of the window returns errListingNeeded instead of a shorter playlist.
+func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot) (mediaPlaylist, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
+	newest := index.addSnapshot(snapshot)
+	previous, hasPrevious := index.sessions[path.viewerID]
+	if previous.isLive != isLive {
+		previous, hasPrevious = progress{}, false
+	}
+	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
+	listed := mediaPlaylist{infos: infos, targetDuration: max(time.Second, path.targetDuration, previous.targetDuration)}
+	if oldestNumber := infos[0].Number; !hasPrevious && path.targetDuration == 0 && oldestNumber > max(path.firstNumber, 1) {
+		// A server that has failed may have listed the session's earlier segments.
+		if index.listedThrough+1 < oldestNumber {
+			return mediaPlaylist{}, errListingNeeded
+		}
+		listed.targetDuration = max(listed.targetDuration, index.findLongestDuration(path.firstNumber, oldestNumber))
+	}
+	start, isLongEnough := listed.slideStart()
+	switch {
+	case hasHole && (!isLive || !isLongEnough || (hasPrevious && previous.lastNumber+1 < infos[0].Number)):
+		return mediaPlaylist{}, errListingNeeded
+	case !isLive && time.Since(index.listedAt) > maxListAge:
+		return mediaPlaylist{}, errListingNeeded
+	case isLive:
+		for hasPrevious && start > 0 && infos[start].Number > previous.lastNumber+1 {
+			start--
+		}
+		listed.infos = infos[start:]
+	}
+	listed.hasEnded = snapshot.Ended && time.Since(newest.SavedAt) > endListDelay && time.Since(index.endedAt) > restartDelay
+	index.sessions[path.viewerID] = progress{
+		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
+	}
+	return listed, nil
+}
+
+// slideStart raises the target duration for each segment in turn, and returns the index at which a live playlist
+// that has had each of them as its newest now starts. A longer segment therefore never moves the start back.
+func (p *mediaPlaylist) slideStart() (start int, isLongEnough bool) {
+	var duration time.Duration
+	suffices := func(count int, duration time.Duration) bool {
+		return count >= liveSegmentCount && duration >= max(minLiveDuration, minTargetDurationCount*p.targetDuration)
+	}
+	for last, info := range p.infos {
+		p.targetDuration, duration = max(p.targetDuration, info.Duration.Round(time.Second)), duration+info.Duration
+		for ; suffices(last-start, duration-p.infos[start].Duration); start++ {
+			duration -= p.infos[start].Duration
+		}
+	}
+	return start, suffices(len(p.infos)-start, duration)
+}
+
+// findLongestDuration returns the rounded duration of the longest known segment from firstNumber to before endNumber.
+func (i *streamIndex) findLongestDuration(firstNumber, endNumber uint64) (longest time.Duration) {
+	for number, known := range i.segments {
+		if firstNumber <= number && number < endNumber {
+			longest = max(longest, known.Duration)
+		}
+	}
+	return longest.Round(time.Second)
+}
+
+// getProgress returns the lower bounds of the viewer's next playlist, or the zero value.
+func (c *catalog) getProgress(stream string, viewerID uint64) progress {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if index := c.indexes[stream]; index != nil {
+		return index.sessions[viewerID]
+	}
+	return progress{}
+}
