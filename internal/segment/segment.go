@@ -29,7 +29,8 @@ type Info struct {
 	// Discontinuity is true if the content does not continue segment PreviousNumber: uploads
 	// were lost, or a new broadcast began.
 	Discontinuity bool
-	// DiscontinuityCount is the number of discontinuities up to and including this segment.
+	// DiscontinuityCount is the number of discontinuities up to and including this segment. A jump of
+	// the numbers raises it above the count of every segment that may have been lost.
 	DiscontinuityCount uint64
 	Duration           time.Duration
 	ContentType        string

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"math"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -47,11 +48,21 @@ func (s *stream) startSave(request *Request) {
 		RequestID:   request.ID,
 	}
 	if record.Discontinuity {
-		record.DiscontinuityCount++
+		record.DiscontinuityCount += boundDiscontinuities(number - s.tail.Number)
 	}
 	s.pending = &unsavedSegment{SegmentRecord: record, body: request.Body}
 	s.announceAssignment(record) // Precedes the write, from which a witness could later restore the segment.
 	s.storeEntry(newEntry(s.node.now, record, false), request.Body)
+}
+
+// boundDiscontinuities returns the most discontinuities that numberCount numbers can have had. Viewers may
+// have received segments above the known tail before a jump, and must not see their counts again. A restore
+// jumps by the clock in microseconds; seconds keep the count within the 32 bits that some players parse.
+func boundDiscontinuities(numberCount uint64) uint64 {
+	if numberCount > math.MaxInt32/2 {
+		return numberCount / uint64(time.Second/time.Microsecond)
+	}
+	return numberCount
 }
 
 // advanceSave continues with the pending segment once it is durable on this server.
