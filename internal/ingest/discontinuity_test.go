@@ -32,3 +32,17 @@ func TestDiscontinuityCountRisesAcrossAJump(t *testing.T) {
 		}
 	})
 }
+
+func TestUnusedIndexesAreNoDiscontinuity(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].expectSaved(t, "a", 19, http.StatusCreated, 1)
+		upload := Upload{Stream: testStream, Key: testKey, BroadcastID: "a", Index: 110, UnusedIndexCount: 90, Body: []byte("next")}
+		if _, err := c.getBystander().UploadSegment(t.Context(), upload); err != nil {
+			t.Fatal(err)
+		}
+		if info := c.servers[0].readInfo(t, 2); info.Discontinuity {
+			t.Errorf("segment = %+v, expected no discontinuity", info)
+		}
+	})
+}
