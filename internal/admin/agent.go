@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -123,19 +124,26 @@ func isFailure(reason string) bool {
 }
 
 // callNode sends a request to an internal route of node id.
-func callNode[Result any](ctx context.Context, transport http.RoundTripper, method string, id cluster.NodeID, path string) (result Result, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(id)+path, nil)
+func callNode[Result any](ctx context.Context, transport http.RoundTripper, method string, id cluster.NodeID, path string) (Result, error) {
+	return callNodeWithBody[Result](ctx, transport, method, id, path, nil)
+}
+
+func callNodeWithBody[Result any](ctx context.Context, transport http.RoundTripper, method string, id cluster.NodeID, path string, body io.Reader) (result Result, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(id)+path, body)
 	if err != nil {
 		return result, err
 	}
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		defer response.Body.Close()
-		if response.StatusCode == http.StatusOK {
+		switch problem := new(api.Problem); {
+		case response.StatusCode == http.StatusOK:
 			err = json.NewDecoder(response.Body).Decode(&result)
-		} else if problem := new(api.Problem); json.NewDecoder(response.Body).Decode(problem) == nil && problem.Type == api.ProblemNodeInUse {
+		case response.StatusCode == http.StatusNotFound:
+			err = errRouteMissing
+		case json.NewDecoder(response.Body).Decode(problem) == nil && problem.Type == api.ProblemNodeInUse:
 			return result, problem
-		} else {
+		default:
 			err = errors.New(strings.TrimSpace(response.Status + " " + problem.Detail))
 		}
 	}

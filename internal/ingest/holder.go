@@ -51,7 +51,10 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 		Body:             request.Body,
 		Digest:           sha256.Sum256(request.Body),
 		Deadline:         time.Now().Add(queueTimeout),
-		Respond:          func(outcome ownership.Outcome) { outcomes <- outcome },
+		IsKeyCurrent: func(revision int64) bool {
+			return s.options.Metadata.IsKeyCurrent(request.Stream, string(request.Key), revision)
+		},
+		Respond: func(outcome ownership.Outcome) { outcomes <- outcome },
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -59,9 +62,20 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	s.useNode(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
 	select {
 	case outcome := <-outcomes:
+		if outcome.NeedsKey {
+			if err := s.options.Metadata.LoadKey(ctx, request.Stream); err != nil {
+				return nil, fmt.Errorf("load the key of stream %q: %w", request.Stream, err)
+			}
+			return h.SubmitUpload(ctx, request)
+		}
 		if outcome.Created {
 			saved := metadata.SegmentRecord{BroadcastID: queued.BroadcastID, Index: queued.Index}
 			saved.Info = segment.Info{Number: outcome.Number, Size: len(queued.Body), Duration: queued.Duration}
+			// A restore may have lost the record of a broadcast that continues at its floor.
+			floor := s.options.Metadata.GetPosition().Generation.NumberFloor
+			if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (floor == 0 || saved.Number != floor+1) {
+				s.options.Uploads.RecordBroadcastStart(request.Stream, saved)
+			}
 			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail)
 		}
 		return &ingestpb.SubmitResponse{

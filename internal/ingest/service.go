@@ -36,6 +36,9 @@ type Metadata interface {
 	SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error)
 	ListStreams(ctx context.Context) ([]metadata.StreamRecord, error)
 	VerifyKey(ctx context.Context, stream, key string) error
+	IsKeyCurrent(stream, key string, revision int64) bool
+	HoldKey(stream string, revision int64) bool
+	LoadKey(ctx context.Context, stream string) error
 
 	GetPosition() metadata.Position
 	RequireCheckpoint(checkpoint metadata.Checkpoint)
@@ -180,6 +183,10 @@ func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		s.publishHints(ctx, retainedStreams)
+		return nil
+	})
+	group.Go(func() error {
+		s.loadOwnedKeys(ctx)
 		return nil
 	})
 	for _, messenger := range append([]*peer.Messenger{s.control, s.saves}, s.repairs...) {

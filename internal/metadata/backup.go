@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"iter"
+	"maps"
 	"strings"
 	"time"
 
@@ -29,6 +31,8 @@ type Backup struct {
 	CreatedAt time.Time `json:"created_at"`
 	// KeyDigests has the SHA-256 of the key of each stream.
 	KeyDigests map[string][]byte `json:"key_digests"`
+	// KeyOrders has the StreamKey.Order of each stream that has one.
+	KeyOrders map[string]uint64 `json:"key_orders,omitempty"`
 	// Takedowns has the latest of each stream. A key of the same stream was created after it.
 	Takedowns map[string]Takedown `json:"takedowns,omitempty"`
 	// Histories keep a restore from reviving a broadcast that had ended at CreatedAt.
@@ -84,6 +88,15 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	if err != nil {
 		return Backup{}, err
 	}
+	// A key that is replaced between the next two reads gets the lower order, so it never displaces a later one.
+	storedOrders, _, err := listValues[keyOrder](ctx, m.client, orderPrefix)
+	if err != nil {
+		return Backup{}, err
+	}
+	orders := make(map[string]uint64)
+	for stream, order := range storedOrders {
+		orders[stream] = uint64(order)
+	}
 	digests, _, err := listValues[[]byte](ctx, m.client, digestPrefix)
 	if err != nil {
 		return Backup{}, err
@@ -96,7 +109,20 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	if err != nil {
 		return Backup{}, err
 	}
-	return Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: digests, Takedowns: takedowns, Histories: histories, Servers: servers}, nil
+	return Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories, Servers: servers}, nil
+}
+
+// listKeys returns the key, or its deletion, of each stream that has no later takedown in takedowns.
+func (b Backup) listKeys(takedowns map[string]Takedown) map[string]StreamKey {
+	keys := make(map[string]StreamKey)
+	for _, streams := range []iter.Seq[string]{maps.Keys(b.KeyDigests), maps.Keys(b.KeyOrders)} {
+		for stream := range streams {
+			if takedowns[stream].Epoch == b.Takedowns[stream].Epoch {
+				keys[stream] = StreamKey{Digest: b.KeyDigests[stream], Order: b.KeyOrders[stream]}
+			}
+		}
+	}
+	return keys
 }
 
 func (b Backup) checkContents(now time.Time) error {
@@ -115,7 +141,7 @@ func (b Backup) checkContents(now time.Time) error {
 }
 
 // RestoreBackup starts a new generation. It replaces all stream records with the republished ones, and
-// adds the takedowns of backup, and its keys for the streams that have neither a key nor a later takedown.
+// adds the takedowns of backup, and its keys for the streams that have neither a later key nor a later takedown.
 // Unless etcd is fenced, it refuses while a node holds its lease, and deletes all members.
 //
 // The number floor is now in microseconds, and no stream uses a million numbers a second. So the
@@ -160,11 +186,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err != nil {
 		return Generation{}, fmt.Errorf("read stream records; repeat the restore: %w", err)
 	}
-	for stream, digest := range backup.KeyDigests {
-		if takedowns[stream] == backup.Takedowns[stream] {
-			writes = append(writes, newConditionalWrite(digestPrefix+stream, 0, clientv3.OpPut(digestPrefix+stream, encodeValue(digest))))
-		}
-	}
+	writes = append(writes, buildKeyMerges(backup.listKeys(takedowns), func(string) []clientv3.Cmp { return nil })...)
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
 		return Generation{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/cluster"
@@ -28,11 +29,11 @@ const (
 	activePrefix      = keyRoot + "streams/"   // Live and in-window streams.
 	retiredPrefix     = keyRoot + "retired/"
 	digestPrefix      = keyRoot + "keys/"
-	revocationKey     = keyRoot + "revocation" // Names the streams whose keys were last replaced.
+	revocationKey     = keyRoot + "revocation" // Has the keys that were last replaced; see revocationValue.
 	generationKey     = keyRoot + "generation"
 	writerPrefix      = keyRoot + "writers/" // Empty values; see Writer.
 	lastWriterKey     = keyRoot + "last-writer"
-	horizonKey        = keyRoot + "writer-horizon" // See pruneWriters.
+	horizonKey        = keyRoot + "writer-horizon" // See compareHorizonAbove.
 	relayPrefix       = keyRoot + "relays/"        // One key for each region; see RelayProtocol.
 	windowPrefix      = keyRoot + "windows/"       // Empty values; see PublishWindows.
 	republishedPrefix = keyRoot + "republished/"
@@ -51,6 +52,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Position is the last result of GetPosition in an earlier process of this node, or zero.
 	Position Position
+	// RetainedKeys is the last result of ListRetainedKeys in an earlier process of this node, or nil.
+	RetainedKeys map[string]StreamKey
 	// IsRunning reports whether the process that registered member still answers. It may be nil.
 	IsRunning func(ctx context.Context, member cluster.Member) bool
 	// DialMember connects to the listener of protocol on member. With nil, the node uses no relay and need
@@ -64,7 +67,7 @@ type Client struct {
 	endpoints *endpointSet
 	// A transaction of reads alone needs no write to etcd's log, so reads have their own batches.
 	reads, swaps *batcher
-	replacements *batching.Queue[streamWrite, bool]
+	replacements *batching.Queue[streamWrite, int64]
 	isRunning    func(context.Context, cluster.Member) bool
 	dialMember   func(context.Context, cluster.Member, string) (net.Conn, error)
 
@@ -83,9 +86,10 @@ type Client struct {
 	registered    chan struct{} // Closed once the roster has this process.
 	resigned      chan struct{} // Closed by RevokeLeaseOnExit.
 
-	alarm   alarmState
-	keys    *keyCache
-	barrier *watchBarrier
+	alarm    alarmState
+	keys     *keyCache
+	keyReads *semaphore.Weighted // See readUnverifiedKey.
+	barrier  *watchBarrier
 }
 
 // NewClient returns a Client without connecting. The caller must call Run.
@@ -106,10 +110,11 @@ func NewClient(options Options) (*Client, error) {
 		selfChanged: make(chan struct{}, 1),
 		resigned:    make(chan struct{}),
 		registered:  make(chan struct{}),
-		keys:        newKeyCache(),
+		keyReads:    semaphore.NewWeighted(maxKeyReads),
 		barrier:     newWatchBarrier(),
 	}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
+	client.keys = newKeyCache(options.RetainedKeys, client.isKeyRetained)
 	client.replacements = client.newReplacementQueue()
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
@@ -135,6 +140,7 @@ func (c *Client) Run(ctx context.Context) error {
 	loops.Go(func() { c.followMembers(ctx) })
 	loops.Go(func() { c.followPrefix(ctx, revocationKey, c.keys, nil) })
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
+	loops.Go(func() { c.recoverKeys(ctx) })
 	group.Go(func() error { return c.guardHistory(ctx) })
 	group.Go(func() error { return c.holdLease(ctx) })
 	return group.Wait()

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -64,50 +66,52 @@ type streamChange struct {
 	// conditions cover what the command has read besides the keys of commitCommand.
 	conditions []clientv3.Cmp
 	writes     []clientv3.Op
+	// key is nil if the key stays.
+	key        *StreamKey
 	revokesKey bool
 }
 
 // commitCommand applies the result of buildChange at most once, and never after a later command of stream.
-// It obeys the api.Command of ctx, and returns false if an earlier request of that call has been applied.
-// After an error the outcome is unknown, unless that is an *api.Problem.
-func (c *Client) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current readSet) (streamChange, error)) (bool, error) {
+// It obeys the api.Command of ctx. After an error the outcome is unknown, unless that is an *api.Problem.
+func (c *Client) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current StreamKey) (streamChange, error)) error {
 	command, logKey := api.GetCommand(ctx), commandPrefix+stream
 	entry := commandEntry{Kind: kind, CallID: hashCallID(command.ID), RequestID: rand.Uint64()}
-	for change := (streamChange{}); ; {
-		// A node of an earlier release changes the digest and the takedown, but not the log.
-		current, err := c.readBatched(ctx, logKey, digestPrefix+stream, takedownPrefix+stream)
+	var change streamChange
+	for {
+		// A restore, and a node of an earlier release, change the other keys but not the log.
+		current, err := c.readBatched(ctx, logKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
 		if err != nil {
-			return false, err
+			return err
 		}
-		log, err := decodeRead[commandLog](current[logKey])
+		log, logErr := decodeRead[commandLog](current[logKey])
+		key, err := decodeStreamKey(current[digestPrefix+stream], current[orderPrefix+stream])
+		if err := errors.Join(logErr, err); err != nil {
+			return err
+		}
+		if slices.Contains(log.Entries, entry) {
+			break
+		}
+		if err := command.CheckVersion(c.formatVersion(current)); err != nil || log.isApplied(entry) {
+			return err
+		}
+		if change, err = buildChange(key); err != nil {
+			return err
+		}
+		log.Entries = append(log.Entries[max(len(log.Entries)+1-commandLogLength, 0):], entry)
+		write := streamWrite{stream, change}
+		write.conditions, write.writes = append(current.compareUnchanged(), change.conditions...), append(change.writes, clientv3.OpPut(logKey, encodeValue(log)))
+		revision, err := c.commitStreamWrite(ctx, write)
 		if err != nil {
-			return false, err
+			return err
 		}
-		isCommitted := slices.Contains(log.Entries, entry)
-		if !isCommitted {
-			if err := command.CheckVersion(c.formatVersion(current)); err != nil || log.isApplied(entry) {
-				return false, err
-			}
-			if change, err = buildChange(current); err != nil {
-				return false, err
-			}
-			log.Entries = append(log.Entries[max(len(log.Entries)+1-commandLogLength, 0):], entry)
-			write := streamWrite{
-				stream: stream, isLogUnchanged: compareRevision(logKey, getModRevision(current[logKey])),
-				conditions: append(current.compareUnchanged(), change.conditions...),
-				writes:     append(change.writes, clientv3.OpPut(logKey, encodeValue(log))),
-			}
-			if isCommitted, err = c.commitStreamWrite(ctx, write, change.revokesKey); err != nil {
-				return false, err
-			}
-		}
-		if isCommitted {
-			if change.revokesKey {
-				timing.SleepFor(ctx, revocationDelay)
-			}
-			return true, nil
+		if revision != 0 {
+			break
 		}
 	}
+	if change.revokesKey {
+		timing.SleepFor(ctx, revocationDelay)
+	}
+	return nil
 }
 
 func hashCallID(id string) uint64 {
@@ -137,17 +141,31 @@ func (c *Client) readBatched(ctx context.Context, keys ...string) (readSet, erro
 // streamWrite is the transaction of one command.
 type streamWrite struct {
 	stream string
-	// isLogUnchanged is one of conditions.
-	isLogUnchanged clientv3.Cmp
-	conditions     []clientv3.Cmp
-	writes         []clientv3.Op
+	streamChange
 }
 
-// commitStreamWrite reports whether the conditions of write held.
-func (c *Client) commitStreamWrite(ctx context.Context, write streamWrite, revokesKey bool) (bool, error) {
-	if revokesKey {
-		return c.submitRevocation(ctx, write)
+// commitStreamWrite returns the revision of write, or 0 if it was not applied.
+func (c *Client) commitStreamWrite(ctx context.Context, write streamWrite) (revision int64, err error) {
+	if write.key != nil {
+		write.writes = append(write.writes, buildKeyWrites(write.stream, *write.key)...)
 	}
-	result, err := c.swaps.commitOperations(ctx, commandPrefix+write.stream, clientv3.OpTxn(write.conditions, write.writes, nil))
-	return err == nil && result.responses[0].GetResponseTxn().Succeeded, err
+	if write.revokesKey {
+		revision, err = c.submitRevocation(ctx, write)
+	} else {
+		var result transactionResult
+		result, err = c.swaps.commitOperations(ctx, commandPrefix+write.stream, clientv3.OpTxn(write.conditions, write.writes, nil))
+		revision = getCommitRevision(result, err)
+	}
+	if revision != 0 && write.key != nil {
+		c.keys.storeKey(write.stream, *write.key, revision, time.Time{}) // The first upload probably comes to this node too.
+	}
+	return revision, err
+}
+
+// getCommitRevision returns the revision of result if its first operation is a transaction that has succeeded, and otherwise 0.
+func getCommitRevision(result transactionResult, err error) int64 {
+	if err != nil || !result.responses[0].GetResponseTxn().Succeeded {
+		return 0
+	}
+	return result.revision
 }

@@ -15,11 +15,6 @@ func (m *Maintenance) CountWriterKeys(ctx context.Context) (int, error) {
 	return len(entries), err
 }
 
-// PruneWriters exports pruneWriters.
-func (c *Client) PruneWriters(ctx context.Context, retainedCount int) error {
-	return c.pruneWriters(ctx, retainedCount)
-}
-
 // IsSubscribed reports whether a relay updates the roster.
 func (c *Client) IsSubscribed() bool { return c.isSubscribed.Load() }
 

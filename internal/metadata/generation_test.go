@@ -35,7 +35,7 @@ func TestEvidenceOfOneNodeStopsAllNodes(t *testing.T) {
 				_, _, swapErr := client.SwapStream(t.Context(), record)
 				_, readErr := client.GetStream(t.Context(), "s")
 				_, rotateErr := client.RotateKey(t.Context(), "s")
-				for call, err := range []error{swapErr, readErr, rotateErr, client.VerifyKey(t.Context(), "s", "key"), client.WaitForStreamWatch(t.Context())} {
+				for call, err := range []error{swapErr, readErr, rotateErr, client.DeleteRaid(t.Context(), "s"), client.VerifyKey(t.Context(), "s", "key"), client.WaitForStreamWatch(t.Context())} {
 					if !errors.Is(err, metadata.ErrHistoryLost) {
 						t.Errorf("call %d of client %d = %v, expected ErrHistoryLost", call, index, err)
 					}

@@ -6,163 +6,146 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"maps"
-	"sync"
+	"strconv"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/time/rate"
-
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	keyIdleTimeout    = 3 * time.Minute
-	keyReadsPerSecond = 1000
+	// orderPrefix has the StreamKey.Order of each stream. It is never deleted from.
+	orderPrefix = keyRoot + "key-order/"
+	// Unverified keys cause at most maxKeyReads reads in each keyReadInterval, which is 1,000 a second.
+	maxKeyReads     = 250
+	keyReadInterval = 250 * time.Millisecond
 )
 
 // ErrInvalidKey indicates that a key is not the current key of its stream.
 var ErrInvalidKey = errors.New("stream key is not valid")
 
-var errKeyReadLimit = fmt.Errorf("more than %d unverified keys per second", keyReadsPerSecond)
+// StreamKey is the result of the latest rotation or takedown of a stream.
+type StreamKey struct {
+	// Digest is the SHA-256 of the key, or nil if the stream has none.
+	Digest []byte `json:"digest,omitempty"`
+	// Order increases with each change, also across a loss of etcd's data, because it is at least the time in
+	// microseconds. It is 0 if only 074a7c2 has changed the key.
+	Order uint64 `json:"order,omitempty"`
+}
+
+func (k StreamKey) matchesKey(key string) bool {
+	return subtle.ConstantTimeCompare(k.Digest, computeKeyDigest(key)) == 1
+}
 
 // VerifyKey returns nil if key is the key of stream, and ErrInvalidKey if it is not. Any other
 // error means that this node cannot tell. A key that was verified within keyIdleTimeout is
 // verified again without etcd.
 func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
-	digest := computeKeyDigest(key)
-	cached := c.keys.getDigest(stream)
-	if subtle.ConstantTimeCompare(cached, digest) == 1 {
-		return nil
-	}
 	if key == "" {
 		return ErrInvalidKey
 	}
-	readID := c.keys.beginRead(stream)
-	current, err := c.readKeyDigest(ctx, stream)
-	c.keys.finishRead(stream, readID, current)
-	// Without etcd, a key that differs from the cached one may be its replacement.
-	if err != nil && (cached == nil || !errors.Is(err, errKeyReadLimit)) {
-		return fmt.Errorf("verify key of stream %q: %w", stream, err)
+	cached, isWatched := c.keys.getEntry(stream)
+	if !cached.matchesKey(key) {
+		// Without etcd, a key that differs from the cached one may be its replacement.
+		if err := c.readUnverifiedKey(ctx, stream); err != nil {
+			return fmt.Errorf("verify key of stream %q: %w", stream, err)
+		}
+	} else if !isWatched {
+		readContext, cancel := context.WithTimeout(ctx, minHedgeDelay)
+		_ = c.LoadKey(readContext, stream) // Without etcd, the cached key stays valid.
+		cancel()
 	}
-	if subtle.ConstantTimeCompare(current, digest) != 1 {
+	if current, _ := c.keys.getEntry(stream); !current.matchesKey(key) {
 		return ErrInvalidKey
 	}
+	c.keys.markInUse(stream)
 	return nil
 }
 
-// readKeyDigest returns nil for a stream without a key.
-func (c *Client) readKeyDigest(ctx context.Context, stream string) ([]byte, error) {
-	if !c.keys.readLimiter.Allow() {
-		return nil, errKeyReadLimit
+// IsKeyCurrent reports whether key was that of stream at revision or later, and no change is known. It does not block.
+//
+// An owner saves only if this holds for the revision of its record. It has then seen every change before that record, and each
+// later one is sent to it before it returns; see Revocation.
+func (c *Client) IsKeyCurrent(stream, key string, revision int64) bool {
+	entry, _ := c.keys.getEntry(stream)
+	return entry.revision >= revision && entry.matchesKey(key)
+}
+
+// HoldKey keeps the key of stream in the cache, and reports whether it is that of revision or later. It does not block.
+func (c *Client) HoldKey(stream string, revision int64) bool {
+	c.keys.markInUse(stream)
+	entry, _ := c.keys.getEntry(stream)
+	return entry.revision >= max(revision, 1)
+}
+
+// readUnverifiedKey caches the result of a read that starts after the call. Anybody can cause these reads, so they
+// have a limit. Callers wait for it in the order of their arrival, and those of one stream share a read.
+func (c *Client) readUnverifiedKey(ctx context.Context, stream string) error {
+	arrivedAt := time.Now()
+	if err := c.keyReads.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("more than %d unverified keys in %v: %w", maxKeyReads, keyReadInterval, err)
 	}
-	result, err := c.reads.commitOperations(ctx, digestPrefix+stream, clientv3.OpGet(digestPrefix+stream))
+	if entry, _ := c.keys.getEntry(stream); entry.readAt.After(arrivedAt) {
+		c.keyReads.Release(1)
+		return nil
+	}
+	time.AfterFunc(keyReadInterval, func() { c.keyReads.Release(1) })
+	return c.LoadKey(ctx, stream)
+}
+
+// LoadKey caches the current key of stream.
+func (c *Client) LoadKey(ctx context.Context, stream string) error {
+	startedAt := time.Now()
+	result, err := c.reads.commitOperations(ctx, digestPrefix+stream, buildKeyReads(stream)...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return decodeRead[[]byte](result.responses[0])
+	return c.cacheKeyReads(stream, result.responses, result.revision, startedAt)
+}
+
+func buildKeyReads(stream string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(digestPrefix + stream), clientv3.OpGet(orderPrefix + stream)}
+}
+
+// cacheKeyReads caches the responses to buildKeyReads, which are the last of responses.
+func (c *Client) cacheKeyReads(stream string, responses []*etcdserverpb.ResponseOp, revision int64, startedAt time.Time) error {
+	key, err := decodeStreamKey(responses[len(responses)-2], responses[len(responses)-1])
+	if err == nil {
+		c.keys.storeKey(stream, key, revision, startedAt)
+	}
+	return err
+}
+
+func decodeStreamKey(digestRead, orderRead *etcdserverpb.ResponseOp) (key StreamKey, err error) {
+	digest, digestErr := decodeRead[[]byte](digestRead)
+	order, orderErr := decodeRead[keyOrder](orderRead)
+	return StreamKey{Digest: digest, Order: uint64(order)}, errors.Join(digestErr, orderErr)
+}
+
+// keyOrder is a StreamKey.Order in etcd, which compares values as strings.
+type keyOrder uint64
+
+func (o keyOrder) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%020d", uint64(o)), nil }
+
+func (o *keyOrder) UnmarshalText(text []byte) error {
+	order, err := strconv.ParseUint(string(text), 10, 64)
+	*o = keyOrder(order)
+	return err
+}
+
+// buildKeyWrites returns the writes that give stream key.
+func buildKeyWrites(stream string, key StreamKey) []clientv3.Op {
+	writes := []clientv3.Op{clientv3.OpDelete(digestPrefix + stream)}
+	if key.Digest != nil {
+		writes[0] = clientv3.OpPut(digestPrefix+stream, encodeValue(key.Digest))
+	}
+	if key.Order != 0 {
+		writes = append(writes, clientv3.OpPut(orderPrefix+stream, encodeValue(keyOrder(key.Order))))
+	}
+	return writes
 }
 
 func computeKeyDigest(key string) []byte {
 	digest := sha256.Sum256([]byte(key))
 	return digest[:]
-}
-
-// keyCache holds the digests of recently used keys. It observes revocationKey.
-type keyCache struct {
-	readLimiter *rate.Limiter
-
-	mu      sync.Mutex // Guards the fields below.
-	entries map[string]keyEntry
-	// readIDs has the streams with a read in flight. A revocation removes its streams, so that such a read is not cached.
-	readIDs            map[string]uint64
-	lastReadID         uint64
-	revocationKeyCount int
-}
-
-type keyEntry struct {
-	digest []byte
-	usedAt time.Time
-}
-
-func newKeyCache() *keyCache {
-	return &keyCache{readLimiter: rate.NewLimiter(keyReadsPerSecond, keyReadsPerSecond), entries: make(map[string]keyEntry), readIDs: make(map[string]uint64)}
-}
-
-func (k *keyCache) getDigest(stream string) []byte {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	entry, found := k.entries[stream]
-	if found {
-		k.entries[stream] = keyEntry{digest: entry.digest, usedAt: time.Now()}
-	}
-	return entry.digest
-}
-
-// beginRead returns the readID for finishRead. Overlapping reads share one.
-func (k *keyCache) beginRead(stream string) uint64 {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.readIDs[stream] == 0 {
-		k.lastReadID++
-		k.readIDs[stream] = k.lastReadID
-	}
-	return k.readIDs[stream]
-}
-
-// finishRead caches digest, unless it is nil or was revoked since beginRead.
-func (k *keyCache) finishRead(stream string, readID uint64, digest []byte) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.readIDs[stream] != readID {
-		return
-	}
-	delete(k.readIDs, stream)
-	if digest != nil {
-		k.entries[stream] = keyEntry{digest: digest, usedAt: time.Now()}
-	}
-}
-
-func (k *keyCache) resetKeys(entries []*mvccpb.KeyValue, _ int64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.revocationKeyCount = len(entries)
-	k.revokeAll()
-}
-
-// revokeAll requires k.mu.
-func (k *keyCache) revokeAll() {
-	clear(k.entries)
-	clear(k.readIDs)
-}
-
-func (k *keyCache) applyEvents(events []*clientv3.Event) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.revocationKeyCount = 1
-	for _, event := range events {
-		streams, err := decodeRevocation(event.Kv.Key, event.Kv.Value)
-		if err != nil {
-			k.revokeAll()
-		}
-		for _, stream := range streams {
-			delete(k.entries, stream)
-			delete(k.readIDs, stream)
-		}
-	}
-}
-
-func (k *keyCache) countKeys() int {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.revocationKeyCount
-}
-
-func (k *keyCache) evictIdleEntries(ctx context.Context) {
-	for timing.SleepFor(ctx, keyIdleTimeout/3) {
-		k.mu.Lock()
-		maps.DeleteFunc(k.entries, func(_ string, entry keyEntry) bool { return time.Since(entry.usedAt) > keyIdleTimeout })
-		k.mu.Unlock()
-	}
 }

@@ -15,7 +15,7 @@ const raidPrefix = keyRoot + "raids/" // Each is bound to a lease of its own.
 // StoreRaid replaces the raid of stream. etcd deletes it after lifetime. The error is an *api.Problem if
 // a takedown has ended the stream's last broadcast.
 func (c *Client) StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error {
-	_, err := c.commitCommand(ctx, stream, commandStoreRaid, func(readSet) (streamChange, error) {
+	err := c.commitCommand(ctx, stream, commandStoreRaid, func(StreamKey) (streamChange, error) {
 		record, err := c.GetStream(ctx, stream)
 		if err != nil {
 			return streamChange{}, err
@@ -37,7 +37,7 @@ func (c *Client) StoreRaid(ctx context.Context, stream string, raid api.Raid, li
 
 // DeleteRaid deletes the raid of stream, if it has one.
 func (c *Client) DeleteRaid(ctx context.Context, stream string) error {
-	_, err := c.commitCommand(ctx, stream, commandDeleteRaid, func(readSet) (streamChange, error) {
+	err := c.commitCommand(ctx, stream, commandDeleteRaid, func(StreamKey) (streamChange, error) {
 		return streamChange{writes: []clientv3.Op{clientv3.OpDelete(raidPrefix + stream)}}, nil
 	})
 	if err != nil {

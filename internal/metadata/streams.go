@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -28,7 +29,14 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	if floor > 0 {
 		reads = append(reads, clientv3.OpGet(getAwaitedPrefix(floor), clientv3.WithPrefix(), clientv3.WithCountOnly()))
 	}
+	cached, _ := c.keys.getEntry(stream)
+	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.
+		reads = append(reads, buildKeyReads(stream)...)
+	}
 	result, err := c.reads.commitOperations(ctx, activePrefix+stream, reads...)
+	if err == nil && cached.Digest != nil {
+		err = c.cacheKeyReads(stream, result.responses, result.revision, time.Time{})
+	}
 	if err != nil {
 		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
 	}
@@ -75,7 +83,12 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	} else if record.Retired != record.isStoredAsRetired {
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
-	result, err := c.swaps.commitOperations(ctx, activePrefix+record.Stream, clientv3.OpTxn(conditions, writes, buildStreamReads(record.Stream)))
+	keyReads := buildKeyReads(record.Stream) // With them, an owner needs no further read for IsKeyCurrent.
+	result, err := c.swaps.commitOperations(ctx, activePrefix+record.Stream,
+		clientv3.OpTxn(conditions, append(writes, keyReads...), append(buildStreamReads(record.Stream), keyReads...)))
+	if err == nil {
+		err = c.cacheKeyReads(record.Stream, result.responses[0].GetResponseTxn().Responses, result.revision, time.Time{})
+	}
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
@@ -85,7 +98,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 		record.IsProvisional, record.IsReadOnly = false, false
 		return record, true, nil
 	}
-	current, err = c.decodeStreamReads(record.Stream, response.Responses)
+	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])
 	if err == nil && current.Revision == record.Revision && current.isStoredAsRetired != record.isStoredAsRetired {
 		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
 		return c.SwapStream(ctx, record)

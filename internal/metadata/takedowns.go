@@ -16,31 +16,42 @@ type Takedown struct {
 	Epoch uint64 `json:"epoch"`
 	// LastNumber is the highest number that no node may serve. Later broadcasts continue above it.
 	LastNumber uint64 `json:"last_number"`
+	// KeyOrder is the StreamKey.Order of the key's deletion.
+	KeyOrder uint64 `json:"key_order,omitempty"`
+	// Owner and Backup are the last holders before the takedown, which must confirm it.
+	Owner  Holder `json:"owner,omitzero"`
+	Backup Holder `json:"backup,omitzero"`
 }
 
 // TakeDownStream deletes the key and the raid of stream, replaces its record by the result of
 // retireRecord, and stores a Takedown, all in one transaction.
 func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord func(StreamRecord) StreamRecord) error {
-	_, err := c.commitCommand(ctx, stream, commandTakeDown, func(readSet) (streamChange, error) {
-		current, err := c.GetStream(ctx, stream)
+	err := c.commitCommand(ctx, stream, commandTakeDown, func(key StreamKey) (streamChange, error) {
+		previous, err := c.ReadRevocation(ctx, stream)
 		if err != nil {
 			return streamChange{}, err
 		}
+		current := previous.Record
 		// A restored record may be older than the lost ones, whose epochs and numbers are below the floor.
 		floor := c.GetPosition().Generation.NumberFloor
 		current.Epoch, current.Ceiling = max(current.Epoch, floor), max(current.Ceiling, floor)
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey = c.getWriter(), true
+		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(key)}
+		if current.NeedsKey { // The previous takedown may be unconfirmed.
+			takedown.Owner, takedown.Backup = previous.Takedown.Owner, previous.Takedown.Backup
+		} else if !current.Retired {
+			takedown.Owner, takedown.Backup = current.Owner, current.Backup
+		}
 		return streamChange{
 			conditions: []clientv3.Cmp{compareNotChangedAfter(activePrefix+stream, current.Revision), compareNotChangedAfter(retiredPrefix+stream, current.Revision)},
 			writes: []clientv3.Op{
-				clientv3.OpDelete(digestPrefix + stream),
 				clientv3.OpDelete(raidPrefix + stream),
 				clientv3.OpDelete(activePrefix + stream),
 				clientv3.OpPut(retiredPrefix+stream, encodeValue(retired)),
-				clientv3.OpPut(takedownPrefix+stream, encodeValue(Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough})),
+				clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)),
 			},
-			revokesKey: true,
+			key: &StreamKey{Order: takedown.KeyOrder}, revokesKey: true,
 		}, nil
 	})
 	if err != nil {
@@ -61,7 +72,7 @@ func (c *Client) RepublishTakedowns(ctx context.Context, takedowns map[string]Ta
 }
 
 // mergeTakedowns stores each of takedowns that is newer than etcd's, and returns all stored ones. It
-// deletes that stream's key, which precedes the takedown. It fails if generationKey loses generationValue.
+// deletes that stream's key, unless that is newer. It fails if generationKey loses generationValue.
 func (c *Client) mergeTakedowns(ctx context.Context, takedowns map[string]Takedown, generationValue string) (map[string]Takedown, error) {
 	for {
 		stored, revision, err := listValues[Takedown](ctx, c, takedownPrefix)
@@ -72,7 +83,7 @@ func (c *Client) mergeTakedowns(ctx context.Context, takedowns map[string]Takedo
 		for stream, takedown := range takedowns {
 			if takedown.Epoch > stored[stream].Epoch {
 				writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(takedownPrefix+stream, revision)},
-					[]clientv3.Op{clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)), clientv3.OpDelete(digestPrefix + stream)}, nil))
+					[]clientv3.Op{clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)), buildKeyMerge(stream, StreamKey{Order: takedown.KeyOrder})}, nil))
 			}
 		}
 		if len(writes) == 0 {
@@ -90,8 +101,8 @@ func (c *Client) clearNeedsKey(ctx context.Context, record *StreamRecord) error 
 	if !record.NeedsKey {
 		return nil
 	}
-	digest, err := c.readKeyDigest(ctx, record.Stream)
-	if err == nil && digest == nil {
+	err := c.LoadKey(ctx, record.Stream)
+	if key, _ := c.keys.getEntry(record.Stream); err == nil && key.Digest == nil {
 		return fmt.Errorf("stream %q was taken down: %w", record.Stream, ErrInvalidKey)
 	}
 	record.NeedsKey = false

@@ -46,11 +46,6 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			t.Parallel()
 			h := newReplayHarness(t)
 			h.repeats.Store(repeats)
-			t.Run("process whose writer key is pruned", func(t *testing.T) {
-				options := h.etcd.NewOptions(t, newMember("a"))
-				options.Self.BootID = 1000
-				metadatatest.StartClient(t, options)
-			})
 			client, stop := h.startNode("a", metadata.Position{})
 			writeStreams(t, h, client)
 			writeMembers(t, h, client)
@@ -114,14 +109,6 @@ func writeMembers(t *testing.T, h *replayHarness, client *metadata.Client) {
 	stop()
 	requireSuccess(t, client.RemoveMember(t.Context(), "c"))
 	h.checkReplay("the removal of a successor")
-
-	restarted, stop := h.startNode("d", metadata.Position{})
-	defer stop()
-	requireSuccess(t, restarted.PruneWriters(t.Context(), 1))
-	if h.readContents()["/bitlark/writer-horizon"] == "" {
-		t.Fatal("no writer key was pruned")
-	}
-	h.checkReplay("pruning")
 }
 
 func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {

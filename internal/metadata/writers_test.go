@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -9,7 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 )
 
-func TestPruningKeepsEvidenceOfStoppedServer(t *testing.T) {
+func TestOnlyAnEarlierHorizonExcusesAMissingWriter(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	var bootID cluster.BootID
@@ -19,36 +20,28 @@ func TestPruningKeepsEvidenceOfStoppedServer(t *testing.T) {
 		options.Self.BootID, options.Position = bootID, position
 		return metadatatest.StartClient(t, options)
 	}
-	var prunedPosition, lastPosition metadata.Position
-	t.Run("first process", func(t *testing.T) { prunedPosition = startProcess(t, "stopped", metadata.Position{}).GetPosition() })
-	t.Run("second process", func(t *testing.T) {
-		client := startProcess(t, "stopped", prunedPosition)
-		swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
-		lastPosition = client.GetPosition()
-	})
-	for range 3 {
-		t.Run("restart", func(t *testing.T) { startProcess(t, "running", metadata.Position{}) })
-	}
-	running := startProcess(t, "running", metadata.Position{})
-	maintenance, err := metadata.NewMaintenance(etcd.NewOptions(t, cluster.Member{}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer maintenance.Close()
-	for _, step := range []struct{ retainedCount, expectedCount int }{{6, 6}, {1, 5}} {
-		if err := running.PruneWriters(t.Context(), step.retainedCount); err != nil {
-			t.Fatal(err)
-		}
-		if keyCount, err := maintenance.CountWriterKeys(t.Context()); err != nil || keyCount != step.expectedCount {
-			t.Fatalf("etcd has %d writer keys (%v) with retainedCount %d, expected %d", keyCount, err, step.retainedCount, step.expectedCount)
-		}
-	}
+	var pruned metadata.Position
+	t.Run("first process", func(t *testing.T) { pruned = startProcess(t, "listed", metadata.Position{}).GetPosition() })
+	maintenance := openMaintenance(t, etcd)
+	// These are the writes by which 074a7c2 prunes the first process.
+	_, deleteErr := maintenance.GetEtcdClient().Delete(t.Context(), "/bitlark/writers/1")
+	horizon, err := maintenance.GetEtcdClient().Put(t.Context(), "/bitlark/writer-horizon", fmt.Sprintf(`{"version":1,"value":"%020d"}`, pruned.Revision+1))
+	requireSuccess(t, errors.Join(deleteErr, err))
+	// A server that has joined after the copy of this etcd has a checkpoint at one of its next revisions.
+	lost := pruned
+	lost.Checkpoint = metadata.Checkpoint{Writer: metadata.Writer{ID: 99}, Revision: horizon.Header.Revision + 1}
 
-	if _, err := startProcess(t, "old-disk", prunedPosition).GetStream(t.Context(), "s"); err != nil || prunedPosition.Checkpoint.Writer.ID != 1 {
-		t.Fatalf("read at %+v = %v, expected success with the pruned writer 1", prunedPosition, err)
+	const restartCount = 3
+	for range restartCount {
+		t.Run("restart", func(t *testing.T) {
+			_, err := startProcess(t, "listed", pruned).GetStream(t.Context(), "s")
+			requireSuccess(t, err)
+		})
 	}
-	lastPosition.Checkpoint.Revision++ // A transaction that etcd has lost.
-	if _, err := startProcess(t, "stopped", lastPosition).GetStream(t.Context(), "s"); !errors.Is(err, metadata.ErrHistoryLost) {
+	if keyCount, err := maintenance.CountWriterKeys(t.Context()); err != nil || keyCount != restartCount {
+		t.Errorf("etcd has %d writer keys (%v), expected %d", keyCount, err, restartCount)
+	}
+	if _, err := startProcess(t, "unlisted", lost).GetStream(t.Context(), "s"); !errors.Is(err, metadata.ErrHistoryLost) {
 		t.Errorf("read with a lost checkpoint = %v, expected ErrHistoryLost", err)
 	}
 }

@@ -32,8 +32,11 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	if err != nil {
 		return err
 	}
+	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
+	defer adminTransport.CloseIdleConnections()
+	revoker := admin.Revoker{Client: m.metadata, Transport: adminTransport}
 	service := directory.New(directory.Options{
-		Self: m.self, Network: m.network, Metadata: m.metadata, Policy: m.Policy(m.self), Signer: m.signer,
+		Self: m.self, Network: m.network, Metadata: revoker, Policy: m.Policy(m.self), Signer: m.signer,
 		ResolveRegion: addresses.GetRegion, Uploads: m.uploads,
 		AdminToken: adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
@@ -43,13 +46,11 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	web.RegisterRoutes(mux, m.self, m.metadata)
 	web.RegisterDashboard(mux)
 
-	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
-	defer adminTransport.CloseIdleConnections()
-	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: m.metadata, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
+	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	pauses := new(admin.PauseGuard)
-	m.addServices(service.Run, pauses.Run, m.metadata.RunWriterPruning)
+	m.addServices(service.Run, pauses.Run)
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, pauses.WrapHandler(mux), func(context.Context) error { return nil })
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -90,7 +91,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		return nil, err
 	}
 	listener.Close()
-	if err := m.connectCluster(ctx, settings, own.position); err != nil {
+	if err := m.connectCluster(ctx, settings, own); err != nil {
 		return nil, err
 	}
 	m.privacy, err = privacy.NewPolicy(privacy.Options{
@@ -102,15 +103,25 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	return m, err
 }
 
-func (m *member) connectCluster(ctx context.Context, settings config.Node, position metadata.Position) error {
+func (m *member) connectCluster(ctx context.Context, settings config.Node, own identity) error {
 	peerListener, err := openListener(ctx, m.Environment, "peer-listen", settings.PeerListen)
 	if err != nil {
 		return err
 	}
 	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
+	var retainedKeys map[string]metadata.StreamKey
+	keysPath := filepath.Join(own.dataDirectory, retainedKeysFileName)
+	if own.role == cluster.RoleServer {
+		if retainedKeys, err = readState[map[string]metadata.StreamKey](keysPath); err != nil {
+			return err
+		}
+		m.addServices(func(ctx context.Context) error {
+			return newStateFile(keysPath, m.metadata.ListRetainedKeys, m.Logger).saveChanges(ctx)
+		})
+	}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
-		Position: position, IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
+		Position: own.position, RetainedKeys: retainedKeys, IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})
 	if err != nil {
 		return err

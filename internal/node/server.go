@@ -43,6 +43,7 @@ type server struct {
 	drain    *drainState
 	process  *ServerProcess
 
+	takedowns       *takedownTable
 	heldStreamsFile *stateFile[[]ownership.HeldStream]
 }
 
@@ -158,7 +159,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	)
 	handler := s.enforceTakedowns(mux, takedownsPath, takedowns)
 	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
-	s.addInternalRoutes(admin.Protocol, admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
+	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
+	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
+	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), s.self, s.takedowns, adminTransport))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
 	readInitialWindow := initialwindow.NewCachedReader()
 	if listen, _ := netip.ParseAddrPort(settings.Listen); listen.Addr().IsLoopback() { // Loopback uses no default route.

@@ -2,12 +2,13 @@ package node
 
 import (
 	"context"
-	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -16,32 +17,63 @@ import (
 // etcd may lose them while every server is stopped.
 type knownTakedowns = map[string]metadata.Takedown
 
-// followTakedowns applies known and then each newer takedown, until ctx ends. It replaces the map in known
-// and never modifies one. It closes loaded after the first listing.
-func (s *server) followTakedowns(ctx context.Context, known *atomic.Pointer[knownTakedowns], loaded chan<- struct{}) {
-	applied, closeLoaded := knownTakedowns{}, sync.OnceFunc(func() { close(loaded) })
-	s.metadata.WatchTakedowns(ctx, func(listed map[string]metadata.Takedown) {
-		for _, takedowns := range []knownTakedowns{*known.Load(), listed} {
-			for stream, takedown := range takedowns {
-				if takedown.LastNumber > applied[stream].LastNumber {
-					applied[stream] = takedown
-					s.hub.ApplyTakedown(stream, takedown.LastNumber)
-					s.ingest.ApplyTakedown(stream, takedown)
-				}
+// takedownTable has the takedowns that a server has applied. It is safe for concurrent use.
+type takedownTable struct {
+	server *server
+	mu     sync.Mutex // Serializes applyTakedowns.
+	// appliedEpochs is empty until the services run.
+	appliedEpochs map[string]uint64
+	// known is replaced and never modified.
+	known atomic.Pointer[knownTakedowns]
+}
+
+// applyTakedowns applies the newest takedown of each stream in t.known and added. A later one may have the same LastNumber.
+func (t *takedownTable) applyTakedowns(added knownTakedowns) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known := make(knownTakedowns)
+	for _, takedowns := range []knownTakedowns{*t.known.Load(), added} {
+		for stream, takedown := range takedowns {
+			if takedown.Epoch > known[stream].Epoch {
+				known[stream] = takedown
 			}
 		}
-		known.Store(new(maps.Clone(applied)))
-		closeLoaded()
-	})
+	}
+	for stream, takedown := range known {
+		if takedown.Epoch > t.appliedEpochs[stream] {
+			t.appliedEpochs[stream] = takedown.Epoch
+			t.server.hub.ApplyTakedown(stream, takedown.LastNumber)
+			t.server.ingest.ApplyTakedown(stream, takedown)
+		}
+	}
+	t.known.Store(&known)
+}
+
+// ApplyRevocation implements admin.Recipient.
+func (t *takedownTable) ApplyRevocation(revocation metadata.Revocation) error {
+	err := t.server.metadata.ApplyRevocation(revocation)
+	if err == nil && revocation.Takedown.Epoch > (*t.known.Load())[revocation.Stream].Epoch {
+		t.applyTakedowns(knownTakedowns{revocation.Stream: revocation.Takedown})
+	}
+	return err
+}
+
+// HoldsStream implements admin.Recipient.
+func (t *takedownTable) HoldsStream(stream string) bool {
+	return slices.ContainsFunc(t.server.ingest.ListHeldStreams(), func(held ownership.HeldStream) bool { return held.Record.Stream == stream })
 }
 
 // enforceTakedowns returns a handler that holds requests until the server knows every takedown. Its
 // disk may have segments that were taken down while it was stopped. stored is the content of path.
 func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTakedowns) http.Handler {
-	var known atomic.Pointer[knownTakedowns]
-	known.Store(&stored)
-	loaded := make(chan struct{})
-	s.addServices(newStateFile(path, known.Load, s.Logger).saveChanges, func(ctx context.Context) error { s.followTakedowns(ctx, &known, loaded); return nil })
+	table, loaded := &takedownTable{server: s, appliedEpochs: make(map[string]uint64)}, make(chan struct{})
+	table.known.Store(&stored)
+	closeLoaded := sync.OnceFunc(func() { close(loaded) })
+	s.addServices(newStateFile(path, table.known.Load, s.Logger).saveChanges, func(ctx context.Context) error {
+		s.metadata.WatchTakedowns(ctx, func(listed knownTakedowns) { table.applyTakedowns(listed); closeLoaded() })
+		return nil
+	})
+	s.takedowns = table
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !notify.IsClosed(loaded) { // Only a non-blocking receive avoids the channel's lock.
 			select {

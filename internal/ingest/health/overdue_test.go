@@ -31,3 +31,16 @@ func TestSaveIsOverdueUntilAnyOwnerSavesTheNext(t *testing.T) {
 		}
 	})
 }
+
+func TestIndexesBeforeTheFirstSaveAreDropped(t *testing.T) {
+	for broadcastID, expected := range map[string]uint64{"run": 3, HLSBroadcastPrefix + "run": 0} {
+		tracker, saved := NewTracker("self", slog.New(slog.DiscardHandler)), newSegment(broadcastID, 3, 1)
+		for range 2 {
+			tracker.RecordBroadcastStart("show", saved)
+			tracker.RecordSave("show", saved, metadata.SegmentRecord{})
+		}
+		if actual := tracker.ListReports(Selection{IncludesAll: true})["show"].DroppedUploadCount; actual != expected {
+			t.Errorf("broadcast %q has %d dropped uploads, expected %d", broadcastID, actual, expected)
+		}
+	}
+}

@@ -31,6 +31,9 @@ const (
 	bitrateDecay = 0.8
 )
 
+// HLSBroadcastPrefix starts the IDs of ffmpeg's broadcasts, whose first index can be any.
+const HLSBroadcastPrefix = "hls-"
+
 // Tracker holds the last segment.WindowDuration. A nil Tracker records nothing.
 type Tracker struct {
 	self       cluster.NodeID
@@ -91,6 +94,18 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRec
 	if isFirstDrop && t.logLimiter.Allow() {
 		t.logger.Warn("uploads dropped", "stream", stream, "upload_count", droppedCount, "next_index", saved.Index)
 	}
+}
+
+// RecordBroadcastStart counts the indexes below that of saved, the first segment of its broadcast. It must precede RecordSave.
+func (t *Tracker) RecordBroadcastStart(stream string, saved metadata.SegmentRecord) {
+	if t == nil || saved.Index == 0 || strings.HasPrefix(saved.BroadcastID, HLSBroadcastPrefix) {
+		return
+	}
+	t.updateEntry(stream, true, func(e *entry, now time.Time) {
+		if saved.Number > e.newest.Number { // A repeated request reports its segment again.
+			e.openBucket(now).droppedCount += saved.Index
+		}
+	})
 }
 
 // RecordRejection records that request is answered with cause, as by api.WriteError, if it is an upload.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// broadcastPrefix marks the broadcasts that any server's HLS ingest may continue or end.
-	broadcastPrefix = "hls-"
+	broadcastPrefix = health.HLSBroadcastPrefix
 	// paceTolerance is how far the arrival of a file may deviate from the time that its timestamps predict.
 	paceTolerance = time.Second
 	// maxInFlightCount is how many files after its newest saved one a run may have sent before it stopped.

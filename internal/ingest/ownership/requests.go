@@ -32,6 +32,8 @@ type Request struct {
 	Digest      segment.Digest
 	// UnusedIndexCount is the number of indexes directly below Index that are skipped without a discontinuity.
 	UnusedIndexCount uint64
+	// IsKeyCurrent, unless nil, reports whether the request's key is valid for a record of revision. It must not block.
+	IsKeyCurrent func(revision int64) bool
 	// Deadline is the time after which the request is answered with an unknown outcome.
 	Deadline time.Time
 	// Respond is called exactly once. It must not block or call the Node.
@@ -49,8 +51,10 @@ type Outcome struct {
 	Record metadata.StreamRecord
 	// Redirected is true if the request must go to Record.Owner instead.
 	Redirected bool
-	Problem    *api.Problem
-	Number     uint64
+	// NeedsKey is true if Request.IsKeyCurrent has failed. The request has had no effect.
+	NeedsKey bool
+	Problem  *api.Problem
+	Number   uint64
 	// Created is true if a request with the same ID saved the segment.
 	Created bool
 }
@@ -112,7 +116,7 @@ func (s *stream) advanceRequests() {
 			return
 		}
 		s.requests = slices.Delete(s.requests, 0, 1)
-		if s.needsConfirmation(request, outcome) {
+		if !outcome.NeedsKey && s.needsConfirmation(request, outcome) {
 			s.deferRequest(request)
 			continue
 		}
@@ -136,6 +140,8 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return nil // This server has restarted, and the next epoch is on its way.
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
+	case request.assigned == entryKey{} && request.IsKeyCurrent != nil && !request.IsKeyCurrent(s.record.Revision):
+		return &Outcome{NeedsKey: true}
 	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
 		return nil
 	case request.End:

@@ -52,7 +52,12 @@ func newForwarder(service *Service) *forwarder {
 // handlePlayback forwards a window fetch or a leave, which any server can answer.
 func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Request) {
 	request = httpserver.AllowHalfClose(request)
-	err := useSlot(f.playbackSlots, request, func(stream string) error { return f.forwardRequest(writer, request, stream, nil) })
+	err := useSlot(f.playbackSlots, request, func(stream string) error {
+		if err := f.checkNotTakenDown(stream, request.PathValue("number")); err != nil {
+			return err
+		}
+		return f.forwardRequest(writer, request, stream, nil)
+	})
 	if err != nil {
 		api.SetPlaybackHeaders(writer.Header())
 		api.WriteError(writer, err)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -66,6 +68,15 @@ func (s *Service) recordTakedowns(takedowns map[string]metadata.Takedown) {
 	for stream, takedown := range takedowns {
 		s.takedowns.Store(stream, takedown.LastNumber)
 	}
+}
+
+// checkNotTakenDown refuses the fetch of a segment that a server without etcd may still deliver.
+func (s *Service) checkNotTakenDown(stream, numberText string) error {
+	number, _ := strconv.ParseUint(numberText, 10, 63) // The server refuses a malformed one.
+	if lastNumber, found := s.takedowns.Load(stream); found && number > 0 && number <= lastNumber.(uint64) {
+		return api.ConvertReadError(segment.ErrExpired, number)
+	}
+	return nil
 }
 
 // checkRoutable returns nil if stream is live, or if it is in the window and acceptsEnded is true:

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"syscall"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	pathRevocation = "/revocation"
+	// queryRecipient makes a server pass the revocation on to that node.
+	queryRecipient = "to"
+	// deliveryTimeout covers two new connections between regions. It leaves time for another attempt after a takeover.
+	deliveryTimeout    = 1500 * time.Millisecond
+	deliveryRetryDelay = 100 * time.Millisecond
+)
+
+// receipt is a server's answer to a revocation that it has applied.
+type receipt struct {
+	BootID cluster.BootID `json:"boot_id"`
+	// HoldsStream is true while the server is the owner or backup of the stream.
+	HoldsStream bool `json:"holds_stream"`
+}
+
+// errRouteMissing is how a server of 074a7c2 answers a revocation. It learns of them only from etcd.
+var errRouteMissing = errors.New("the internal route does not exist")
+
+// Recipient is the part of a server that applies revocations.
+type Recipient interface {
+	ApplyRevocation(revocation metadata.Revocation) error
+	HoldsStream(stream string) bool
+}
+
+// NewRevocationHandler adds the route of a Revoker to next, which has the internal routes of the server self.
+func NewRevocationHandler(next http.Handler, self cluster.Member, recipient Recipient, transport http.RoundTripper) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.Handle("POST "+pathRevocation, api.NewJSONHandler(func(request *http.Request) (receipt, error) {
+		var revocation metadata.Revocation
+		if err := json.NewDecoder(request.Body).Decode(&revocation); err != nil {
+			return receipt{}, api.NewInvalidRequest("decode revocation: %v", err)
+		}
+		if to := cluster.NodeID(request.URL.Query().Get(queryRecipient)); to != self.ID {
+			ctx, cancel := context.WithTimeout(request.Context(), deliveryTimeout)
+			defer cancel()
+			return sendRevocation(ctx, transport, revocation, to, to)
+		}
+		err := recipient.ApplyRevocation(revocation)
+		return receipt{BootID: self.BootID, HoldsStream: recipient.HoldsStream(revocation.Stream)}, err
+	}))
+	return mux
+}
+
+// sendRevocation sends revocation to the server to, by way of the server via.
+func sendRevocation(ctx context.Context, transport http.RoundTripper, revocation metadata.Revocation, via, to cluster.NodeID) (receipt, error) {
+	body, _ := json.Marshal(revocation) // No string or number fails.
+	return callNodeWithBody[receipt](ctx, transport, http.MethodPost, via, pathRevocation+"?"+url.Values{queryRecipient: {string(to)}}.Encode(), bytes.NewReader(body))
+}
+
+// Revoker is a metadata.Client whose rotations and takedowns return only once the holders of the stream cannot save
+// with the earlier key. They may lack etcd, and keep saving with the key that they have cached.
+type Revoker struct {
+	*metadata.Client
+	// Transport reaches the listener of Protocol on other nodes.
+	Transport http.RoundTripper
+}
+
+// RotateKey overrides that of metadata.Client.
+func (r Revoker) RotateKey(ctx context.Context, stream string) (string, error) {
+	key, err := r.Client.RotateKey(ctx, stream)
+	if err != nil {
+		return "", err
+	}
+	return key, r.waitForHolders(ctx, stream, false)
+}
+
+// TakeDownStream overrides that of metadata.Client.
+func (r Revoker) TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error {
+	if err := r.Client.TakeDownStream(ctx, stream, retireRecord); err != nil {
+		return err
+	}
+	return r.waitForHolders(ctx, stream, true)
+}
+
+func (r Revoker) waitForHolders(ctx context.Context, stream string, isTakedown bool) error {
+	var owner metadata.Holder
+	for ok := true; ok; ok = timing.SleepFor(ctx, deliveryRetryDelay) {
+		revocation, err := r.ReadRevocation(ctx, stream)
+		if err != nil {
+			return fmt.Errorf("the earlier key is revoked, but its owner may not know that; repeat the request: %w", err)
+		}
+		backup := revocation.Record.Backup
+		if owner = revocation.Record.Owner; isTakedown {
+			owner, backup = revocation.Takedown.Owner, revocation.Takedown.Backup
+		} else if !revocation.Record.Live {
+			return nil // The next broadcast needs a new record, with which its owner reads the key.
+		}
+		if owner.ID == "" || r.informHolders(ctx, revocation, owner, backup, isTakedown) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the earlier key is revoked, but the owner %q of stream %q has not confirmed that; repeat the request, or remove that server if it is gone", owner.ID, stream)
+}
+
+// informHolders reports whether the owner has applied revocation, or the pair can no longer save.
+func (r Revoker) informHolders(ctx context.Context, revocation metadata.Revocation, owner, backup metadata.Holder, isTakedown bool) bool {
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	deliveryContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	var backupReceipt receipt
+	var backupErr error
+	deliveries.Go(func() {
+		backupReceipt, backupErr = r.deliverRevocation(deliveryContext, revocation, backup.ID, owner.ID)
+	})
+	_, ownerErr := r.deliverRevocation(deliveryContext, revocation, owner.ID, backup.ID)
+	if ownerErr == nil && !isTakedown {
+		return true
+	}
+	deliveries.Wait() // The backup also stores the window that a takedown deletes.
+	hasBackupLeft := backupErr == nil && (backupReceipt.BootID != backup.BootID || (isTakedown && !backupReceipt.HoldsStream))
+	return ownerErr == nil || errors.Is(ownerErr, errRouteMissing) || hasBackupLeft || r.isGone(ctx, owner, ownerErr) || r.isGone(ctx, backup, backupErr)
+}
+
+// deliverRevocation sends revocation to a holder directly and through its partner, and returns the first receipt.
+// Its error is that of the direct request.
+func (r Revoker) deliverRevocation(ctx context.Context, revocation metadata.Revocation, to, partner cluster.NodeID) (receipt, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var relay sync.WaitGroup
+	var relayed receipt
+	var relayErr error
+	relay.Go(func() {
+		if relayed, relayErr = sendRevocation(ctx, r.Transport, revocation, partner, to); relayErr == nil {
+			cancel()
+		}
+	})
+	direct, err := sendRevocation(ctx, r.Transport, revocation, to, to)
+	if err == nil || errors.Is(err, errRouteMissing) {
+		cancel()
+	}
+	if relay.Wait(); err != nil && relayErr == nil {
+		return relayed, nil
+	}
+	return direct, err
+}
+
+// isGone reports whether the process holder, to which a delivery has ended with deliveryErr, has stopped for good.
+// An expired lease alone does not show that: a pair keeps saving without etcd.
+func (r Revoker) isGone(ctx context.Context, holder metadata.Holder, deliveryErr error) bool {
+	isRegistered, hasLease, err := r.ReadHolderState(ctx, holder)
+	return err == nil && (!isRegistered || (!hasLease && errors.Is(deliveryErr, syscall.ECONNREFUSED)))
+}

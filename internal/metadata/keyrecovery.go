@@ -1,0 +1,96 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// retainingServerCount servers retain each replacement of a key. With all of a large fleet, each loss
+// of etcd's data would cause a write for every server and stream.
+const retainingServerCount = 8
+
+var errKeyNotNewer = errors.New("etcd has the same or a later key")
+
+// ListRetainedKeys returns the value of Options.RetainedKeys for the next process. The map must not be modified.
+func (c *Client) ListRetainedKeys() *map[string]StreamKey { return c.keys.listRetained() }
+
+func (c *Client) isKeyRetained(stream string) bool {
+	self := c.self.Load()
+	ownScore, higherCount := cluster.ComputeRendezvousScore(stream, self.ID), 0
+	for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
+		if server.Live && cluster.ComputeRendezvousScore(stream, server.ID) > ownScore {
+			if higherCount++; higherCount == retainingServerCount {
+				return false
+			}
+		}
+	}
+	return self.Role == cluster.RoleServer
+}
+
+// buildKeyMerge returns a write of key that applies unless etcd has the same or a later Order.
+func buildKeyMerge(stream string, key StreamKey) clientv3.Op {
+	isNotNewer := clientv3.Compare(clientv3.Value(orderPrefix+stream), ">", encodeValue(keyOrder(max(key.Order, 1)-1)))
+	return clientv3.OpTxn([]clientv3.Cmp{isNotNewer}, nil, buildKeyWrites(stream, key))
+}
+
+// buildKeyMerges returns a write for each of keys. One without an Order applies only to a stream that has no key
+// and meets conditions.
+func buildKeyMerges(keys map[string]StreamKey, listConditions func(stream string) []clientv3.Cmp) (writes []clientv3.Op) {
+	for stream, key := range keys {
+		if key.Order != 0 {
+			writes = append(writes, buildKeyMerge(stream, key))
+		} else if key.Digest != nil {
+			conditions := append(listConditions(stream), compareRevision(digestPrefix+stream, 0))
+			writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{buildKeyMerge(stream, key)}, nil))
+		}
+	}
+	return writes
+}
+
+// recoverKeys gives etcd the keys and revocations that it has lost and this node knows, until ctx ends.
+func (c *Client) recoverKeys(ctx context.Context) {
+	republishedFenceID, areRestored := "", false
+	for ok := true; ok; ok = timing.WaitForTick(ctx, retryDelay) {
+		switch current := c.history.getHistory().fence; {
+		case current.ID != republishedFenceID:
+			hasNoTakedown := func(stream string) []clientv3.Cmp { return []clientv3.Cmp{compareRevision(takedownPrefix+stream, 0)} }
+			if c.endpoints.commitInGeneration(ctx, encodeValue(current), buildKeyMerges(c.keys.listKnown(), hasNoTakedown)) == nil {
+				republishedFenceID = current.ID
+			}
+		case current.ID == "" && !areRestored:
+			areRestored = c.restoreRetainedKeys(ctx)
+		}
+	}
+}
+
+// restoreRetainedKeys writes the retained keys that the last restore lacks, because no server that has them was
+// running. It reports whether none remains.
+func (c *Client) restoreRetainedKeys(ctx context.Context) bool {
+	floor := c.GetPosition().Generation.NumberFloor
+	var group errgroup.Group
+	group.SetLimit(maxBatchSize)
+	for stream, key := range *c.keys.listRetained() {
+		if key.Order >= floor {
+			continue
+		}
+		group.Go(func() error {
+			err := c.commitCommand(ctx, stream, commandRotateKey, func(current StreamKey) (streamChange, error) {
+				if current.Order >= key.Order {
+					return streamChange{}, errKeyNotNewer
+				}
+				return streamChange{key: &key, revokesKey: true}, nil
+			})
+			if errors.Is(err, errKeyNotNewer) {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait() == nil
+}

@@ -1,0 +1,56 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+// Revocation brings the current key and takedown of a stream to a holder, which may be cut off from etcd.
+type Revocation struct {
+	Stream       string    `json:"stream"`
+	GenerationID string    `json:"generation_id"`
+	Revision     int64     `json:"revision"`
+	Key          StreamKey `json:"key"`
+	Takedown     Takedown  `json:"takedown,omitzero"`
+	// Record is the stream's at Revision.
+	Record StreamRecord `json:"-"`
+}
+
+// ReadRevocation returns the current state of stream.
+func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation, error) {
+	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream))
+	result, err := c.reads.commitOperations(ctx, stream, reads...)
+	if err != nil {
+		return Revocation{}, fmt.Errorf("read stream %q: %w", stream, err)
+	}
+	record, recordErr := c.decodeStreamReads(stream, result.responses[:2])
+	key, keyErr := decodeStreamKey(result.responses[2], result.responses[3])
+	takedown, err := decodeRead[Takedown](result.responses[4])
+	return Revocation{
+		Stream: stream, GenerationID: c.GetPosition().Generation.ID, Revision: result.revision, Key: key, Takedown: takedown, Record: record,
+	}, errors.Join(recordErr, keyErr, err)
+}
+
+// ApplyRevocation makes this node refuse every key that precedes revocation.
+func (c *Client) ApplyRevocation(revocation Revocation) error {
+	if own := c.GetPosition().Generation.ID; revocation.GenerationID != own {
+		return fmt.Errorf("the revocation has generation %q, but this node has %q", revocation.GenerationID, own)
+	}
+	c.keys.storeReplacement(revocation.Stream, revocation.Key, revocation.Revision)
+	return nil
+}
+
+// ReadHolderState reports whether holder is the registered process of its node, and whether that node has its lease.
+func (c *Client) ReadHolderState(ctx context.Context, holder Holder) (isRegistered, hasLease bool, err error) {
+	current, err := c.readRegistration(ctx, holder.ID)
+	if err != nil {
+		return false, false, err
+	}
+	member, err := decodeRead[cluster.Member](current[memberPrefix+string(holder.ID)])
+	return member.ID == holder.ID && member.BootID == holder.BootID, getModRevision(current[leasePrefix+string(holder.ID)]) != 0, err
+}

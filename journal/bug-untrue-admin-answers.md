@@ -1,0 +1,12 @@
+# Three admin answers were untrue
+
+**Found by** two independent, model-run tests at 074a7c2: of access control, and a load run with faults.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| In a fenced etcd, a raid's cancellation got 204 and had no effect | The deletion of an absent key has no event, and did not check the fence | It is a [verified command](bug-late-writes.md), and gets 503 | `TestEvidenceOfOneNodeStopsAllNodes` |
+| During a restore, the stream list was empty for about 150 ms | The restore deleted all records before it wrote them back | It overwrites them | `TestRestoreNeverDeletesTheRecordOfARunningStream` |
+| Health omitted the indexes before a broadcast's first save | Drops were counted only between two saves | They count, except for ffmpeg, whose first index can be any | `TestIndexesBeforeTheFirstSaveAreDropped` |
+| A silent stream left `troubled_streams` when its owner was drained | Only the current owner's report counted, because a former owner reports every moved stream as overdue | A server that has taken over also reports, so the merged report decides | `TestSaveIsOverdueUntilAnyOwnerSavesTheNext`, `TestSilentStreamStaysTroubledAtANewOwner` |
+
+The last two tests replace one that required the wrong answer. The status request now also carries the streams that changed their owner within 5 minutes.
