@@ -103,7 +103,7 @@ func TestTakedownStartsNoRaid(t *testing.T) {
 		link, options := f.joinViewers("a", 1)[0], f.servers["a"].options
 		options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: time.Now().Add(time.Minute)}})
 		f.servers["a"].isCutOff.Store(true)
-		time.AfterFunc(time.Second, func() { options.Hub.ApplyTakedown(testStream, 100) })
+		time.AfterFunc(time.Second, func() { options.Hub.ApplyTakedown(testStream, 2, 100) })
 		if target := f.expectStatus(link, http.StatusGone).Header().Get(api.HeaderRaid); target != "" {
 			t.Errorf("the 410 of a takedown announces a raid to %q, expected none", target)
 		}
@@ -136,7 +136,7 @@ func TestResumeAfterTakedownGetsTheEnd(t *testing.T) {
 		f.servers["b"].isCutOff.Store(true) // It has no replica of the stream.
 		f.saveSegment("banned", testBitrateBps)
 		link := replaceServer(f.expectStatus(replaceStream(formatJoinURL("a"), "banned"), http.StatusOK).next, "b")
-		f.servers["b"].options.Hub.ApplyTakedown("banned", 100)
+		f.servers["b"].options.Hub.ApplyTakedown("banned", 2, 100)
 		f.expectStatus(link, http.StatusGone)
 		f.expectStatus(replaceStream(formatJoinURL("b"), "banned"), http.StatusNotFound)
 	})

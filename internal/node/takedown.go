@@ -42,7 +42,7 @@ func (t *takedownTable) applyTakedowns(added knownTakedowns) {
 	for stream, takedown := range known {
 		if takedown.Epoch > t.appliedEpochs[stream] {
 			t.appliedEpochs[stream] = takedown.Epoch
-			t.server.hub.ApplyTakedown(stream, takedown.LastNumber)
+			t.server.hub.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
 			t.server.ingest.ApplyTakedown(stream, takedown)
 		}
 	}

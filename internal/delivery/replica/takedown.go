@@ -8,13 +8,14 @@ import (
 )
 
 // ApplyTakedown removes the segments of stream up to lastNumber, and refuses them from then on, because
-// a source may not know of the takedown. A replica that has no later segment has ended.
-func (h *Hub) ApplyTakedown(stream string, lastNumber uint64) {
+// a source may not know of the takedown. A replica without a later segment has ended, unless its location
+// is unknown or after epoch: a server applies all earlier takedowns at its start.
+func (h *Hub) ApplyTakedown(stream string, epoch, lastNumber uint64) {
 	h.takedowns.Store(stream, lastNumber)
 	h.updateReplica(stream, func(r *Replica) {
 		r.segments = slices.DeleteFunc(r.segments, func(retained retainedSegment) bool { return retained.Number <= lastNumber })
 		r.pendingProofs = slices.DeleteFunc(r.pendingProofs, func(pending segment.Proof) bool { return pending.NewestNumber <= lastNumber })
-		if len(r.segments) == 0 {
+		if len(r.segments) == 0 && r.isStarted() && r.location.Epoch <= epoch {
 			r.proof, r.reportedLiveAt = segment.Proof{Ended: true, ValidAt: h.clock.convertToHubTime(time.Now())}, time.Time{}
 		}
 		r.publishSnapshot(true)
