@@ -87,8 +87,11 @@ func (d decision) judgeFile(f *file) verdict {
 	if waitTime < d.computeReorderDelay(f, isContinuation) {
 		return verdictWait
 	}
-	isProved := !d.mayBeStale(f) || d.collectSeries(f).provesEncoder() || (f.isFirst() && f.isListed && !d.isSaved(f))
-	switch isAccepted := isTimely || (isProved && (d.current == nil || d.current.isSilent())); {
+	isProved, maxSilence := true, arrivalDelay
+	if d.mayBeStale(f) {
+		isProved, maxSilence = d.collectSeries(f).provesEncoder() || (f.isFirst() && f.isListed && !d.isSaved(f)), maxAdvance
+	}
+	switch isAccepted := isTimely || (isProved && (d.current == nil || d.current.isSilent(maxSilence))); {
 	case isTimely && d.mayHaveRival(f):
 	case isAccepted && isContinuation:
 		return verdictContinue
@@ -302,7 +305,7 @@ func (d decision) judgeEnd(lastIndex uint64, receivedAt time.Time) verdict {
 		return verdictDrop
 	case current.hasEnded() && *current.EndIndex != lastIndex, mayBeStale && !d.mayEndNow(lastIndex, receivedAt):
 		return verdictDrop
-	case current.isSilent():
+	case current.isSilent(arrivalDelay):
 		return verdictContinue
 	}
 	return verdictWait

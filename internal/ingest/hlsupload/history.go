@@ -32,8 +32,8 @@ var errRecordsRequired = errors.New("the records of the stream are unavailable")
 type history struct {
 	// current is the only run that files may continue. It is nil if there is none with the encoder's key.
 	current *run
-	// earlier has the other runs, oldest first.
-	earlier []*run
+	// earlier has the other runs with that key, and all has the runs of every key. Both are oldest first.
+	earlier, all []*run
 	// newestNumber is that of the stream's newest segment in the window, or 0.
 	newestNumber uint64
 
@@ -135,10 +135,10 @@ func (h *history) assignSegments(segments []metadata.SegmentRecord, keyDigest []
 	if source := byID[parseRunID(h.stream.BroadcastID)]; source != nil && h.stream.Live {
 		source.broadcastID = h.stream.BroadcastID
 	}
-	// No file of another key passes the key check, so the runs of such keys are irrelevant.
-	if len(runs) > 0 && bytes.Equal(runs[len(runs)-1].KeyDigest, keyDigest) {
+	// No file of another key passes the key check, so the runs of such keys have no effect.
+	if h.all = runs; len(runs) > 0 && bytes.Equal(runs[len(runs)-1].KeyDigest, keyDigest) {
 		h.current = runs[len(runs)-1]
-		h.earlier = slices.DeleteFunc(runs[:len(runs)-1], func(other *run) bool { return !bytes.Equal(other.KeyDigest, keyDigest) })
+		h.earlier = slices.DeleteFunc(slices.Clone(runs[:len(runs)-1]), func(other *run) bool { return !bytes.Equal(other.KeyDigest, keyDigest) })
 	}
 }
 
@@ -195,7 +195,7 @@ func (h *history) findRequest(index, requestID uint64) (metadata.SegmentRecord, 
 func (h *history) buildRecord(started *metadata.EncoderRun) metadata.EncoderRecord {
 	record := h.record
 	record.Runs = nil
-	for _, source := range h.listRuns() {
+	for _, source := range h.all { // A run that is in the window and not in the record would pass for the current one.
 		recorded := source.EncoderRun
 		if source != h.current || started != nil {
 			recorded.Section = nil

@@ -168,13 +168,13 @@ func (r *run) advanceTo(f *file) {
 	r.Last, r.newestAt, r.dueAt = f.EncoderFile, f.startedAt, timing.GetLater(dueAt, f.startedAt.Add(-arrivalDelay))
 }
 
-// isSilent reports whether the run's next file is overdue, or will not come.
-func (r *run) isSilent() bool {
+// isSilent reports whether the run's next file is overdue or will not come, or it has sent none for maxSilence.
+func (r *run) isSilent(maxSilence time.Duration) bool {
 	duration := r.Last.Duration
 	for distance := range uint64(3) { // A single segment may be short.
 		duration = max(duration, r.inWindow[r.newest.Index-distance].Duration)
 	}
-	return r.hasEnded() || r.newestAt.IsZero() || time.Since(r.newestAt) >= min(duration+paceTolerance, arrivalDelay)
+	return r.hasEnded() || r.newestAt.IsZero() || time.Since(r.newestAt) >= min(duration+paceTolerance, maxSilence)
 }
 
 // hasSentSince reports whether the run has saved a file that was clearly sent after instant.

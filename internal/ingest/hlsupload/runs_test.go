@@ -237,3 +237,37 @@ func TestSectionsOfOneKeyCauseFewWritesToEtcd(t *testing.T) {
 		}
 	})
 }
+
+func TestNewKeyNeverContinuesTheRunOfTheOldKey(t *testing.T) {
+	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server := newTestServer(cluster)
+		server.putFile("init.mp4", a.section)
+		server.putFile("index0.m4s", a.files[0])
+		cluster.replacedKey = "new"
+		for _, sent := range [][2]string{{"init.mp4", b.section}, {"index1.m4s", b.files[1]}, {"index2.m4s", b.files[2]}} {
+			server.sendRequest(http.MethodPut, "/ingest/show/new/"+sent[0], strings.NewReader(sent[1]))
+			time.Sleep(fileDuration)
+		}
+		if actual, expected := labelSaved(cluster, []encodedRun{a, b}), []string{"a0", "b1", "b2"}; !slices.Equal(actual, expected) {
+			t.Errorf("saved %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestFewRequestsWaitForTheCheckOfAKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(&fakeCluster{etcdReturnsAt: time.Now().Add(time.Hour)})
+		var requests sync.WaitGroup
+		for range maxKeyWaiterCount {
+			requests.Go(func() { server.putFile("index0.ts", "a") })
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		if status := server.putFile("index0.ts", "a"); status != http.StatusServiceUnavailable || time.Since(startedAt) > 0 {
+			t.Errorf("status = %d after %v, expected 503 at once", status, time.Since(startedAt))
+		}
+		requests.Wait()
+	})
+}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest"
@@ -33,6 +34,9 @@ import (
 
 const (
 	keyCheckTimeout = 5 * time.Second
+	// Anyone can send a key that needs etcd, so the repeated checks stay far below the limit of such reads.
+	maxKeyWaiterCount = 256
+	keyRetryDelay     = time.Second
 	// saveTimeout bounds the reordering and the retries of one file. It is below the time for which
 	// a directory node waits for a server.
 	saveTimeout = 15 * time.Second
@@ -74,6 +78,7 @@ type Service struct {
 	rejections   *prometheus.CounterVec
 	restartCount prometheus.Counter
 	lostCount    prometheus.Counter
+	keyWaiters   *semaphore.Weighted
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
 	encoders map[encoderKey]*encoder
@@ -86,8 +91,9 @@ type encoderKey struct{ stream, key string }
 func New(options Options) *Service {
 	factory := promauto.With(options.Metrics)
 	return &Service{
-		options:  options,
-		encoders: make(map[encoderKey]*encoder),
+		options:    options,
+		keyWaiters: semaphore.NewWeighted(maxKeyWaiterCount),
+		encoders:   make(map[encoderKey]*encoder),
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_rejections_total", Help: "Files of HLS ingest that were not accepted, by status.",
 		}, []string{"status"}),
@@ -218,12 +224,15 @@ func (s *Service) authorizeRequest(request *http.Request) (string, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), getHoldTimeout(request))
 	defer cancel()
-	for {
-		err := s.verifyKey(ctx, stream, request.PathValue("key"))
-		if delay, isTransient := getRetryDelay(err); !isTransient || !timing.SleepFor(ctx, delay) {
-			return stream, err
-		}
+	err = s.verifyKey(ctx, stream, request.PathValue("key"))
+	if _, isTransient := getRetryDelay(err); !isTransient || !s.keyWaiters.TryAcquire(1) {
+		return stream, err
 	}
+	defer s.keyWaiters.Release(1)
+	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay); _, isTransient = getRetryDelay(err) {
+		err = s.verifyKey(ctx, stream, request.PathValue("key"))
+	}
+	return stream, err
 }
 
 func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
