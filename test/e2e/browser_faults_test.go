@@ -178,7 +178,7 @@ func TestWatchPagePlaysUpToAChangeOfTracksAndBeyond(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key := c.CreateKey("show")
 	silent := encodeBrowserSegments(t, 14, "160x90", "-c:a", "ac3") // Chromium plays no AC-3.
-	audible := encodeBrowserSegments(t, 40, "160x90", "-c:a", "aac")
+	audible := encodeBrowserSegments(t, 6, "160x90", "-c:a", "aac")
 	publisher := publishVideo(t, c, "show", key, silent)
 	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
 	page.waitForText("#status", "Waiting for the broadcaster")
@@ -186,13 +186,15 @@ func TestWatchPagePlaysUpToAChangeOfTracksAndBeyond(t *testing.T) {
 	page.waitForText("#status", "Paused")
 	page.runScript(`document.querySelector("#rewind").click()`)
 	page.checkPausedAt(0)
-	page.runScript(`new MutationObserver(() => window.hasFailed ||= /cannot decode/.test(document.body.innerText)).observe(document.body, {childList: true, subtree: true})`)
+	page.runScript(`new MutationObserver(() => window.hasFailed ||= /cannot decode|Reconnecting/.test(document.body.innerText)).observe(document.body, {childList: true, subtree: true})`)
 	requireNoError(t, publisher.Close(t.Context()))
-	publishVideo(t, c, "show", key, audible)
+	requireNoError(t, publishVideo(t, c, "show", key, audible).Close(t.Context()))
+	publishVideo(t, c, "show", key, silent)
 
 	page.runScript(`meter.playedSeconds = 0; void document.querySelector("video").play()`)
 	runInWindow(page.browserWindow, chromedp.Poll[bool](`document.querySelector("video").webkitAudioDecodedByteCount > 0`, chromedp.WithPollingTimeout(progressTimeout)))
-	if hasFailed := runInWindow(page.browserWindow, chromedp.Evaluate[bool]("window.hasFailed === true")); hasFailed || page.getPlayedTime() < 10*time.Second {
-		t.Errorf("the page has played %v of the 14 s before the change; decoder error shown: %t", page.getPlayedTime(), hasFailed)
+	page.waitForText("#notice", "No sound")
+	if hasFailed := runInWindow(page.browserWindow, chromedp.Evaluate[bool]("window.hasFailed === true")); hasFailed || page.getPlayedTime() < 15*time.Second {
+		t.Errorf("the page has played %v of the 20 s before the second change; error or stall shown: %t", page.getPlayedTime(), hasFailed)
 	}
 }

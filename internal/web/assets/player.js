@@ -48,7 +48,7 @@ export class Player {
   #failureCount = 0;
   #progressAt = 0;
   #previousTime = 0;
-  /** @type {{sn: number, start: number} | undefined} A segment ahead that the current decoder rejects, as after a change of tracks. */
+  /** @type {{sn: number, start: number} | undefined} A segment ahead with other tracks, which needs a new MediaSource. */
   #rejectedFragment;
 
   /**
@@ -231,15 +231,24 @@ export class Player {
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
     hls.on(Hls.Events.ERROR, (_, error) => {
-      if (error.type === Hls.ErrorTypes.MEDIA_ERROR && error.frag && this.#isAfterDiscontinuity(error.frag)) {
-        this.#rejectedFragment ??= { sn: Number(error.frag.sn), start: error.frag.start };
-        hls.pauseBuffering(); // The buffer plays out, and the playlist still reloads.
-      } else if (error.fatal) {
+      if (error.fatal && !(this.#rejectedFragment && error.type === Hls.ErrorTypes.MEDIA_ERROR)) {
         const status = error.type === Hls.ErrorTypes.NETWORK_ERROR ? "Reconnecting" : describeMediaError(error.error.message);
         this.#retryJoin(status, getResponseHeader(error.networkDetails, "Retry-After"));
       }
     });
-    hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => (this.hasAudio = Boolean(tracks.audio ?? tracks.audiovideo)));
+    let initialTracks = "";
+    let loadingFragment = { sn: 0, start: 0 };
+    hls.on(Hls.Events.FRAG_LOADING, (_, { frag: { sn, start } }) => typeof sn === "number" && (loadingFragment = { sn, start }));
+    hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
+      const names = Object.keys(tracks).sort().join();
+      if (!initialTracks) {
+        initialTracks = names;
+        this.hasAudio = Boolean(tracks.audio ?? tracks.audiovideo);
+      } else if (names !== initialTracks) {
+        this.#rejectedFragment ??= loadingFragment;
+        hls.pauseBuffering(); // The buffer plays out, and the playlist still reloads.
+      }
+    });
     hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails }) => (this.server = getResponseHeader(networkDetails, "Bitlark-Server") ?? ""));
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
       this.#setPlaylistUrl(details.url);
@@ -258,12 +267,6 @@ export class Player {
   #setPlaylistUrl(url) {
     this.#playlistUrl = url;
     this.#origin = new URL(url).origin;
-  }
-
-  /** @param {{cc: number}} fragment */
-  #isAfterDiscontinuity({ cc }) {
-    const current = this.#hls?.latestLevelDetails?.fragments.findLast(({ start }) => start <= this.#video.currentTime);
-    return current !== undefined && current.cc < cc;
   }
 
   #isPlaylistCurrent() {
