@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"time"
+
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -39,6 +41,8 @@ type StreamRecord struct {
 	Live       bool   `json:"live"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
 	BroadcastID string `json:"broadcast_id,omitempty"`
+	// IdleTime is how long the broadcast had not uploaded when a planned change began Epoch, and otherwise 0.
+	IdleTime time.Duration `json:"idle_nanos,omitempty"`
 	// EndedBroadcasts holds the hashes of the most recently ended broadcast IDs, oldest first.
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
 	// FirstNumber is the first number that Epoch assigns. All lower numbers are closed.

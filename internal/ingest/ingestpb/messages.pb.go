@@ -1007,6 +1007,8 @@ type StreamStatus struct {
 	ExpiredThrough uint64                 `protobuf:"varint,5,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	// True if the sender excludes a jump, by its lease or by votes.
 	Verified bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
+	// True if the sender is the owner, needs a new epoch, and may have lost its lease.
+	NeedsSuccessor bool `protobuf:"varint,7,opt,name=needs_successor,json=needsSuccessor,proto3" json:"needs_successor,omitempty"`
 	// True if the sender lacks segments that it expects to get.
 	IsRepairing bool `protobuf:"varint,10,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"`
 	// The time for which the receiver, and the holders that it has replaced, have lacked segments. It
@@ -1084,6 +1086,13 @@ func (x *StreamStatus) GetExpiredThrough() uint64 {
 func (x *StreamStatus) GetVerified() bool {
 	if x != nil {
 		return x.Verified
+	}
+	return false
+}
+
+func (x *StreamStatus) GetNeedsSuccessor() bool {
+	if x != nil {
+		return x.NeedsSuccessor
 	}
 	return false
 }
@@ -1942,14 +1951,15 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x0fJumpVoteRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\" \n" +
 	"\bJumpVote\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa1\x02\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xca\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.bitlark.ingest.EpochStateR\x05state\x12!\n" +
 	"\fsaved_number\x18\x04 \x01(\x04R\vsavedNumber\x12'\n" +
 	"\x0fexpired_through\x18\x05 \x01(\x04R\x0eexpiredThrough\x12\x1a\n" +
-	"\bverified\x18\x06 \x01(\bR\bverified\x12!\n" +
+	"\bverified\x18\x06 \x01(\bR\bverified\x12'\n" +
+	"\x0fneeds_successor\x18\a \x01(\bR\x0eneedsSuccessor\x12!\n" +
 	"\fis_repairing\x18\n" +
 	" \x01(\bR\visRepairing\x12&\n" +
 	"\x0fcopy_loss_nanos\x18\v \x01(\x03R\rcopyLossNanos\";\n" +

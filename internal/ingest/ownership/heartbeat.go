@@ -95,6 +95,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 		case s.isOpen():
 			status.State = ingestpb.EpochState_EPOCH_STATE_OPEN
 			status.SavedNumber, status.ExpiredThrough, status.Verified = s.tail.Number, s.window.expiredThrough, s.isVerified()
+			status.NeedsSuccessor = s.role == roleOwner && s.transition != nil && !n.hasLease()
 			s.describeRepair(status)
 		case s.role != roleNone:
 			status.State, status.ExpiredThrough = ingestpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
@@ -153,6 +154,7 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if now.Sub(sentAt) <= confirmationLifetime {
 			s.silentSince = now
 		}
+		s.partnerNeedsSuccessor = status.NeedsSuccessor
 		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)

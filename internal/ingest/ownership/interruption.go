@@ -34,11 +34,12 @@ func (s *stream) mayHaveNumber(request *Request) bool {
 	coversRequest := func(record metadata.SegmentRecord) bool {
 		return isSameUpload(record, request) || (record.BroadcastID == request.BroadcastID && request.Index < record.Index)
 	}
-	last := s.tail
-	if r, isUnresolved := s.findInterruptedRange(request.BroadcastID); isUnresolved {
-		last = s.node.getAssignment(s.name, r.Epoch)
+	r, isUnresolved := s.findInterruptedRange(request.BroadcastID)
+	if !isUnresolved {
+		return coversRequest(s.tail) || (s.tail.BroadcastID != request.BroadcastID && !isLastBroadcast(s.record, request.BroadcastID))
 	}
-	return last.BroadcastID != request.BroadcastID || coversRequest(last) || coversRequest(s.tail)
+	assigned := s.node.getAssignment(s.name, r.Epoch)
+	return assigned.BroadcastID != request.BroadcastID || coversRequest(assigned) || coversRequest(s.tail)
 }
 
 // observeRetry adds request to the series, and returns the duration of the series if request has

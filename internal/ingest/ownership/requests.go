@@ -91,7 +91,7 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 // a saved request does not count, because it may arrive after the acknowledgement.
 func (s *stream) observeUpload(request *Request) {
 	if !request.End && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
-		s.lastUploadAt, s.idleSince = s.node.now, s.node.now
+		s.lastUploadAt, s.idleSince, s.inheritedTimeoutAt = s.node.now, s.node.now, time.Time{}
 	}
 }
 
@@ -145,7 +145,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
 		return nil
 	case request.End:
-		if request.BroadcastID != s.record.BroadcastID {
+		if !s.keepsStreamLive(request.BroadcastID) {
 			return &Outcome{}
 		}
 		return nil
@@ -264,17 +264,22 @@ func (s *stream) findBroadcastChange() *Request {
 		return nil
 	}
 	if len(s.requests) == 0 {
-		if s.record.Live && s.node.now.Sub(s.idleSince) >= broadcastTimeout {
+		if s.record.Live && !s.node.now.Before(s.getTimeoutAt()) {
 			return &Request{End: true}
 		}
 		return nil
 	}
 	request := &s.requests[0].Request
 	isCurrent := request.BroadcastID == s.record.BroadcastID
-	if (request.End && isCurrent) || (!request.End && !isCurrent && s.checkUpload(request) == nil) {
+	if (request.End && s.keepsStreamLive(request.BroadcastID)) || (!request.End && !isCurrent && s.checkUpload(request) == nil) {
 		return request
 	}
 	return nil
+}
+
+// keepsStreamLive reports whether broadcastID is the current broadcast, or a jump has interrupted it and none has followed.
+func (s *stream) keepsStreamLive(broadcastID string) bool {
+	return broadcastID == s.record.BroadcastID || (s.record.Live && isLastBroadcast(s.record, broadcastID))
 }
 
 func newUnavailable(format string, arguments ...any) *api.Problem {

@@ -100,7 +100,7 @@ func (s *stream) handleAppend(record metadata.SegmentRecord, body []byte) {
 	case record.Number <= s.tail.Number:
 		s.sendAppendAck()
 	case s.isOpen() && s.pending == nil && record.Number == s.getNextNumber():
-		s.pending, s.lastUploadAt, s.idleSince = received, received.replicatingAt, now
+		s.pending, s.lastUploadAt, s.idleSince, s.inheritedTimeoutAt = received, received.replicatingAt, now, time.Time{}
 		stored := newEntry(now, record, true)
 		stored.savedAt = received.replicatingAt
 		s.storeEntry(stored, body)

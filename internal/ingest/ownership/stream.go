@@ -47,7 +47,9 @@ type stream struct {
 	lastUploadAt time.Time
 	// idleSince is the same, plus the time in which this server could not have received an upload.
 	idleSince time.Time
-	rateLimit rateLimit
+	// inheritedTimeoutAt, unless zero, is when the broadcast ends. It has not uploaded since a planned change of epoch.
+	inheritedTimeoutAt time.Time
+	rateLimit          rateLimit
 	// nextLagFailoverAt is the earliest replacement of a slow backup.
 	nextLagFailoverAt time.Time
 	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
@@ -81,6 +83,8 @@ type epochState struct {
 	silentSince      time.Time
 	partnerRestarted bool
 	partnerSealed    bool
+	// partnerNeedsSuccessor is the owner's last StreamStatus.NeedsSuccessor.
+	partnerNeedsSuccessor bool
 	// confirmedAt is the send time of the newest ping that found the epoch open on the partner.
 	confirmedAt time.Time
 	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
@@ -158,6 +162,9 @@ func (s *stream) sendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 func (s *stream) discountStall(stall time.Duration) {
 	s.silentSince = s.silentSince.Add(stall)
 	s.idleSince = timing.GetLater(s.idleSince, timing.GetEarlier(s.idleSince.Add(stall), s.node.now))
+	if !s.inheritedTimeoutAt.IsZero() {
+		s.inheritedTimeoutAt = s.inheritedTimeoutAt.Add(stall)
+	}
 	if s.pending != nil && s.pending.replicating {
 		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
 	}
@@ -184,8 +191,11 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 
 func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	now, record := s.node.now, s.record
-	previousRole, pending := s.role, s.pending
+	previousRole, pending, rebalanceAt := s.role, s.pending, s.rebalanceAt
 	s.epochState = epochState{tail: record.Tail, silentSince: now.Add(partnerGrace)}
+	if record.Owner == previous.Owner && record.Backup == previous.Backup {
+		s.rebalanceAt = rebalanceAt
+	}
 	switch {
 	case record.Retired:
 	case record.Owner == s.node.self:
@@ -214,15 +224,10 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.awaitEpochUntil = time.Time{}
 	}
 
-	if previousRole == roleNone || record.BroadcastID != previous.BroadcastID {
-		s.idleSince = now
-	} else if previousRole == roleBackup && s.role == roleOwner {
-		s.idleSince = now.Add(publisherFailoverTime)
-	}
+	s.restartIdleTimers(previous, previousRole)
 	if record.BroadcastID != "" && record.BroadcastID != previous.BroadcastID {
 		s.chargeBroadcastStart()
 	}
-	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
 
 	if s.role == roleNone {
 		if previousRole != roleNone {

@@ -45,7 +45,7 @@ func (s *stream) findReason() Reason {
 		return s.findRecoveryReason()
 	case s.role != roleNone && s.hasPartnerFailed():
 		return ReasonFailover
-	case s.role != roleNone && !s.node.canHold():
+	case s.role != roleNone && (!s.node.canHold() || s.mustSucceedOwner()):
 		return ReasonHandover
 	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil:
 		return ReasonBroadcast
@@ -55,6 +55,12 @@ func (s *stream) findReason() Reason {
 		return ReasonRebalance
 	}
 	return reasonNone
+}
+
+// mustSucceedOwner reports whether only this backup can start the epoch that its owner needs. After an outage
+// of the metadata store, the owner gets jumpDelay to renew its lease too.
+func (s *stream) mustSucceedOwner() bool {
+	return s.partnerNeedsSuccessor && s.node.now.Sub(s.node.isolation.isolatedAt) > jumpDelay
 }
 
 // advanceTransition runs the steps of a takeover in their safe order: seal, copy the tail to both
@@ -204,6 +210,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
 	next.Voters = s.node.voters.getVoters(s.transition.roster, owner.ID, backup.ID)
+	next.IdleTime = s.getIdleTime(reason)
 	next.JumpQuorum = countJumpQuorum(len(next.Voters))
 	if reason == ReasonJump && len(s.recovery.tailReports) == 0 {
 		next.ExpiredHolders = []metadata.Holder{previous.Owner, previous.Backup}
@@ -281,4 +288,10 @@ func endBroadcast(record *metadata.StreamRecord) {
 
 func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
 	return slices.Contains(record.EndedBroadcasts, xxh3.HashString(broadcastID))
+}
+
+// isLastBroadcast reports whether broadcastID has ended, and no other has started since.
+func isLastBroadcast(record metadata.StreamRecord, broadcastID string) bool {
+	count := len(record.EndedBroadcasts)
+	return record.BroadcastID == "" && count > 0 && record.EndedBroadcasts[count-1] == xxh3.HashString(broadcastID)
 }

@@ -1,0 +1,44 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// getTimeoutAt returns when the broadcast ends unless it uploads.
+func (s *stream) getTimeoutAt() time.Time {
+	if s.inheritedTimeoutAt.IsZero() {
+		return s.idleSince.Add(broadcastTimeout)
+	}
+	return s.inheritedTimeoutAt
+}
+
+// getIdleTime returns the IdleTime for the successor of the epoch. A failure may have kept uploads from the owner.
+func (s *stream) getIdleTime(reason Reason) time.Duration {
+	if reason != ReasonHandover && reason != ReasonRebalance {
+		return 0
+	}
+	return max(s.node.now.Add(broadcastTimeout).Sub(s.getTimeoutAt()), time.Nanosecond)
+}
+
+// restartIdleTimers follows the change from previous to the current record.
+func (s *stream) restartIdleTimers(previous metadata.StreamRecord, previousRole role) {
+	now, record, timeoutAt := s.node.now, s.record, s.getTimeoutAt()
+	isSameBroadcast := record.BroadcastID == previous.BroadcastID
+	if previousRole == roleNone || !isSameBroadcast {
+		s.idleSince = now
+	} else if previousRole == roleBackup && s.role == roleOwner {
+		s.idleSince = now.Add(publisherFailoverTime)
+	}
+	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
+	switch {
+	case record.IdleTime == 0:
+		s.inheritedTimeoutAt = time.Time{}
+	case previousRole == roleOwner && isSameBroadcast:
+		s.inheritedTimeoutAt = timeoutAt
+	default:
+		s.inheritedTimeoutAt = now.Add(broadcastTimeout - record.IdleTime)
+	}
+}
