@@ -26,7 +26,7 @@ An interrupted restore now also sets `bitlark_node_etcd_history_lost`.
 For callers without these headers, `deploy/nginx.conf` cancels abandoned admin requests. I tried `option abortonclose` for HAProxy 2.6.12, which still kept the
 request for the 20 s of the test. So a node also refuses such calls for 1 s after it was paused.
 
-**Cost.** An admin change takes one more request and one more etcd read. etcd keeps one more key for each stream. Raids and their cancellation get 503 while etcd is fenced.
+**Cost.** An admin change takes one more request and two more etcd reads. etcd keeps one more key for each stream. Raids and their cancellation get 503 while etcd is fenced.
 
 **Limits.** A call without the headers can still be applied late if a proxy's link delays it. etcd's own membership changes take no condition; they are sent once.
 

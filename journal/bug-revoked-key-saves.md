@@ -10,7 +10,7 @@ After a takedown, a directory node still forwarded fetches to such an owner, whi
 **Fix.** An owner saves only with a key that it has read at or after the revision of its record; its own swap reads the key too. So it has every change that precedes
 its record. For each later one, the directory node sends the current key and takedown to both holders, directly and through each other. The call returns once the owner has
 confirmed it, the record has another owner, or the pair cannot save: a holder has restarted, is removed, or refuses connections and has no lease, or the backup has applied the takedown.
-An expired lease alone is not enough, because a pair keeps saving without etcd. Directory nodes refuse fetches of taken-down numbers themselves.
+An expired lease alone is not enough, because a pair keeps saving without etcd. Former holders are told without a receipt. Directory nodes refuse fetches of taken-down numbers themselves.
 
 **Cost.** A rotation or takedown gets 503 while the owner is unreachable and not replaced, although etcd has the change. If both holders' hosts are gone, a takedown gets 503 until one is removed or returns.
 An owner of 074a7c2 cannot confirm, and is treated as before.

@@ -88,10 +88,29 @@ func (r Revoker) RotateKey(ctx context.Context, stream string) (string, error) {
 
 // TakeDownStream overrides that of metadata.Client.
 func (r Revoker) TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error {
-	if err := r.Client.TakeDownStream(ctx, stream, retireRecord); err != nil {
+	var formerHolders []cluster.NodeID
+	err := r.Client.TakeDownStream(ctx, stream, func(record metadata.StreamRecord) metadata.StreamRecord {
+		formerHolders = record.FormerHolders
+		return retireRecord(record)
+	})
+	if err != nil {
 		return err
 	}
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	for _, id := range formerHolders {
+		deliveries.Go(func() { r.informFormerHolder(ctx, stream, id) })
+	}
 	return r.waitForHolders(ctx, stream, true)
+}
+
+// informFormerHolder needs no receipt: the server saves nothing, and may have been gone for long. It may still store segments.
+func (r Revoker) informFormerHolder(ctx context.Context, stream string, id cluster.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	if revocation, err := r.ReadRevocation(ctx, stream); err == nil {
+		_, _ = r.deliverRevocation(ctx, revocation, id, revocation.Takedown.Owner.ID)
+	}
 }
 
 func (r Revoker) waitForHolders(ctx context.Context, stream string, isTakedown bool) error {

@@ -62,6 +62,7 @@ func TestRevocationNeedsTheOwnerUnlessThePairCannotSave(t *testing.T) {
 		t.Run(stream, func(t *testing.T) {
 			t.Parallel()
 			record := metadata.StreamRecord{Stream: stream, Live: true, Owner: metadata.Holder{ID: owner.ID, BootID: 1}, Backup: metadata.Holder{ID: backup.ID, BootID: 2}}
+			record.FormerHolders = []cluster.NodeID{"former"}
 			if test.hasOwnerRestarted {
 				record.Owner.BootID = 99
 			}
@@ -71,6 +72,8 @@ func TestRevocationNeedsTheOwnerUnlessThePairCannotSave(t *testing.T) {
 			handlers, ownerRecipient := make(map[string]http.Handler), &fakeRecipient{holdsStream: true}
 			handlers["owner"] = NewRevocationHandler(http.NotFoundHandler(), owner, ownerRecipient, partitionedLinks{"owner", test.cutLinks, handlers})
 			handlers["backup"] = NewRevocationHandler(http.NotFoundHandler(), backup, &fakeRecipient{holdsStream: !test.hasBackupLeft}, partitionedLinks{"backup", test.cutLinks, handlers})
+			formerRecipient := new(fakeRecipient)
+			handlers["former"] = NewRevocationHandler(http.NotFoundHandler(), cluster.Member{ID: "former"}, formerRecipient, nil)
 			revoker := Revoker{Client: client, Transport: partitionedLinks{"directory", test.cutLinks, handlers}}
 			checkCall := func(name string, expected bool, call func(context.Context) error) {
 				ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
@@ -84,6 +87,9 @@ func TestRevocationNeedsTheOwnerUnlessThePairCannotSave(t *testing.T) {
 				checkCall(name, test.isTakedownConfirmed, func(ctx context.Context) error {
 					return revoker.TakeDownStream(ctx, stream, ownership.BuildTakedownRecord)
 				})
+			}
+			if !formerRecipient.isInformed.Load() {
+				t.Error("the former holder is not informed")
 			}
 			if actual, expected := ownerRecipient.isInformed.Load(), len(test.cutLinks) == 1; actual != expected {
 				t.Errorf("the owner is informed = %t, expected %t", actual, expected)

@@ -34,6 +34,8 @@ type keyCache struct {
 
 type keyEntry struct {
 	StreamKey
+	// revoked is an earlier key, which needs no read to be refused.
+	revoked StreamKey
 	// revision is one at which etcd had StreamKey.
 	revision int64
 	// readAt is the start of the latest read.
@@ -73,6 +75,9 @@ func (k *keyCache) storeKey(stream string, key StreamKey, revision int64, readAt
 	entry := k.entries[stream]
 	// A revision can have a read and a later replacement, because members commit transactions in groups.
 	if cmp.Or(cmp.Compare(revision, entry.revision), cmp.Compare(key.Order, entry.Order)) >= 0 {
+		if key.Order > entry.Order && entry.Digest != nil {
+			entry.revoked = entry.StreamKey
+		}
 		entry.StreamKey, entry.revision = key, revision
 	}
 	entry.readAt, entry.usedAt = timing.GetLater(entry.readAt, readAt), time.Now()

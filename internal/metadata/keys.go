@@ -41,10 +41,10 @@ func (k StreamKey) matchesKey(key string) bool {
 // error means that this node cannot tell. A key that was verified within keyIdleTimeout is
 // verified again without etcd.
 func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
-	if key == "" {
+	cached, isWatched := c.keys.getEntry(stream)
+	if key == "" || (cached.revoked.matchesKey(key) && !cached.matchesKey(key)) {
 		return ErrInvalidKey
 	}
-	cached, isWatched := c.keys.getEntry(stream)
 	if !cached.matchesKey(key) {
 		// Without etcd, a key that differs from the cached one may be its replacement.
 		if err := c.readUnverifiedKey(ctx, stream); err != nil {

@@ -209,3 +209,15 @@ func TestWrongKeysDoNotDisplaceOtherStreams(t *testing.T) {
 	}
 	checks.Wait()
 }
+
+func TestKnownRevokedKeyIsRefusedWithoutEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	client := etcd.StartClient(t, newMember("a"))
+	revoked := rotateKey(t, client, "s")
+	rotateKey(t, client, "s")
+	etcd.StopMember[0]()
+	if err := client.VerifyKey(t.Context(), "s", revoked); !errors.Is(err, metadata.ErrInvalidKey) {
+		t.Errorf("revoked key with etcd stopped = %v, expected ErrInvalidKey", err)
+	}
+}

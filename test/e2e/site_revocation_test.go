@@ -23,7 +23,7 @@ func TestRevocationsReachHoldersWithoutEtcd(t *testing.T) {
 	checkNotSaved := func(key string, index int) {
 		t.Helper()
 		for _, id := range servers {
-			// A server without etcd waits for it, because the key might be a later one.
+			// A server that has never cached the key waits for etcd.
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			status, _, _ := requestStatus(ctx, http.MethodPut, getUploadURL(id, index), key, []byte("revoked"))
 			if cancel(); status == http.StatusOK || status == http.StatusCreated {
