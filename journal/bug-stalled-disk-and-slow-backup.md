@@ -12,7 +12,7 @@ The owner cannot tell a slow backup from its own slow link, and each replacement
 count round trips, and does not count the time of a repair, which shares the path.
 
 **Cost.** A stream whose owner has the slow link changes its backup once a minute, without benefit. The redirect comes after 2.5 s, and covers only window
-fetches: an HLS player still gets 503 for such a segment, unless its server's replica has it.
+fetches. An HLS player's request for such a segment takes another path, which was not tested.
 
 **Tests.** In `internal/ingest`: `TestStalledDiskDelaysNoFetchAndLosesItsStreams`, `TestBackupThatIsSlowerThanRealTimeIsReplaced` and
 `TestFetchThatIsTooSlowBetweenServersIsRedirectedToAHolder`.

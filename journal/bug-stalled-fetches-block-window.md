@@ -4,7 +4,7 @@
 
 **Cause.** Each segment kept 1/256 of the fetch memory, whatever its size, for up to the 60 s of its write timeout. Nothing was evicted.
 
-**Fix.** A segment keeps only its real size. That alone passes the reproduction, and fails with 1,400 segments. So the memory is also accounted by client
+**Fix.** A segment keeps only its real size. That alone would pass the reproduction, but 1,400 such segments fill the memory again. So the memory is also accounted by client
 address. At the limit, the oldest fetch of an address that uses more than the requester is closed. Behind a proxy or a directory node, or against many
 addresses, that rule finds nobody; then the oldest fetch yields if it has taken over 7.5 s.
 

@@ -64,7 +64,7 @@ func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.Respons
 		if !isDone && blocked.awaitedNumber < r.number && r.number == newest.Number+1 {
 			blocked.awaitedNumber, r.needsGrant = r.number, true
 		}
-		wait.NeedsGrant, wait.GrantFrom = r.needsGrant, blocked.allowance.GetReadyTime()
+		wait.NeedsGrant, wait.GrantFrom, wait.MaxGrantBytes = r.needsGrant, blocked.allowance.GetReadyTime(), blocked.getMaxLiveBytes()
 	})
 	if isDone {
 		r.respond(writer, isOutdated)

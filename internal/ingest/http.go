@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"time"
 
@@ -130,8 +129,7 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()
 	finishSearch := s.startHolderSearch(ctx, stream, number)
-	remote, _ := netip.ParseAddrPort(request.RemoteAddr)
-	address := admission.GetAddressKey(remote.Addr())
+	address := admission.GetAddressKey(s.options.GetClientAddress(request))
 	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, address, func(ctx context.Context) (*segment.Segment, error) {
 		return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
 	}, func(retained context.Context, saved *segment.Segment) error {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -86,10 +87,11 @@ type Options struct {
 	HeldStreams []ownership.HeldStream
 	// SaveRecord, unless nil, precedes each write of a segment. It makes ListHeldStreams durable, unless the
 	// durable record of stream has reached epoch. Its error fails the write of the segment.
-	SaveRecord      func(stream string, epoch uint64) error
-	MaxSegmentBytes int
-	UploadBudget    *requestbody.Budget
-	Uploads         *health.Tracker
+	SaveRecord       func(stream string, epoch uint64) error
+	MaxSegmentBytes  int
+	UploadBudget     *requestbody.Budget
+	Uploads          *health.Tracker
+	GetClientAddress func(*http.Request) netip.Addr
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
 	MaxBitrateBps int64
 	Logger        *slog.Logger
