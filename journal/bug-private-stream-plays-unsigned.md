@@ -25,6 +25,9 @@ declaration was deleted if its node was no member and any record had the same pa
 `journal/cluster-privacy.md` had rejected "nodes pass on what they have learned", because a stream could never become public again. Passing on
 declarations with their node and time, instead of patterns, removes that objection.
 
+The first version passed on no withdrawal. A later model-run test showed that the record of a stopped server then made a public stream private again at each
+node that restarted. Nodes now also pass on whatever supersedes a summary in the roster (`TestStoppedServerDoesNotReviveTheDeclarationOfARemovedNode`).
+
 | Considered, not built | Why not |
 |---|---|
 | A flag in each subscription, segment and window read | The guard runs before the node contacts a source, so the first request would pass. Each delivery path would need a second check |

@@ -97,7 +97,7 @@ func (p *Policy) pollPeer(ctx context.Context, id cluster.NodeID) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err := p.declarations.mergeSummary(string(summary)); err != nil {
+	if _, err := p.declarations.mergeSummary(string(summary)); err != nil {
 		return err
 	}
 	if !maps.Equal(p.declarations, p.current.Load().declarations) {

@@ -110,7 +110,7 @@ func (p *Policy) getRules() *rules {
 func (p *Policy) updateRules() {
 	merged := &rules{roster: p.options.Metadata.GetRoster()}
 	members := listMembers(merged.roster)
-	p.mergeMembers(members)
+	otherSummaries := p.mergeMembers(members)
 	isRedeclared := !p.isRegistered && p.advanceDeclarationTime()
 	registered, isMember := merged.roster.GetMember(p.options.Self.ID)
 	p.isRegistered = p.isRegistered || (isMember && registered.BootID == p.options.Self.BootID)
@@ -125,9 +125,10 @@ func (p *Policy) updateRules() {
 	merged.patterns = slices.Compact(slices.Sorted(slices.Values(merged.patterns)))
 	merged.undeclaredMembers = slices.DeleteFunc(members, func(member cluster.Member) bool { return member.Privacy.DeclaredAt != 0 || !member.Live })
 	merged.declarations, merged.secrets = maps.Clone(p.declarations), p.selectSecrets()
-	summary := p.declarations.buildSummary()
+	correctedIDs := p.declarations.listCorrections(otherSummaries)
+	summary := p.declarations.buildSummary(correctedIDs)
 	merged.summary = encodeSummary(summary)
-	if isRedeclared || !p.isPublishedEquivalent(summary) {
+	if isRedeclared || !p.isPublishedEquivalent(summary, correctedIDs) {
 		p.published = summary
 		p.options.Metadata.SetPrivacy(p.options.Self.Privacy, merged.summary)
 	}
@@ -141,15 +142,17 @@ func listMembers(roster *cluster.Roster) []cluster.Member {
 	return slices.Concat(roster.ListMembers(cluster.RoleDirectory, cluster.AllRegions), roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
 }
 
-// mergeMembers merges the summaries first, so that a node's own record supersedes what others say of it.
-func (p *Policy) mergeMembers(members []cluster.Member) {
+// mergeMembers merges the summaries first, so that a node's own record supersedes what others say of it. It
+// returns the distinct summaries.
+func (p *Policy) mergeMembers(members []cluster.Member) (summaries []declarationTable) {
 	isMerged := make(map[string]bool)
 	for _, member := range members {
 		if isMerged[member.PrivacySummary] {
 			continue
 		}
 		isMerged[member.PrivacySummary] = true
-		if err := p.declarations.mergeSummary(member.PrivacySummary); err != nil {
+		summary, err := p.declarations.mergeSummary(member.PrivacySummary)
+		if summaries = append(summaries, summary); err != nil {
 			p.options.Logger.Error("a member's summary of private streams is invalid", "member", member.ID, "error", err)
 		}
 	}
@@ -159,6 +162,7 @@ func (p *Policy) mergeMembers(members []cluster.Member) {
 		}
 		p.declarations.mergeDeclaration(member.ID, member.Privacy)
 	}
+	return summaries
 }
 
 // advanceDeclarationTime makes the declaration of a starting node the newest, whatever the clocks of the
@@ -195,7 +199,10 @@ func (p *Policy) forgetRemovedNodes(roster *cluster.Roster, members []cluster.Me
 
 // isPublishedEquivalent reports whether the published summary has the effect of summary. The restart of
 // a declaring node with unchanged settings therefore makes no other node register again.
-func (p *Policy) isPublishedEquivalent(summary declarationTable) bool {
+func (p *Policy) isPublishedEquivalent(summary declarationTable, correctedIDs []cluster.NodeID) bool {
+	if slices.ContainsFunc(correctedIDs, func(id cluster.NodeID) bool { return p.published[id].DeclaredAt == 0 }) {
+		return false
+	}
 	for id, declared := range p.published {
 		if declared.Patterns != p.declarations[id].Patterns {
 			return false

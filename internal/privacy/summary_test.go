@@ -56,9 +56,9 @@ func TestNewNodeLearnsALostDeclarationFromTheFirstRegistrationOfAServer(t *testi
 	added.checkJoin(t, signJoin(testSecret), http.StatusOK, restarted)
 	added.checkJoin(t, "", http.StatusOK, restarted, declareMember("a", 3))
 	added.checkJoin(t, "", http.StatusOK, restarted)
-	if summary := added.getMember("added").PrivacySummary; summary != "" {
-		t.Errorf("summary after the withdrawal = %s, expected none", summary)
-	}
+	// The record of restarted stays outdated, as that of a stopped server does.
+	newTestNode(t, "").checkJoin(t, "", http.StatusOK, restarted, added.getMember("added"))
+	newTestNode(t, "").checkJoin(t, "", http.StatusOK, restarted, added.getMember("with-a-later-id"))
 }
 
 func TestOutdatedRecordDoesNotReplaceTheDeclarationOfALostMember(t *testing.T) {
@@ -78,6 +78,13 @@ func TestOutdatedRecordDoesNotReplaceTheDeclarationOfALostMember(t *testing.T) {
 			node.checkJoin(t, "", http.StatusForbidden, declareMember("a", 4))
 		})
 	}
+}
+
+func TestStoppedServerDoesNotReviveTheDeclarationOfARemovedNode(t *testing.T) {
+	stopped := newTestNode(t, "", declareMember("removed", 2, "paid-*")).getMember("stopped")
+	running := newTestNode(t, "", stopped, declareMember("a", 1, "paid-*"))
+	running.checkJoin(t, "", http.StatusOK, stopped, declareMember("a", 3))
+	newTestNode(t, "").checkJoin(t, "", http.StatusOK, stopped, declareMember("a", 3), running.getMember("running"))
 }
 
 func TestMemberThatTheRosterLackedKeepsItsDeclaration(t *testing.T) {

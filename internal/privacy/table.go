@@ -28,16 +28,19 @@ func (t declarationTable) mergeDeclaration(id cluster.NodeID, declared cluster.P
 	}
 }
 
-// mergeSummary merges the result of another node's encodeSummary.
-func (t declarationTable) mergeSummary(encoded string) error {
-	var summary declarationTable
+// mergeSummary merges the result of another node's encodeSummary, and returns it decoded.
+func (t declarationTable) mergeSummary(encoded string) (summary declarationTable, err error) {
 	if err := json.Unmarshal([]byte(cmp.Or(encoded, "{}")), &summary); err != nil {
-		return err
+		return nil, err
 	}
 	for id, declared := range summary {
+		// The withdrawal of a removed node's declaration has the time of that declaration.
+		if id != newestSecretsKey && declared.Patterns == "" && declared.DeclaredAt >= t[id].DeclaredAt {
+			t[id] = declared
+		}
 		t.mergeDeclaration(id, declared)
 	}
-	return nil
+	return summary, nil
 }
 
 // listNewestFirst returns the keys of t, descending by the time of the declaration.
@@ -61,18 +64,39 @@ func (t declarationTable) listDeclaringNodes() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(t)), func(id cluster.NodeID) bool { return t[id].Patterns == "" })
 }
 
-// buildSummary returns the newest secrets, and the newest declaration of each pattern. It has the
-// effect of t, and its size does not depend on the number of nodes that repeat one setting.
-func (t declarationTable) buildSummary() declarationTable {
-	summary, covered := make(declarationTable), make(map[string]bool)
-	for _, id := range t.listNewestFirst() {
-		for pattern := range strings.FieldsSeq(t[id].Patterns) {
-			if !covered[pattern] {
-				covered[pattern], summary[id] = true, cluster.PrivacySettings{DeclaredAt: t[id].DeclaredAt, Patterns: t[id].Patterns}
+// listCorrections returns the nodes for which one of summaries has outdated patterns. The summary of a
+// stopped node is never updated, so running nodes must pass on what supersedes it.
+func (t declarationTable) listCorrections(summaries []declarationTable) (ids []cluster.NodeID) {
+	for _, summary := range summaries {
+		for id, declared := range summary {
+			if declared.Patterns != "" && declared.Patterns != t[id].Patterns {
+				ids = append(ids, id)
 			}
 		}
 	}
-	if newest, found := t[newestSecretsKey]; found && len(summary) > 0 {
+	return ids
+}
+
+// buildSummary returns the newest secrets, and the newest declaration of each pattern. It has the
+// effect of t, and its size does not depend on the number of nodes that repeat one setting. It also has
+// the declarations of correctedIDs.
+func (t declarationTable) buildSummary(correctedIDs []cluster.NodeID) declarationTable {
+	summary, covered := make(declarationTable), make(map[string]bool)
+	addDeclaration := func(id cluster.NodeID) {
+		summary[id] = cluster.PrivacySettings{DeclaredAt: t[id].DeclaredAt, Patterns: t[id].Patterns}
+	}
+	for _, id := range correctedIDs {
+		addDeclaration(id)
+	}
+	for _, id := range t.listNewestFirst() {
+		for pattern := range strings.FieldsSeq(t[id].Patterns) {
+			if !covered[pattern] {
+				covered[pattern] = true
+				addDeclaration(id)
+			}
+		}
+	}
+	if newest, found := t[newestSecretsKey]; found && len(covered) > 0 {
 		summary[newestSecretsKey] = newest
 	}
 	return summary
