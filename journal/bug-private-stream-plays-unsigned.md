@@ -36,7 +36,8 @@ node that restarted. Nodes now also pass on whatever supersedes a summary in the
 
 ## Cost
 
-- A node that reaches neither etcd nor any upgraded node answers 503 after 6 s, also for a public segment on its own disk.
+- A node that reaches neither etcd nor any node answers 503 after 6 s, also for a public segment on its own disk. That applies once all nodes are upgraded. The first version
+  applied it at once, and a model-run test showed that the first upgraded server then refused everything in an etcd outage (`TestEtcdOutageDuringARollingUpgradeStopsNoPublicStream`).
 - A new setting reaches a node without etcd in up to 3 s plus about 1 s for each hop between such nodes. Nodes that are cut off together keep serving what they already have.
 - While etcd is silent, each node has one more connection, and one small request a second, for each connected peer. Not measured at scale.
 - A change of the patterns or playback secrets makes each node register once more.

@@ -40,7 +40,7 @@ type Member struct {
 	// Privacy is zero for a node of a release that does not publish its settings.
 	Privacy PrivacySettings `json:"privacy,omitzero"`
 	// PrivacySummary has the declarations of other nodes that this node applies. It outlasts a loss of
-	// their member records. Package privacy defines the encoding.
+	// their member records. Package privacy defines the encoding. It is "" for a node of 074a7c2.
 	PrivacySummary string `json:"privacy_summary,omitempty"`
 	// Live is true while the node holds its etcd lease. It lags a failure by the lease TTL and
 	// is frozen while etcd is unreachable, so it is a hint and never a fence.

@@ -107,9 +107,10 @@ func (p *Policy) pollPeer(ctx context.Context, id cluster.NodeID) error {
 	return nil
 }
 
-// isViewCurrent reports whether etcd or a peer has answered within maxViewAge.
+// isViewCurrent reports whether etcd or a peer has answered within maxViewAge. During a rolling upgrade,
+// the silence of the peers shows no isolation.
 func (p *Policy) isViewCurrent() bool {
-	return time.Since(timing.GetLater(p.options.Metadata.GetLastContact(), *p.lastPeerContact.Load())) < maxViewAge
+	return time.Since(timing.GetLater(p.options.Metadata.GetLastContact(), *p.lastPeerContact.Load())) < maxViewAge || p.getRules().isUpgrading
 }
 
 // waitForCurrentView gives a node that has just resumed from a pause the time for one contact.

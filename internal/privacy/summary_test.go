@@ -29,7 +29,9 @@ func (n *testNode) checkJoin(t *testing.T, query string, expected int, members .
 // getMember returns the node's current member record, under id.
 func (n *testNode) getMember(id cluster.NodeID) cluster.Member {
 	member := declareMember(id, 1)
-	member.PrivacySummary = n.summaryHistory[len(n.summaryHistory)-1]
+	if len(n.summaryHistory) > 0 {
+		member.PrivacySummary = n.summaryHistory[len(n.summaryHistory)-1]
+	}
 	return member
 }
 
@@ -135,6 +137,15 @@ func TestNodeWithoutEtcdAndPeersCallsNoStreamPublic(t *testing.T) {
 		node.isEtcdSilent = true
 		node.checkJoin(t, "", http.StatusServiceUnavailable)
 		node.checkJoin(t, signJoin(testSecret), http.StatusOK, declareMember("a", 2, "paid-*"))
+	})
+}
+
+func TestEtcdOutageDuringARollingUpgradeStopsNoPublicStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, released, upgraded := newTestNode(t, ""), declareMember("released", 1), newTestNode(t, "").getMember("upgraded")
+		node.isEtcdSilent, released.Live, upgraded.Live = true, true, true
+		node.checkJoin(t, "", http.StatusOK, released, upgraded)
+		node.checkJoin(t, "", http.StatusServiceUnavailable, upgraded)
 	})
 }
 

@@ -102,11 +102,7 @@ func (t declarationTable) buildSummary(correctedIDs []cluster.NodeID) declaratio
 	return summary
 }
 
-// encodeSummary returns "" for an empty summary.
 func encodeSummary(summary declarationTable) string {
-	if len(summary) == 0 {
-		return ""
-	}
 	encoded, _ := json.Marshal(summary) // Strings and integers always encode.
 	return string(encoded)
 }
