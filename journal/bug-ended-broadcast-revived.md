@@ -17,3 +17,4 @@ A restore after all holders were stopped for over 285 s ends their broadcasts; r
 
 **Remaining limit.** A record of bounded size cannot refuse every ID for ever. A Bloom filter would refuse new IDs. IDs that ended after the
 backup are also forgotten if etcd loses them and no server holds the stream.
+The expected failures are `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes` and `TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup`.

@@ -10,3 +10,4 @@
 A shorter wait for the owner was rejected, because a slow etcd would then get a second swap for each stream.
 
 **Test.** `TestBackupSucceedsAnOwnerThatLacksTheMetadataStore`.
+In the reproduction, all nine streams of `bitlark publish` now save. Three of nine from ffmpeg still did not with this fix alone: their receiving server was the one without etcd.

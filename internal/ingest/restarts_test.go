@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // restartBroadcasts uploads size bytes under a new broadcast ID every 10 ms for duration, and returns the number of saves.
@@ -40,5 +41,21 @@ func TestBroadcastStartsAreLimitedAndEndedOnesStayEnded(t *testing.T) {
 			t.Errorf("%d broadcasts started in 52 s, expected %d", actual, expected)
 		}
 		expectProblem(t, server.serveRequest(newUpload("run-0", 1, []byte("x"))), http.StatusConflict, api.ProblemBroadcastEnded)
+	})
+}
+
+func TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 1, 2).servers[0]
+		for index := range 258 {
+			server.expectSaved(t, fmt.Sprint("run-", index), 0, http.StatusCreated, uint64(index+1))
+			time.Sleep(5 * time.Second)
+		}
+		actual := server.serveRequest(newUpload("run-0", 1, []byte("x"))).Code
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if actual != http.StatusConflict {
+				t.Errorf("upload of an ended broadcast = %d, expected 409", actual)
+			}
+		})
 	})
 }
