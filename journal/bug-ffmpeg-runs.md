@@ -38,7 +38,9 @@ A start and an end each write to etcd once more. A restart without `EXT-X-ENDLIS
 file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
 
 Some coincidences cannot be decided; `docs/publishing.md` states them, and the seeded test moves such requests. That test disturbs a quarter of all requests.
-With 1,200 seeds for each format instead of CI's 150, a few schedules still fail, each with three or more faults within seconds.
+With 1,200 seeds for each format instead of CI's 150, 3 of the 2,400 schedules fail. In two, late files of two runs form a series that passes for a restart.
+In one, two servers save files 9 and 10 of `cam1.m3u8` within 50 ms, which leaves a false discontinuity. `TestLateFileDoesNotReplaceALostFileOfTheNextRun` shows the simplest
+undecidable case as an expected failure. MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
 
 ## Tests
 

@@ -17,7 +17,8 @@ incomplete listing counted as the expiry.
 
 The start and the target duration are now a function of the URL and the window: `slideStart` replays the session segment by segment, and keeps 15 segments, 30 s and three
 target durations (RFC 8216, 6.2.2). A server also never passes the last segment that it has shown to the session. If it lacks a description, it waits for a listing and then
-answers 503. Listings say whether they are complete, and when each segment expires.
+answers 503. Listings say whether they are complete, and when each segment expires. A server that is new to a session first waits for a proof that is younger than the request,
+because a replica that lags would move the playlist back.
 
 ## Wrong guesses
 
@@ -27,7 +28,7 @@ answers 503. Listings say whether they are complete, and when each segment expir
 ## Cost
 
 A player whose server gets no listing for 4.5 s now gets 503 instead of a shorter playlist, and most stock players then exit. A rewind session that is new to a server gets 503 while both holders are
-copying the window. Playlists of segments under 2 s are longer. The first playlist of an older session at a server costs one listing for all such sessions.
+copying the window. Playlists of segments under 2 s are longer. The first playlist of an older session at a server costs one listing for all such sessions, and the wait for the next proof.
 
 ## Tests
 

@@ -36,6 +36,9 @@ func (s *Service) ExtendSlot(claims token.Claims, duration time.Duration) {
 	}
 }
 
+// GetProofTime returns an instant at which no segment above those of any later snapshot had been saved.
+func (s *Session) GetProofTime() time.Time { return s.slot.audience.replica.GetCurrentAt() }
+
 // BlockReload calls respond once the viewer's slot has the segment number, or its proof is overdue, or after
 // timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
 // of the viewer's next segment, so a stream's playlists leave at the link's pace.

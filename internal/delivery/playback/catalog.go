@@ -31,8 +31,16 @@ const (
 	maxListAge = 10 * time.Second
 )
 
-// errListingNeeded indicates that the request must be repeated after refreshIndex.
-var errListingNeeded = errors.New("this server lacks the descriptions of older segments")
+var (
+	// errListingNeeded indicates that the request must be repeated after refreshIndex.
+	errListingNeeded = errors.New("no holder has described the older segments")
+	// errProofNeeded indicates that the request must be repeated after the next proof.
+	errProofNeeded = errors.New("the session's previous server may have listed a newer segment")
+)
+
+func isIncomplete(err error) bool {
+	return errors.Is(err, errListingNeeded) || errors.Is(err, errProofNeeded)
+}
 
 // catalog remembers the descriptions of more segments than a replica retains.
 type catalog struct {

@@ -53,6 +53,9 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 			path.firstNumber = infos[0].Number
 		}
 		path.token = session.SignToken()
+		claims, _ := s.options.Signer.VerifyToken(path.token, time.Now()) // This server has just signed it.
+		path.viewerID = claims.ViewerID
+		s.catalog.beginSession(path)
 		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, snapshot.Location.BitrateBps))
 		return nil
 	})

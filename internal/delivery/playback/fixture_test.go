@@ -41,6 +41,7 @@ type fixture struct {
 	listCount  int
 	// unlistedCount is the number of oldest segments that ListWindow omits.
 	unlistedCount int
+	proofAge      time.Duration
 	// ageError makes the replica's segment seem older than it is.
 	ageError time.Duration
 	// slotExpiresAt is the latest time to which the slot has been extended.
@@ -129,6 +130,12 @@ func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	return &replica.Snapshot{
 		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, Changed: f.changed,
 	}, nil
+}
+
+func (f *fixture) GetProofTime() time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Now().Add(-f.proofAge)
 }
 
 func (f *fixture) PrefetchPredecessors() {}

@@ -30,7 +30,7 @@ type sessionPath struct {
 	// firstNumber is the lowest segment that the playlist lists, or 0 for the rewind playlist.
 	firstNumber uint64
 	region      string
-	// viewerID is that of token. Only parseSessionPath sets it.
+	// viewerID is that of token.
 	viewerID uint64
 	// targetDuration is the least EXT-X-TARGETDURATION, from the query of a redirected playlist request.
 	targetDuration time.Duration

@@ -31,13 +31,15 @@ const (
 	// playlistHoldTime fits between the expiry of a freshness proof and the 6 s promise.
 	playlistHoldTime = 1200 * time.Millisecond
 	segmentHoldTime  = 3 * time.Second
-	// listingHoldTime is the wait for the descriptions of older segments. With one more listing and playlistHoldTime, it is below the 6 s promise.
+	// listingHoldTime is the wait for what a playlist needs to continue the previous one.
+	// With one more listing and playlistHoldTime, it is below the 6 s promise.
 	listingHoldTime = 3500 * time.Millisecond
 	// After its viewers have moved, a draining server redirects until no player has asked for
 	// lingerQuietTime, and for at most maxLingerTime, because some players never stop asking.
-	lingerQuietTime = 10 * time.Second
-	maxLingerTime   = 20 * time.Second
-	retryInterval   = 400 * time.Millisecond
+	lingerQuietTime   = 10 * time.Second
+	maxLingerTime     = 20 * time.Second
+	retryInterval     = 400 * time.Millisecond
+	proofPollInterval = 100 * time.Millisecond
 )
 
 // Session is the part of *delivery.Session that playback uses.
@@ -46,6 +48,7 @@ type Session interface {
 	SignToken() string
 	GetRaidNotice() raid.Notice
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
+	GetProofTime() time.Time
 	PrefetchPredecessors()
 	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
 	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error
@@ -137,7 +140,7 @@ func (s *Service) runSession(request *http.Request, viewer delivery.SessionReque
 			err = respond(session)
 			session.Close()
 		}
-		if classifyOutcome(err) != outcomeRefused || errors.Is(err, errListingNeeded) || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
+		if classifyOutcome(err) != outcomeRefused || isIncomplete(err) || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
 			return err
 		}
 	}

@@ -40,7 +40,8 @@ type mediaPlaylist struct {
 // A playlist continues the previous one: it omits no saved segment without a marker, and neither its start nor its
 // target duration falls. Both follow from the session's URL and the window, so every server arrives at the same
 // values. A server that lacks a part of the window returns errListingNeeded instead of a shorter playlist.
-func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot) (mediaPlaylist, error) {
+// One that is new to the session returns errProofNeeded unless isProven: its proof is younger than the request.
+func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot, isProven bool) (mediaPlaylist, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
@@ -64,6 +65,8 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot)
 		return mediaPlaylist{}, errListingNeeded
 	case !isLive && time.Since(index.listedAt) > maxListAge:
 		return mediaPlaylist{}, errListingNeeded
+	case !hasPrevious && !isProven:
+		return mediaPlaylist{}, errProofNeeded
 	case isLive:
 		for hasPrevious && start > 0 && infos[start].Number > previous.lastNumber+1 {
 			start--
@@ -75,6 +78,16 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot)
 		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
 	}
 	return listed, nil
+}
+
+// beginSession records that the session of path has had no playlist yet, unless it continues one on this server.
+func (c *catalog) beginSession(path sessionPath) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
+	if previous, isKnown := index.sessions[path.viewerID]; !isKnown || previous.isLive != isLive {
+		index.sessions[path.viewerID] = progress{isLive: isLive, listedAt: index.usedAt}
+	}
 }
 
 // slideStart raises the target duration for each segment in turn, and returns the index at which a live playlist

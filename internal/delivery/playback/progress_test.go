@@ -24,6 +24,11 @@ func setDuration(duration time.Duration) func(*segment.Segment) {
 // restartServer discards all that the service of f remembers.
 func (f *fixture) restartServer() { f.service.catalog = newCatalog(f, f.service.options.Logger) }
 
+func (f *fixture) joinOtherPlayer(t *testing.T) {
+	snapshot, _ := f.WaitUntilCurrent(t.Context())
+	f.service.catalog.listInitialSegments(t.Context(), "show", fetchInitialSegments(t.Context(), f.FetchSegment, snapshot))
+}
+
 // listingFaults keep a server from learning the descriptions of all but the last of 20 segments.
 var listingFaults = map[string]func(*fixture){
 	"unreadable window":   func(f *fixture) { f.listErr = errors.New("no holder") },
@@ -82,6 +87,23 @@ func TestListedInitializationIsNeverMissing(t *testing.T) {
 				t.Errorf("with the listing error %v, init-0.mp4 does not get status %d", step.listErr, step.expected)
 			}
 		}
+	})
+}
+
+func TestOnlyAPlayerFromAnotherServerWaitsForALaggingReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startedAt := newFixture(t), time.Now()
+		f.saveSegments(20, nil)
+		f.proofAge = time.Hour
+		if f.expectListed(t, f.joinStream(t, "index.m3u8"), 18, 20); time.Since(startedAt) > 0 {
+			t.Errorf("a new session waited for %v, expected no wait", time.Since(startedAt))
+		}
+		f.restartServer()
+		time.AfterFunc(time.Second, func() {
+			f.saveSegments(1, nil)
+			f.changeState(func() { f.proofAge = 0 })
+		})
+		f.expectListed(t, f.buildPath(1, playlistFile), 7, 21)
 	})
 }
 
@@ -157,7 +179,7 @@ func TestEachPlaylistContinuesThePreviousOne(t *testing.T) {
 				}
 				if random.IntN(5) == 0 {
 					f.restartServer()
-					f.joinStream(t, "index.m3u8")
+					f.joinOtherPlayer(t)
 				}
 				next := f.fetchPlaylist(t, target)
 				if next.MediaSequence < previous.MediaSequence || next.MediaSequence > previous.MediaSequence+len(previous.Segments) || next.TargetDuration < previous.TargetDuration {
@@ -177,7 +199,7 @@ func TestTargetDurationIsRecoveredAtAServerWithOtherPlayers(t *testing.T) {
 		f.saveSegments(9, setDuration(2*time.Second))
 		for range 20 {
 			f.saveSegments(1, nil)
-			f.joinStream(t, "index.m3u8")
+			f.joinOtherPlayer(t)
 		}
 		if actual := f.expectListed(t, f.buildPath(1, playlistFile), 16, 30).TargetDuration; actual != 5 {
 			t.Errorf("target duration = %d, expected 5", actual)

@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Values of the resource label.
@@ -110,12 +111,12 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	if resource == resourcePlaylist {
 		holdTime = playlistHoldTime
 	}
-	ctx := request.Context()
+	ctx, receivedAt := request.Context(), time.Now()
 	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
 	respond := func(session Session) error {
 		switch resource {
 		case resourcePlaylist:
-			return s.servePlaylist(ctx, writer, session, path)
+			return s.servePlaylist(ctx, writer, session, path, receivedAt)
 		case resourceSegment:
 			return serveSegment(ctx, writer, session, number)
 		default:
@@ -123,20 +124,24 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	// Each attempt has a new session, so that the wait for a listing does not outdate the snapshot.
-	for deadline := time.Now().Add(listingHoldTime); ; {
-		attemptedAt := time.Now()
-		err := s.runSession(request, viewer, holdTime, respond)
-		if !errors.Is(err, errListingNeeded) {
+	for {
+		waitTime := time.Since(receivedAt)
+		switch err := s.runSession(request, viewer, holdTime, respond); {
+		case !isIncomplete(err):
 			return err
-		} else if attemptedAt.After(deadline) || ctx.Err() != nil {
+		case waitTime > listingHoldTime || ctx.Err() != nil:
 			return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"no holder of stream %s has described its older segments within %v", path.stream, listingHoldTime).WithRetryAfter(time.Second)
+				"the playlist of stream %s cannot continue within %v: %v", path.stream, listingHoldTime, err).WithRetryAfter(time.Second)
+		case errors.Is(err, errListingNeeded):
+			s.catalog.refreshIndex(ctx, path.stream)
+		default:
+			timing.SleepFor(ctx, proofPollInterval)
 		}
-		s.catalog.refreshIndex(ctx, path.stream)
 	}
 }
 
-func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath) error {
+func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath, receivedAt time.Time) error {
+	isProven := !session.GetProofTime().Before(receivedAt)
 	snapshot, err := session.WaitUntilCurrent(ctx)
 	if err != nil {
 		return err
@@ -147,7 +152,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return api.NewOfflineProblem(path.stream)
 	}
 	session.CommitSlot()
-	listed, err := s.catalog.continuePlaylist(path, snapshot)
+	listed, err := s.catalog.continuePlaylist(path, snapshot, isProven)
 	if err != nil {
 		return err
 	}

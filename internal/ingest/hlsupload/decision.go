@@ -314,7 +314,8 @@ func (d decision) judgeEnd(lastIndex uint64, receivedAt time.Time) verdict {
 // mayEndNow reports whether the current run can have ended with the file lastIndex at receivedAt.
 func (d decision) mayEndNow(lastIndex uint64, receivedAt time.Time) bool {
 	current, open := d.current, d.openPlaylist
-	isEarly := lastIndex >= current.getNextIndex() && receivedAt.Before(current.dueAt.Add(current.estimateDuration(current.countMissing(lastIndex))))
+	isEarly := lastIndex >= current.getNextIndex() && (current.newestAt.After(receivedAt.Add(paceTolerance)) ||
+		receivedAt.Before(current.dueAt.Add(current.estimateDuration(current.countMissing(lastIndex)))))
 	// ffmpeg sends one playlist for each file, and none after the last.
 	isRefuted := open.receivedAt.After(receivedAt.Add(paceTolerance)) || (open.lastIndex == lastIndex && open.receivedAt.After(current.dueAt.Add(-paceTolerance)))
 	return current.mayEndWith(lastIndex) && !isEarly && !isRefuted

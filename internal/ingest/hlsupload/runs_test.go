@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // lost is the delay of a request that never arrives.
@@ -162,6 +164,22 @@ func TestFragmentsGetOnlyTheSectionOfTheirRun(t *testing.T) {
 		"restore of etcd": {
 			processes: long, failoverAt: 5, changeAt: 5, change: func(f *fakeCluster) { f.encoder.Runs = nil; f.endBroadcast() }, expected: "a0 a1 | a2 a3 a4 a5",
 		},
+	})
+}
+
+// Both files have the same name and timestamps, and the late one arrives when the lost one is due.
+func TestLateFileDoesNotReplaceALostFileOfTheNextRun(t *testing.T) {
+	actual := scenario{
+		processes: []process{{encodedRun: encodeRun(t, 'a', false), fileCount: 4}, {encodedRun: encodeRun(t, 'b', false), startAt: 8 * time.Second, fileCount: 6}},
+		delays:    map[string]float64{"a3": 8, "b3": lost},
+	}.runScenario(t, io.Discard)
+	if !strings.HasPrefix(actual, "a0 a1 a2 | b0 b1 b2 ") {
+		t.Fatalf("saved %q, expected the files before the fault", actual)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := "a0 a1 a2 | b0 b1 b2 ~ b4 b5"; actual != expected {
+			t.Errorf("saved %q, expected %q", actual, expected)
+		}
 	})
 }
 
