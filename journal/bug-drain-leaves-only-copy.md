@@ -15,6 +15,10 @@ process, not to one run of the server.
 The third form had a second cause, found by reading: after a restore the roster is empty for a moment, and SIGTERM does not wait if fewer than two
 other servers remain. Servers that were in service in the last 315 s now count, unless they have been seen draining.
 
+The first version of this fix needed one sequential round without a new epoch in any stream. A further model-run test showed that with 100 streams and 80 ms
+round trips, one encoder that restarts every 6 s kept the drain from ever ending. The checks now run concurrently, accept a later epoch, and stay valid
+for 3 s. Keeping them for good, as 074a7c2 did, would miss holders that fail during a long drain.
+
 **Cost.** Segments that no record names are not copied, so the drain waits up to 315 s for them, and SIGTERM exits with status 1 after `drain-timeout`.
 
 **Tests.** `internal/ingest/drain_test.go` and `test/e2e/drain_restore_test.go`.

@@ -3,15 +3,22 @@ package ingest
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-const drainCheckInterval = 200 * time.Millisecond
+const (
+	drainCheckInterval = 200 * time.Millisecond
+	maxHandoverChecks  = 64
+	// handoverLifetime is how long a passed check outweighs failed ones. Holders fail the check while they
+	// change their epoch, and among many streams some always do.
+	handoverLifetime = 3 * time.Second
+)
 
 // StartDrain makes the server hand over every stream and refuse new epochs. It may precede Run.
 func (s *Service) StartDrain() {
@@ -22,23 +29,49 @@ func (s *Service) StartDrain() {
 // round checks all streams again, because a stream can come to depend on this server after its check.
 func (s *Service) DrainStreams(ctx context.Context) error {
 	s.StartDrain()
+	passedAt := make(map[string]time.Time)
 	for {
-		var pending []ownership.Handover
-		s.useNode(func(node *ownership.Node, now time.Time) { pending = node.ListHandovers(now, s.isTakenDown) })
+		var handovers []ownership.Handover
+		s.useNode(func(node *ownership.Node, now time.Time) { handovers = node.ListHandovers(now, s.isTakenDown) })
 		if s.lifetime.Err() != nil {
 			return errStopped
 		}
-		pending = slices.DeleteFunc(pending, func(handover ownership.Handover) bool { return s.isHandedOver(ctx, handover) })
+		startedAt := time.Now()
+		var pending []string
+		for index, hasPassed := range s.checkHandovers(ctx, handovers) {
+			stream := handovers[index].Stream
+			if hasPassed {
+				passedAt[stream] = time.Now()
+				continue
+			}
+			s.inspectStream(stream)
+			if handovers[index].Route == nil || startedAt.Sub(passedAt[stream]) > handoverLifetime {
+				delete(passedAt, stream)
+				pending = append(pending, stream)
+			}
+		}
 		if len(pending) == 0 {
 			return nil
 		}
-		for _, handover := range pending {
-			s.inspectStream(handover.Stream)
-		}
 		if !timing.SleepFor(ctx, drainCheckInterval) {
-			return fmt.Errorf("%d streams, such as %q, are not yet on two other servers: %w", len(pending), pending[0].Stream, ctx.Err())
+			return fmt.Errorf("%d streams, such as %q, are not yet on two other servers: %w", len(pending), pending[0], ctx.Err())
 		}
 	}
+}
+
+// checkHandovers returns the result of isHandedOver for each of handovers.
+func (s *Service) checkHandovers(ctx context.Context, handovers []ownership.Handover) []bool {
+	results := make([]bool, len(handovers))
+	var checks errgroup.Group
+	checks.SetLimit(maxHandoverChecks)
+	for index, handover := range handovers {
+		checks.Go(func() error {
+			results[index] = s.isHandedOver(ctx, handover)
+			return nil
+		})
+	}
+	_ = checks.Wait() // No check returns an error.
+	return results
 }
 
 func (s *Service) isHandedOver(ctx context.Context, handover ownership.Handover) bool {

@@ -2,14 +2,21 @@ package ingest
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 func (s *testServer) drainWithin(t *testing.T, timeout time.Duration) error {
@@ -82,5 +89,62 @@ func TestSegmentThatNoServerHasBlocksNoDrainAndReservesNoBandwidth(t *testing.T)
 		}
 		owner.stop()
 		c.startServer(owner.index, memfs.New()).expectSegment(t, 1)
+	})
+}
+
+// delayedConn delays each write, like one direction of a long path.
+type delayedConn struct{ net.Conn }
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
+func TestDrainEndsWhileOneOfManyStreamsStartsEpochs(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const streamCount = 100
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the sleeps of the connections.
+		c := startCluster(t, 1, 4)
+		c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return delayedConn{connection} }
+		drained := c.servers[0]
+		startBroadcast := func(stream, broadcastID string) int {
+			request := newUpload(broadcastID, 0, makeBody(broadcastID, 0))
+			request.URL.Path = strings.Replace(request.URL.Path, testStream, stream, 1)
+			return drained.serveRequest(request).Code
+		}
+		for index := range streamCount {
+			if status := startBroadcast(fmt.Sprint("stream-", index), "a"); status != http.StatusCreated {
+				t.Fatalf("first upload of stream %d = %d, expected 201", index, status)
+			}
+		}
+		var restartCount atomic.Int64
+		peertest.StartService(t, func(ctx context.Context) error {
+			for timing.SleepFor(ctx, 6*time.Second) {
+				if startBroadcast("stream-99", fmt.Sprint("restart-", restartCount.Load())) == http.StatusCreated {
+					restartCount.Add(1)
+				}
+			}
+			return nil
+		})
+		time.Sleep(15 * time.Second)
+		if err := drained.drainWithin(t, 30*time.Second); err != nil || restartCount.Load() == 0 {
+			t.Fatalf("DrainStreams() = %v after %d restarts of one broadcast, expected nil and some restarts", err, restartCount.Load())
+		}
+	})
+}
+
+func TestDrainWaitsForAnEpochThatTheServerHasAgreedToHold(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		prepare := &ingestpb.Message{Stream: testStream, Kind: &ingestpb.Message_Prepare{Prepare: &ingestpb.Prepare{}}}
+		c.servers[0].useNode(func(node *ownership.Node, now time.Time) {
+			node.HandleMessage(now, c.servers[1].options.Self.ID, prepare, nil)
+		})
+		if err := c.servers[0].drainWithin(t, 8*time.Second); err == nil {
+			t.Fatal("the drain ended while a swap could still make the server a holder, expected it to wait")
+		}
+		if err := c.servers[0].drainWithin(t, 5*time.Second); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
