@@ -13,11 +13,13 @@
 | `trusted-proxies: ::ffff:10.0.0.2` never matched | Clients' addresses were unmapped, and prefixes were not | Both are unmapped |
 | Removing a node made a replaced playback secret valid again | The secrets were those of the newest declaration that remained | The newest secrets are stored and passed on by themselves |
 | After one start with a clock that was 2 hours ahead, a rotated playback secret did not apply | Declarations were ordered by wall clocks alone | A starting node declares a time above all that it finds. Nodes publish any time that lies in their future |
-| `private-streams.json` with the content `null` crashed the server | The decoder set the map to nil | It reads as an empty list |
+| `private-streams.json` with the content `null` crashed the server | The decoder set the map to nil | It reads as an empty list. So does a damaged file, which used to stop the start; the server learns the list from the other nodes |
+
+A first version also required `initial-cluster` to name the node itself. That broke the deployment guide, which checks the settings of hosts that are no members yet.
 
 Skipping comment lines was rejected. A real secret that starts with `#` would be skipped too, and the node would silently sign with the next line.
 
 **Cost.** A node whose secret starts with `#` or `;` no longer starts, so that secret must be rotated before the upgrade. Hexadecimal and octal integers, and
 port names such as `:http`, are no longer accepted. The manual never allowed them.
 
-**Tests.** `internal/config/misread_test.go`, `TestMappedPrefixMatchesItsIPv4Addresses`, `TestReplacedPlaybackSecretStaysInvalid`, `TestNodeThatStartsLaterReplacesADeclarationFromAClockThatWasAhead`, `TestStoredNullIsAnEmptyList`.
+**Tests.** `internal/config/misread_test.go`, `TestMappedPrefixMatchesItsIPv4Addresses`, `TestReplacedPlaybackSecretStaysInvalid`, `TestNodeThatStartsLaterReplacesADeclarationFromAClockThatWasAhead`, `TestDamagedFileCountsAsALostDisk`.

@@ -48,8 +48,8 @@ func (m Metadata) checkInitialCluster() error {
 	if m.InitialCluster == "" {
 		return nil
 	}
-	if members, err := types.NewURLsMap(m.InitialCluster); err != nil || members[m.ID] == nil {
-		return errors.Join(fmt.Errorf("initial-cluster is %q, expected id=peer-url of each member, including %q", m.InitialCluster, m.ID), err)
+	if _, err := types.NewURLsMap(m.InitialCluster); err != nil {
+		return fmt.Errorf("initial-cluster is %q, expected id=peer-url of each member: %w", m.InitialCluster, err)
 	}
 	return nil
 }

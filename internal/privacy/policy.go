@@ -78,7 +78,7 @@ type rules struct {
 // Call it before the node registers: a node then learns of this one and of its private streams together.
 // The caller must call Run and FollowPeers.
 func NewPolicy(options Options) (*Policy, error) {
-	declarations, err := readDeclarations(options.DataDirectory)
+	declarations, err := readDeclarations(options.DataDirectory, options.Logger)
 	if err != nil {
 		return nil, err
 	}

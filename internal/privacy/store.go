@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"time"
@@ -18,13 +19,16 @@ const (
 	storeInterval = 250 * time.Millisecond
 )
 
-func readDeclarations(dataDirectory string) (declarationTable, error) {
+// readDeclarations treats a damaged file as a lost disk: the other nodes have the declarations.
+func readDeclarations(dataDirectory string, logger *slog.Logger) (declarationTable, error) {
 	declarations := make(declarationTable)
 	if dataDirectory == "" {
 		return declarations, nil
 	}
 	stored, err := jsonfile.ReadValue[declarationTable](filepath.Join(dataDirectory, fileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, jsonfile.ErrDamaged) {
+		logger.Error("the stored list of private streams is ignored", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("data-dir: read %s: %w", fileName, err)
 	}
 	maps.Copy(declarations, stored)

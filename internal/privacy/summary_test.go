@@ -149,10 +149,12 @@ func TestEtcdOutageDuringARollingUpgradeStopsNoPublicStream(t *testing.T) {
 	})
 }
 
-func TestStoredNullIsAnEmptyList(t *testing.T) {
-	dataDirectory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dataDirectory, fileName), []byte("null"), 0o600); err != nil {
-		t.Fatal(err)
+func TestDamagedFileCountsAsALostDisk(t *testing.T) {
+	for _, content := range []string{"null", `{"a": {"declared_at`} {
+		dataDirectory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dataDirectory, fileName), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		newTestNode(t, dataDirectory).checkJoin(t, "", http.StatusForbidden, declareMember("a", 2, "paid-*"))
 	}
-	newTestNode(t, dataDirectory).checkJoin(t, "", http.StatusForbidden, declareMember("a", 2, "paid-*"))
 }
