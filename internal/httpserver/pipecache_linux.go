@@ -35,13 +35,20 @@ type cachedBody struct {
 // pipeCache holds copies of popular bodies in pipes. The kernel can refer to their pages
 // for as long as a socket needs them, which it could not safely do with the Go heap.
 type pipeCache struct {
+	maxPartCount int
+
 	mu        sync.Mutex // Guards the fields below and every entry.
 	entries   map[bodyKey]*cachedBody
 	partCount int
 	idlePipes []scratchPipe // They are closed with the last part.
 }
 
-func newPipeCache() *pipeCache { return &pipeCache{entries: make(map[bodyKey]*cachedBody)} }
+// newPipeCache takes at most a quarter of the files that the connections leave. The disk needs the others.
+func newPipeCache() *pipeCache {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // After an error, no body is cached.
+	return &pipeCache{maxPartCount: int(min(files.Cur/reservedFileDivisor/4, maxCachedParts)), entries: make(map[bodyKey]*cachedBody)}
+}
 
 // acquireParts counts one send of body. It returns parts with the same bytes, or nil. The caller
 // calls release after the send.
@@ -60,7 +67,7 @@ func (c *pipeCache) acquireParts(body []byte) (parts []bodyPart, release func())
 	}
 	entry.referenceCount++
 	if entry.sendCount++; entry.sendCount == minSendCount {
-		maxPartCount := maxCachedParts - c.partCount
+		maxPartCount := c.maxPartCount - c.partCount
 		c.mu.Unlock()
 		parts = copyToPipes(body, maxPartCount)
 		c.mu.Lock()

@@ -19,10 +19,12 @@ type diskHealth struct {
 	stalledReadCount int
 	backoff          time.Duration
 	backoffUntil     time.Time
+	// slowUntil ends the attempt to hand all streams over because their writes are slower than real time.
+	slowUntil time.Time
 }
 
 func (d *diskHealth) isHealthy(now time.Time) bool {
-	return !d.stalled && !now.Before(d.backoffUntil)
+	return !d.stalled && !now.Before(d.backoffUntil) && !now.Before(d.slowUntil)
 }
 
 func (d *diskHealth) checkWrites(now time.Time) {
@@ -77,8 +79,11 @@ func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 // HandleWriteResult completes Effects.WriteEntry.
 func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	n.beginEvent(now)
-	delete(n.disk.writes, key)
 	s := n.streamsByName[key.Stream]
+	if key.Epoch == receiptEpoch || s.pending != nil && s.pending.Number == key.Number {
+		s.appendLag.writeTime += now.Sub(n.disk.writes[key])
+	}
+	delete(n.disk.writes, key)
 	if err != nil {
 		n.disk.recordFailure(now)
 	}

@@ -84,6 +84,7 @@ func (s *stream) advanceSave() {
 	}
 	if !pending.replicating {
 		pending.replicating, pending.replicatingAt, pending.timeoutAt = true, now, now.Add(appendTimeout)
+		s.checkAppendLag()
 	}
 	pending.retryAt, s.node.openPeer(s.record.Backup.ID).bodySentAt = now.Add(max(appendRetryInterval, pending.Duration)), now
 	message := &ingestpb.Append{Segment: ingestpb.EncodeSegment(pending.SegmentRecord)}
@@ -135,7 +136,7 @@ func (s *stream) handleAppendAck(ack *ingestpb.AppendAck) {
 func (s *stream) commitPending() {
 	saved := s.pending
 	if s.role == roleOwner {
-		s.appendLag.lag = s.computeAppendLag()
+		s.recordAppendLag()
 	}
 	s.pending, s.tail = nil, saved.SegmentRecord
 	s.window.markSaved(s.node.now, saved.getKey())

@@ -1,35 +1,56 @@
 package ownership
 
-import "time"
+import (
+	"time"
 
-// maxAppendLag is the backlog that a backup may cause. It leaves the rest of a publisher's 15 s for
-// one slow append and a takeover.
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// maxAppendLag is the backlog that a slow holder may cause. It leaves the rest of a publisher's 15 s for
+// one slow save and a takeover.
 const maxAppendLag = 3 * time.Second
 
-// appendLag is by how much the appends of an epoch have fallen behind real time.
+// appendLag is by how much each holder alone has put the completed saves of an epoch behind real time.
 type appendLag struct {
-	// lag is that of the acknowledged appends.
-	lag time.Duration
+	backupLag, diskLag time.Duration
+	// writeTime is what the owner's disk has taken since the last of those saves.
+	writeTime time.Duration
 	// replaceUntil ends the attempt to replace the backup, which still works if that is impossible.
 	replaceUntil time.Time
 }
 
-// computeAppendLag includes the pending append. A round trip does not count, because no other backup may be nearer.
-// Neither does the time of a repair, which shares the path and would start again on another backup.
-func (s *stream) computeAppendLag() time.Duration {
-	n, pending := s.node, s.pending
+// computeAppendLag includes the pending append. Neither a round trip nor a short wait counts, because no other holder may
+// be faster. Nor does the time of a repair, which shares the path and would start again on another backup.
+func (s *stream) computeAppendLag() (backupLag, diskLag time.Duration) {
+	n, state := s.node, &s.appendLag
 	if !s.repair.loss.partnerLacksSince.IsZero() {
-		return 0
+		return 0, 0
 	}
-	elapsed := appendTimeout - pending.timeoutAt.Sub(n.now) // Without the stalls of this process.
-	return max(s.appendLag.lag+elapsed-pending.Duration-n.openPeer(s.record.Backup.ID).roundTrip.getValue(n.now), 0)
+	allowedTime := max(s.pending.Duration, timeouts.PathAllowance)
+	appendTime := appendTimeout - s.pending.timeoutAt.Sub(n.now) // Without the stalls of this process.
+	roundTrip := n.openPeer(s.record.Backup.ID).roundTrip.getValue(n.now)
+	// The owner writes twice: the segment and its receipt.
+	return max(state.backupLag+appendTime-roundTrip-allowedTime, 0), max(state.diskLag+state.writeTime-max(allowedTime, 2*timeouts.PathAllowance), 0)
 }
 
-// checkAppendLag starts the replacement of a backup whose appends repeatedly take longer than their
-// segments play. The cause may be this server's own link, so it does that once in each rebalanceDelay.
+// recordAppendLag precedes the commit of the owner's pending segment.
+func (s *stream) recordAppendLag() {
+	s.appendLag.backupLag, s.appendLag.diskLag = s.computeAppendLag()
+	s.appendLag.writeTime = 0
+}
+
+// checkAppendLag starts the replacement of a holder that repeatedly takes longer than the segments play.
+// The cause may be this server's own link, or all disks, so it does that once in each rebalanceDelay.
 func (s *stream) checkAppendLag() {
-	now := s.node.now
-	if lag := s.appendLag.lag; lag > 0 && !now.Before(s.nextLagFailoverAt) && s.computeAppendLag() > max(lag, maxAppendLag) {
-		s.appendLag.replaceUntil, s.nextLagFailoverAt = now.Add(rebalanceTimeout), now.Add(rebalanceDelay)
+	now, state := s.node.now, &s.appendLag
+	isGrowing := func(previous, current time.Duration) bool {
+		return previous > 0 && current > max(previous, maxAppendLag)
+	}
+	switch backupLag, diskLag := s.computeAppendLag(); {
+	case now.Before(s.nextLagFailoverAt):
+	case isGrowing(state.backupLag, backupLag):
+		state.replaceUntil, s.nextLagFailoverAt = now.Add(rebalanceTimeout), now.Add(rebalanceDelay)
+	case isGrowing(state.diskLag, diskLag) && !s.node.lacksCPU(): // The results of the writes may have waited in the queue.
+		s.node.disk.slowUntil, s.nextLagFailoverAt = now.Add(rebalanceTimeout), now.Add(rebalanceDelay)
 	}
 }
