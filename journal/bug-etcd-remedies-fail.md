@@ -8,7 +8,9 @@ ignored SIGTERM. A scheduled backup of a fenced etcd saved no keys and exited 0,
 **Causes.** A node's loss was permanent, so it fenced every unfenced etcd without asking. etcd's `Close` waits for a client listener that starts only with a quorum.
 The backup never read the generation.
 
-**Fix.** A node tests its position again before it writes a fence, and restarts in its process if etcd has it. So does a node that started at a fence and has no position.
+**Fix.** A node tests its position again before it writes a fence, and restarts in its process if etcd has it. My first fix exempted only nodes that had started after the fence.
+A second test rebooted a host, whose directory node reached the wrong volume first and then fenced the right one. So a node that started without a position now discards the one that it
+took from an etcd that was fenced afterwards. A server that restarts with such a position, or has saved segments there, still fences the right volume.
 A member that was never ready is stopped before it is closed. A backup requires the same intact generation before and after its reads. None of this cost anything.
 
-**Tests.** `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.
+**Tests.** `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.

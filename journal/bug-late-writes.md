@@ -28,7 +28,8 @@ request for the 20 s of the test. So a node also refuses such calls for 1 s afte
 
 **Cost.** An admin change takes one more request and two more etcd reads. etcd keeps one more key for each stream. Raids and their cancellation get 503 while etcd is fenced.
 
-**Limits.** A call without the headers can still be applied late if a proxy's link delays it. etcd's own membership changes take no condition; they are sent once.
+**Limits.** A call without the headers can still be applied late if a proxy's link delays it: its bytes are those of a new call, and requiring the headers would break every site's program.
+`TestLateCallWithoutAVersionDoesNotUndoALaterOne` is the expected failure. etcd's own membership changes take no condition; they are sent once.
 
 **Tests.** `TestLateCopiesOfAllWritesChangeNothing` records every write, replays all of them after each step, and fails if the package has a key that no step writes.
 `TestFailedCommandCannotFollowALaterOne`, `TestNoRaidFollowsATakedown`, `TestRepeatedAndLateCallsDoNotUndoLaterOnes`, `TestLateDrainAndRemovalSpareTheNextProcess`,

@@ -12,3 +12,5 @@ An empty member has nothing but its settings, so no code can tell that they are 
 [the comparison of members](bug-diverged-etcd-members.md) keeps the two histories from serving as one.
 
 **Test.** `test/deployment/run.sh` runs the guide's commands. The reproduction's control, which has the new step, passes.
+`TestEmptyMinorityWithAnOutdatedListStartsNoCluster` is the expected failure without that step. An empty etcd could wait for all of its listed members, which I did not try:
+it would also keep nodes from fencing an etcd with one member down.

@@ -14,6 +14,7 @@ server that starts after the restore does so then. Servers compare takedowns by 
 
 **Cost.** One more etcd key for each stream, and one more state file. A batch of revocations has 18 streams instead of 32, and applies as a whole.
 
-**Limit.** Two keys that 074a7c2 wrote have no order. etcd's stays, as before.
+**Limit.** Two keys that 074a7c2 wrote have no order. etcd's stays, as before; `TestRestoreKeepsTheNewerOfTwoKeysWithoutAnOrder` is the expected failure.
+Neither a digest nor an etcd of that release has a time.
 
 **Test.** `TestNewestKeyOutlastsALoss`.

@@ -163,7 +163,7 @@ func (s *endpointSet) commitOperations(ctx context.Context, operations ...client
 
 // commitInBatches applies writes in transactions of up to maxBatchSize.
 func (s *endpointSet) commitInBatches(ctx context.Context, writes []clientv3.Op) error {
-	for batch := range slices.Chunk(writes, maxBatchSize) {
+	for _, batch := range splitWrites(writes) {
 		if _, err := s.commitOperations(ctx, batch...); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -67,21 +68,31 @@ func TestCompactionOfAFencedEtcdKeepsWhatNodesKnow(t *testing.T) {
 func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
-	runClient := func(id cluster.NodeID) (*metadata.Client, <-chan error) {
-		client, err := metadata.NewClient(etcd.NewOptions(t, newMember(id)))
+	var bootID cluster.BootID
+	runClient := func(id cluster.NodeID, position metadata.Position) (*metadata.Client, <-chan error) {
+		options := etcd.NewOptions(t, newMember(id))
+		bootID++
+		options.Self.BootID, options.Position = bootID, position
+		client, err := metadata.NewClient(options)
 		requireSuccess(t, err)
 		result := make(chan error, 1)
 		peertest.StartService(t, func(ctx context.Context) error { result <- client.Run(ctx); return nil })
 		requireSuccess(t, client.WaitForRegistration(t.Context()))
 		return client, result
 	}
-	witness, witnessResult := runClient("witness")
-	record := swapRecord(t, witness, metadata.StreamRecord{Stream: "s"})
+	var record metadata.StreamRecord
+	var position metadata.Position
+	t.Run("before the reboot", func(t *testing.T) {
+		client := etcd.StartClient(t, newMember("witness"))
+		record, position = swapRecord(t, client, metadata.StreamRecord{Stream: "s"}), client.GetPosition()
+	})
 	rightVolume := replaceVolume(t, etcd, t.TempDir())
-	waitForFence(t, witness)
-	_, newcomerResult := runClient("newcomer")
+	early, earlyResult := runClient("before-the-fence", metadata.Position{})
+	witness, witnessResult := runClient("witness", position)
+	_, lateResult := runClient("after-the-fence", metadata.Position{})
+	waitForFence(t, witness, early)
 	replaceVolume(t, etcd, rightVolume)
-	for _, result := range []<-chan error{witnessResult, newcomerResult} {
+	for _, result := range []<-chan error{witnessResult, earlyResult, lateResult} {
 		select {
 		case err := <-result:
 			if !errors.Is(err, metadata.ErrRestored) {
@@ -91,9 +102,33 @@ func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
 			t.Fatal("the node does not restart")
 		}
 	}
-	options := etcd.NewOptions(t, newMember("witness"))
-	options.Position = witness.GetPosition()
-	swapRecord(t, metadatatest.StartClient(t, options), record)
+	for id, previous := range map[cluster.NodeID]*metadata.Client{"witness": witness, "before-the-fence": early} {
+		restarted, _ := runClient(id, previous.GetPosition())
+		record = swapRecord(t, restarted, record)
+	}
+}
+
+func TestNodeWithoutADiskFencesEachLoss(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	client := etcd.StartClient(t, newMember("a"))
+	images := []string{t.TempDir(), t.TempDir()}
+	etcd.StopMember[0]()
+	for _, image := range images {
+		requireSuccess(t, os.CopyFS(image, os.DirFS(etcd.Settings[0].DataDir)))
+	}
+	requireSuccess(t, etcd.StartMember(t, 0))
+	swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
+	for _, image := range images {
+		previousID := client.GetFenceID()
+		replaceVolume(t, etcd, image)
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if client.GetFenceID() == previousID {
+				return errors.New("etcd has no new fence")
+			}
+			return nil
+		})
+	}
 }
 
 func TestBackupOfALostHistoryFails(t *testing.T) {

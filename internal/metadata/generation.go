@@ -81,7 +81,9 @@ func (c *Client) adoptGeneration(ctx context.Context) error {
 		current.ID = "" // The node has seen nothing that a later etcd could lack.
 	}
 	checkpoint := c.GetPosition().Checkpoint
-	c.history.updateHistory(func(known *history) { *known = history{position: Position{Generation: current.Generation}} })
+	c.history.updateHistory(func(known *history) {
+		*known = history{position: Position{Generation: current.Generation}, isAdopted: own.ID == ""}
+	})
 	c.RequireCheckpoint(checkpoint)
 	return nil
 }
@@ -135,21 +137,39 @@ func (c *Client) checkHistory(ctx context.Context) error {
 	case current.NumberFloor > floor:
 		return ErrRestored
 	case current.ID != c.GetFenceID():
-		c.history.updateHistory(func(known *history) { known.fence = current })
+		isDisproved, err := c.isPositionDisproved(ctx, current)
+		if err != nil {
+			return err
+		}
+		c.history.updateHistory(func(known *history) { known.fence, known.isDisproved = current, known.isDisproved || isDisproved })
 		c.logger.Error("etcd is fenced: new broadcasts and takeovers need a restore", "error", current.Loss)
 		notify.SendSignal(c.selfChanged)
 	}
 	return nil
 }
 
+// isPositionDisproved reports whether the node has all of its position from the etcd that has the fence current.
+func (c *Client) isPositionDisproved(ctx context.Context, current fence) (bool, error) {
+	known := c.history.getHistory()
+	if !known.isAdopted {
+		return false, nil
+	}
+	conditions := []clientv3.Cmp{compareGeneration(encodeValue(current)), known.position.Checkpoint.compareCommitted()}
+	response, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		return client.Txn(ctx).If(conditions...).Commit()
+	})
+	return err == nil && response.Succeeded, err
+}
+
 // confirmLoss returns nil if the unfenced etcd with the generation current lacks this node's position, and
 // ErrRestored if it has it. The loss may have been that of a wrong volume, which the right one has replaced.
 func (c *Client) confirmLoss(ctx context.Context, current fence) error {
-	position := c.GetPosition()
-	if position.Generation.ID == "" && current.ID != "" { // The node has started at a fence, and has no evidence.
+	known := c.history.getHistory()
+	if known.isDisproved && current.ID != "" {
+		c.history.updateHistory(func(known *history) { known.position = Position{} })
 		return ErrRestored
 	}
-	_, err := c.commitIfContinued(ctx, position, readAccess)
+	_, err := c.commitIfContinued(ctx, known.position, readAccess)
 	if errors.Is(err, ErrHistoryLost) {
 		return nil
 	}

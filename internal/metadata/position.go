@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strconv"
 	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Writer identifies a process that changes etcd. Each of its transactions also modifies a key that no
@@ -21,6 +23,11 @@ func (w Writer) getKey() string { return writerPrefix + strconv.FormatUint(w.ID,
 type Checkpoint struct {
 	Writer   Writer `json:"writer"`
 	Revision int64  `json:"revision"`
+}
+
+// compareCommitted holds in an etcd that has the transaction of c.
+func (c Checkpoint) compareCommitted() clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(c.Writer.getKey()), ">", c.Revision-1)
 }
 
 func (c Checkpoint) isAfter(other Checkpoint) bool {
@@ -42,6 +49,10 @@ type history struct {
 	loss error
 	// fence is the newest known, or zero.
 	fence fence
+	// isAdopted is true if the process has started without a position, and taken etcd's.
+	isAdopted bool
+	// isDisproved is true if an etcd that had the adopted position was fenced. That position is then no evidence.
+	isDisproved bool
 }
 
 // sharedHistory is safe for concurrent use.

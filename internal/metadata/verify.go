@@ -80,7 +80,7 @@ func (c *Client) commitAtPosition(ctx context.Context, mode accessMode, operatio
 func (c *Client) commitIfContinued(ctx context.Context, position Position, mode accessMode, operations ...clientv3.Op) (transactionResult, error) {
 	startedAt := time.Now()
 	hasGeneration := clientv3.Compare(clientv3.Value(generationKey), "=", encodeValue(position.Generation))
-	hasCheckpoint := clientv3.Compare(clientv3.ModRevision(position.Checkpoint.Writer.getKey()), ">", position.Checkpoint.Revision-1)
+	hasCheckpoint := position.Checkpoint.compareCommitted()
 	if operations = slices.Clip(operations); mode == writeAccess {
 		writer := c.getWriter()
 		operations = append(operations, clientv3.OpPut(writer.getKey(), ""), clientv3.OpPut(lastWriterKey, encodeValue(writer)))

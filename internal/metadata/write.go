@@ -3,7 +3,6 @@ package metadata
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -87,7 +86,7 @@ func (s *endpointSet) commitInGeneration(ctx context.Context, generationValue st
 	const maxConcurrentCount = 32 // A restore of 100,000 streams must not wait for thousands of round trips.
 	transactions, ctx := errgroup.WithContext(ctx)
 	transactions.SetLimit(maxConcurrentCount)
-	for batch := range slices.Chunk(writes, maxBatchSize) {
+	for _, batch := range splitWrites(writes) {
 		transactions.Go(func() error {
 			response, err := s.commitOperations(ctx, clientv3.OpTxn([]clientv3.Cmp{compareGeneration(generationValue)}, batch, nil))
 			if err == nil && !response.Responses[0].GetResponseTxn().Succeeded {
