@@ -56,6 +56,8 @@ func runInBubble(t *testing.T, test func(*testing.T)) {
 type fakeMetadata struct {
 	isIsolated  atomic.Bool
 	numberFloor atomic.Uint64
+	// loadedKeyRevision is the revision at the latest LoadKey of any server.
+	loadedKeyRevision atomic.Int64
 
 	mu        sync.Mutex
 	members   []cluster.Member
