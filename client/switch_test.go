@@ -155,3 +155,24 @@ func TestFollowerWatchesSourceWhileTargetIsStale(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedSwitchLeavesTheViewersServer(t *testing.T) {
+	for _, problemType := range []api.ProblemType{api.ProblemStaleReplica, api.ProblemNoCapacity} {
+		for _, offlineCount := range []int{0, 30} {
+			synctest.Test(t, func(t *testing.T) {
+				viewer, transport := startServedViewer(t)
+				transport.setNode("a", newRejectingNode(http.StatusNotFound, api.ProblemStreamOffline, 0))
+				switchStream(t, viewer, "go")
+				for range offlineCount {
+					if _, err := viewer.ReceiveSegment(t.Context()); !errors.Is(err, ErrStreamOffline) {
+						t.Fatalf("ReceiveSegment = %v, expected ErrStreamOffline", err)
+					}
+				}
+				transport.setNode("a", newRejectingNode(http.StatusServiceUnavailable, problemType, time.Second))
+				if _, elapsed := expectDelivery(t, viewer, "b", 10); elapsed > 5*time.Second {
+					t.Errorf("after %s, the switch took %v, expected at most 5s", problemType, elapsed)
+				}
+			})
+		}
+	}
+}

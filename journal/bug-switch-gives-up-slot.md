@@ -28,3 +28,6 @@ The messages between servers are unchanged. A target of 074a7c2 reports no arriv
 
 **Tests.** `internal/delivery/switch_test.go`, `client/switch_test.go`. Two existing tests expected the early release, and now wait for the target's report.
 In the reproduction with 140 viewers, 19 switched, 121 stayed and none was dropped.
+
+**A regression.** The Go viewer first repeated every refused switch at its own server. An independent, model-run test showed that it then never left a server that was cut off.
+It now returns there only after another node's refusal (`TestRefusedSwitchLeavesTheViewersServer`).

@@ -199,19 +199,24 @@ func (p *Policy[Node]) ClearUnansweredTime() { p.unansweredNode, p.unansweredTim
 // switch. A served viewer continues at its server at once, unless that has failed.
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
 	isAtServer := len(p.attempts) > 0 && (p.attempts[0].stage == stageReceiving || p.attempts[0].state != stateSearching)
-	if p.HasSlotServer() && p.server == p.slotServer && (p.state == stateServed || isAtServer) {
+	if p.hasSlotServer() && p.server == p.slotServer && (p.state == stateServed || isAtServer) {
 		p.state, p.node, p.notBefore = stateRepeating, p.server, now
 	}
 	p.attempts, p.minOverdueAt = p.attempts[:0], -Never
 }
 
-// HasSlotServer reports whether the last server that sent a 200 or 204 has not failed since.
-func (p *Policy[Node]) HasSlotServer() bool { return p.slotServer != *new(Node) }
+// hasSlotServer reports whether the last server that sent a 200 or 204 has not failed since.
+func (p *Policy[Node]) hasSlotServer() bool { return p.slotServer != *new(Node) }
+
+// HasSlotElsewhere reports whether a server other than node has sent the last 200 or 204, and has not failed since.
+func (p *Policy[Node]) HasSlotElsewhere(node Node) bool {
+	return p.hasSlotServer() && p.slotServer != node
+}
 
 // ReturnToServer cancels the attempts after a switch has failed, whichever node it has reached. The next one
 // starts at notBefore, and goes to the server that has the viewer's slot unless that has failed.
 func (p *Policy[Node]) ReturnToServer(now, notBefore time.Duration) {
-	if p.CancelAttempts(now); !p.HasSlotServer() {
+	if p.CancelAttempts(now); !p.hasSlotServer() {
 		p.notBefore = max(p.notBefore, notBefore)
 		return
 	}
