@@ -11,3 +11,6 @@ A shorter wait for the owner was rejected, because a slow etcd would then get a 
 
 **Test.** `TestBackupSucceedsAnOwnerThatLacksTheMetadataStore`.
 In the reproduction, all nine streams of `bitlark publish` now save. Three of nine from ffmpeg still did not with this fix alone: their receiving server was the one without etcd.
+
+**ffmpeg.** The server that receives a file starts the run itself. A directory node now sends ffmpeg's files first to servers that hold their leases, and repeats a waiting file at
+such a server when the lease of the first expires. `TestFileGoesToAServerThatReachesEtcd` shows it.

@@ -28,12 +28,12 @@ const (
 // listServers returns the servers to try, in an order that is stable for one stream: the owner if
 // it is in this region, the region's other servers, and those of other regions. Servers with
 // overdue reports come last. The owner of another region is left to a server, which can take over
-// if the owner has failed.
-func (f *forwarder) listServers(stream string) []cluster.NodeID {
+// if the owner has failed. If needsEtcd, the servers that hold their leases come first.
+func (f *forwarder) listServers(stream string, needsEtcd bool) []cluster.NodeID {
 	var servers []cluster.NodeID
-	for _, grace := range []time.Duration{0, reportGrace} {
+	for pass, grace := range []time.Duration{0, 0, reportGrace} {
 		for server := range f.rankServers(stream) {
-			if !slices.Contains(servers, server) && f.isHealthy(server, grace) {
+			if !slices.Contains(servers, server) && f.isHealthy(server, grace) && (pass > 0 || !needsEtcd || f.holdsLease(server)) {
 				if servers = append(servers, server); len(servers) == maxForwardAttempts {
 					return servers
 				}
@@ -64,6 +64,11 @@ func (f *forwarder) rankServers(stream string) iter.Seq[cluster.NodeID] {
 	}
 }
 
+func (f *forwarder) holdsLease(server cluster.NodeID) bool {
+	member, _ := f.options.Metadata.GetRoster().GetMember(server)
+	return member.Live
+}
+
 // isHealthy reports whether the report of server is overdue by less than grace. For a server of
 // another region it requires a lease and a recent summary of that region instead.
 func (s *Service) isHealthy(server cluster.NodeID, grace time.Duration) bool {
@@ -83,6 +88,8 @@ type failoverTransport struct {
 	*forwarder
 	servers []cluster.NodeID
 	body    []byte
+	// needsEtcd is true for a request of HLS ingest, with which a server itself starts or ends a run.
+	needsEtcd bool
 }
 
 // forwardAttempt is the request to one server.
@@ -112,7 +119,9 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 	ticker := time.NewTicker(healthPollInterval)
 	defer ticker.Stop()
 	err, remaining := errors.New("no server is reachable"), t.servers
-	isHealthy := func(attempt *forwardAttempt) bool { return t.isHealthy(attempt.server, 0) }
+	isHealthy := func(attempt *forwardAttempt) bool {
+		return t.isHealthy(attempt.server, 0) && (!t.needsEtcd || t.holdsLease(attempt.server) || !slices.ContainsFunc(remaining, t.holdsLease))
+	}
 	for {
 		for ; len(remaining) > 0 && !slices.ContainsFunc(running, isHealthy); remaining = remaining[1:] {
 			if t.isHealthy(remaining[0], reportGrace) {

@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,11 @@ type fakeMetadata struct {
 	loadedAt time.Time
 	// barrierDelay is the duration of each WaitForStreamWatch.
 	barrierDelay, barrierCount atomic.Int64
+	// changedRoster, unless nil, replaces Roster.
+	changedRoster atomic.Pointer[cluster.Roster]
 }
+
+func (m *fakeMetadata) GetRoster() *cluster.Roster { return cmp.Or(m.changedRoster.Load(), m.Roster) }
 
 func (m *fakeMetadata) setStream(stream string, live bool) {
 	m.mutex.Lock()

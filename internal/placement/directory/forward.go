@@ -110,9 +110,10 @@ func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Req
 	if err := waitForClose(request.Context(), f.warm); err != nil {
 		return err
 	}
+	needsEtcd := request.PathValue("file") != ""
 	proxy := httputil.ReverseProxy{
 		Rewrite:   func(proxied *httputil.ProxyRequest) { proxied.Out.Header.Del("Expect") },
-		Transport: &failoverTransport{f, f.listServers(stream), body},
+		Transport: &failoverTransport{f, f.listServers(stream, needsEtcd), body, needsEtcd},
 		ModifyResponse: func(*http.Response) error {
 			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.
 			return nil

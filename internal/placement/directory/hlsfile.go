@@ -42,7 +42,7 @@ func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Req
 
 // announceFile keeps a request of api.RouteHLSAnnouncement open at the stream's server until ctx ends.
 func (f *forwarder) announceFile(ctx context.Context, stream, path string) {
-	servers := f.listServers(stream)
+	servers := f.listServers(stream, true)
 	if len(servers) == 0 {
 		return
 	}

@@ -4,9 +4,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 func TestSlowFileIsAnnouncedToAServer(t *testing.T) {
@@ -43,5 +46,22 @@ func TestFileWaitsForTheReportsOfServers(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		checkMatch(t, f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/index0.ts", "", "video", http.StatusOK).Body.String(), ".* PUT .*/index0.ts video")
+	})
+}
+
+func TestFileGoesToAServerThatReachesEtcd(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sendFile := func() cluster.NodeID {
+			response := f.sendRequest(http.MethodPut, eastURL+"/ingest/new/"+streamKey+"/index0.ts", "", "video", http.StatusOK)
+			return cluster.NodeID(checkMatch(t, response.Body.String(), `(east-server-\d) PUT .*`))
+		}
+		first := sendFile()
+		members := slices.Concat(f.metadata.ListMembers(cluster.RoleServer, cluster.AllRegions), f.metadata.ListMembers(cluster.RoleDirectory, cluster.AllRegions))
+		for index := range members {
+			members[index].Live = members[index].ID != first
+		}
+		if f.metadata.changedRoster.Store(cluster.NewRoster(members)); sendFile() == first {
+			t.Errorf("the file has reached %s, whose lease has expired", first)
+		}
 	})
 }
