@@ -6,9 +6,13 @@ One segment of ten times its declared size, with 130 viewers, gave the three vie
 **Cause.** Admission counted only the bitrate, but every viewer needs a segment within 5 s of its save: a share S of the link with segments of D seconds needs
 S × D seconds. A body of any size was a live delivery, and the queue starts all of those at their deadline.
 
-**Fix.** A slot reserves the bitrate that carries the longest recent segment in 3 s. A body that the reservation does not carry in 4 s gets only spare capacity,
+**Fix.** A slot reserves the bitrate that carries a recent segment in 3 s. A body that the reservation does not carry in 4 s gets only spare capacity,
 also as a first body, and also for an HLS player. A reservation grows for longer segments only into free capacity. Otherwise a broadcaster could gather an
 audience with short segments, and then take the link.
+
+The first version reserved the declared bitrate times the longest recent duration. A further model-run test sent one segment of 20 s and 5 kB, as after a frozen
+input, and a cluster at 22% load refused 19 of 30 joins of another stream. A segment now counts with at most twice its real size, and the largest one is ignored
+if there are others.
 
 The factor between 3 s and 4 s, or 2 s and 4 s for ordinary segments, keeps variable bitrates on the ordinary path.
 

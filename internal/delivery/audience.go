@@ -33,14 +33,20 @@ type audience struct {
 func (a *audience) getDeclaredBitrate() int64 { return a.replica.GetSnapshot().Location.BitrateBps }
 
 // computeReservedBitrate returns what admission counts for one viewer. All viewers need a segment by the same
-// deadline, whatever its duration, so the reservation must carry the longest recent one in maxBurstTime.
+// deadline, whatever its duration, so the reservation must carry a recent one in maxBurstTime: at its declared
+// size, unless it has less than half of that. The largest counts only if it is the only one. A single long
+// segment, as after a frozen input, says nothing about the next, and can use spare capacity.
 func (a *audience) computeReservedBitrate() int64 {
 	snapshot := a.replica.GetSnapshot()
-	longest := maxBurstTime
+	var largestBits, secondBits float64
 	for _, recent := range snapshot.Segments {
-		longest = max(longest, recent.Duration)
+		bits := min(float64(snapshot.Location.BitrateBps)*recent.Duration.Seconds(), 2*8*float64(len(recent.Body)))
+		largestBits, secondBits = max(largestBits, bits), max(secondBits, min(largestBits, bits))
 	}
-	return max(a.computeMeanBitrate(), int64(float64(snapshot.Location.BitrateBps)*longest.Seconds()/maxBurstTime.Seconds()))
+	if len(snapshot.Segments) == 1 {
+		secondBits = largestBits
+	}
+	return max(a.computeMeanBitrate(), int64(secondBits/maxBurstTime.Seconds()))
 }
 
 // computeMeanBitrate returns the declared bitrate, or the rate of the recent segments if the broadcaster exceeds it.

@@ -134,3 +134,34 @@ func TestBytesBeyondTheReservationDelayOnlyTheirOwnStream(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRecurringLargeSegmentsRaiseReservations(t *testing.T) {
+	const viewerCount, longDuration = 10, 20 * time.Second
+	type saved struct {
+		duration time.Duration
+		size     int
+	}
+	short, smallLong, fullLong := saved{segmentDuration, segmentSize}, saved{longDuration, 100}, saved{longDuration, 10 * segmentSize}
+	for name, test := range map[string]struct {
+		segments    []saved
+		expectedBps int64
+	}{
+		"one small long segment":  {[]saved{short, short, smallLong}, testBitrateBps},
+		"small long segments":     {[]saved{smallLong, smallLong, smallLong}, testBitrateBps},
+		"one full long segment":   {[]saved{short, fullLong, short}, testBitrateBps},
+		"recurring long segments": {[]saved{fullLong, short, fullLong}, testBitrateBps * 20 / 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				f.joinViewers("a", viewerCount)
+				for _, next := range test.segments {
+					f.saveSegmentOfSize(testStream, testBitrateBps, next.duration, next.size)
+				}
+				time.Sleep(2 * maintenanceInterval)
+				if actual := f.servers["a"].GetLoad().ViewerBps / viewerCount; actual != test.expectedBps {
+					t.Errorf("each viewer reserves %d bit/s, expected %d", actual, test.expectedBps)
+				}
+			})
+		})
+	}
+}
