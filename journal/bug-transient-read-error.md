@@ -11,7 +11,8 @@ it once it is durable. Any successful read removes the mark. That includes check
 produce for a moment. A source that cannot read a segment says so at once; before, the requester waited for 3 s.
 
 The same mistake was in the recovery of a lost epoch. A restarted holder that could not read its newest entry reported the next older
-one, and so on, until its whole window counted as unused. Now only an entry that fails its checksum is passed over. The first version of that
+one, and so on, until its whole window counted as unused. Now only an entry that fails its checksum is passed over, and such a
+report shows no number to be unused. The first version of that
 fix left the stream offline for as long as the errors lasted, because the holder's other answers kept postponing the jump.
 
 **Cost.** One more use of the ingest lock for each read of the log. While the newest entry of a restarted holder returns I/O errors and

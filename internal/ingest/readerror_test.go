@@ -177,3 +177,25 @@ func TestUnsyncedEntryIsWrittenAgainBeforeItCountsAsACopy(t *testing.T) {
 		c.startServer(backup.index, disk.SimulatePowerLoss(nil)).expectWindow(t, 1)
 	})
 }
+
+func TestChecksumMismatchOfTheOnlyTailProvesNoNumberUnused(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		owner, backup := c.getHolders()
+		owner.stop()
+		backup.stop()
+		restarted := c.startServer(backup.index, backup.disk.SimulateRestart())
+		bitIndex := restarted.disk.GetUsedBytes()*8 - 100 // In the body of segment 5.
+		restarted.disk.FlipBit(bitIndex)
+		emptied := c.startServer(owner.index, memfs.New())
+		time.Sleep(20 * time.Second)
+		emptied.expectStoredCount(t, 4)
+		expectProblem(t, emptied.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		restarted.disk.FlipBit(bitIndex)
+		emptied.expectSegment(t, 4)
+		time.Sleep(10 * time.Second)
+		restarted.stop()
+		emptied.expectWindow(t, 4)
+	})
+}

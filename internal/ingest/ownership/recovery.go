@@ -104,6 +104,7 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
 		}
+		answer.HasEntries = answer.HasEntries && !s.hasDamagedTail(tailQuery.Epoch, newest)
 	}
 	if newest != nil {
 		if answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord); !newest.isIntact() {
@@ -117,6 +118,17 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	default:
 		s.node.effects.SendStored(from, message, s.getLogKey(newest.getKey()))
 	}
+}
+
+// hasDamagedTail reports whether an entry of epoch above newest, which may be nil, has failed its checksum.
+// Like an empty disk, the report of newest then does not show that higher numbers are unused.
+func (s *stream) hasDamagedTail(epoch uint64, newest *entry) bool {
+	for _, e := range s.window.entries {
+		if e.Epoch == epoch && e.readFailure == readFailureDamage && (newest == nil || e.Number > newest.Number) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailReport, body []byte) {

@@ -12,7 +12,7 @@ import (
 // matches an assignment of the range.
 type resolution struct {
 	epoch uint64
-	// witness is empty for a retried upload.
+	// witness is empty for a retried upload, and for a witness that may have had more.
 	witness cluster.NodeID
 	// tail is nil unless the witness stores an entry of the range.
 	tail *unsavedSegment
@@ -71,15 +71,22 @@ func (s *stream) queryWitnesses() {
 }
 
 // handleWitnessReport accepts an empty disk only as the last witness. Two empty disks prove nothing.
+// The same holds for a disk whose newest entry is damaged, but its intact entries are saved.
 func (s *stream) handleWitnessReport(from cluster.NodeID, epoch uint64, report *tailReport) {
 	r, found := s.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.Epoch == epoch })
 	isWitness := slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == from })
-	if !found || !isWitness || s.role != roleOwner || s.resolution != nil || (!report.hasEntries && len(r.Witnesses) > 1) {
+	if !found || !isWitness || s.role != roleOwner || s.resolution != nil {
 		return
 	}
-	s.resolution = &resolution{epoch: epoch, witness: from}
+	reported := resolution{epoch: epoch}
+	if report.hasEntries || len(r.Witnesses) == 1 {
+		reported.witness = from
+	}
 	if report.newest != nil && report.newest.Number >= r.First {
-		s.resolution.tail = report.newest
+		reported.tail = report.newest
+	}
+	if reported.witness != "" || reported.tail != nil {
+		s.resolution = &reported
 	}
 }
 
