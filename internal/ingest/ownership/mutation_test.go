@@ -52,7 +52,7 @@ func listMutations() []mutation {
 		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
 		{"restore only the assigned bytes", "interruption.go", " && record.Digest == request.Digest", "", "two contents"},
 		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges"},
-		{"no 409 for an assigned upload", "unresolved.go", "s.queryObservers(r)", "", "false rejection"},
+		{"ask the observers", "unresolved.go", "s.queryObservers(r)", "", "no progress|record = "},
 		{"store the record's checkpoint with each segment", "disk.go", ", Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint())", "", anySafetyViolation},
 		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
 		{"continue a restored record above the floor", "transition.go", "max(next.FirstNumber, floor+1)", "next.FirstNumber", "two contents"},

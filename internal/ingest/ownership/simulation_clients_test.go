@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 const (
@@ -112,11 +113,14 @@ func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.nam
 
 // isDocumentedRejection reports whether outcome is the one 409 that an upload may get although it
 // is saved: broadcast-ended, after 10 s of 503, while no other broadcast has started, from an
-// owner that cannot learn of the upload's assignment.
+// owner that knows an earlier assignment and cannot learn of the upload's.
 func (b *broadcaster) isDocumentedRejection(owner *server, request ownership.Request, outcome ownership.Outcome) bool {
 	interruptedAt, found := b.interruptedAt[request.BroadcastID]
+	isInterrupted := func(r metadata.EpochRange) bool { return r.Unresolved && r.BroadcastID == request.BroadcastID }
+	isOfBroadcast := func(assigned observedAssignment) bool { return assigned.BroadcastID == request.BroadcastID }
 	return found && b.sim.now.Sub(interruptedAt) >= 10*time.Second &&
-		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == "" && !b.sim.canLearnAssignment(owner, request)
+		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == "" && !b.sim.canLearnAssignment(owner, request) &&
+		(!slices.ContainsFunc(outcome.Record.Ranges, isInterrupted) || slices.ContainsFunc(owner.assignments, isOfBroadcast))
 }
 
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
