@@ -21,4 +21,10 @@ for 3 s. Keeping them for good, as 074a7c2 did, would miss holders that fail dur
 
 **Cost.** Segments that no record names are not copied, so the drain waits up to 315 s for them, and SIGTERM exits with status 1 after `drain-timeout`.
 
+**Open.** Nor are they repaired after a disk loss, because no holder knows of them (`TestSegmentThatTheRestoredRecordLacksIsRepaired`, an expected failure). No
+fix was tried. A restore now waits for a stream's former servers, so within the window this needs holders that were removed and then return.
+
+Other fixes changed the set-up of two reproductions. A jump needs voters, so a copy of the first waits 5 s after it adds servers. A restore waits for former
+servers, so a copy of the second removes them. Both copies pass with this fix, and fail at 074a7c2.
+
 **Tests.** `internal/ingest/drain_test.go` and `test/e2e/drain_restore_test.go`.

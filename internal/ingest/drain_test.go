@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timing"
@@ -40,26 +42,49 @@ func TestDrainOfAWitnessCopiesItsUnresolvedRange(t *testing.T) {
 	})
 }
 
+func (s *testServer) storesFirstSegment() bool {
+	return s.lookUpSegment(&ingestpb.ReadRequest{Stream: testStream, Number: 1}).Segment != nil
+}
+
+// restoreWithoutRecord lets a stream continue after a restore without its holders, and returns the former
+// owner, which has come back with the only copy of segment 1.
+func (c *testCluster) restoreWithoutRecord(t *testing.T) *testServer {
+	const numberFloor = 1 << 20
+	c.servers[0].publishSegments(t, 0, 4)
+	owner, _, server := c.stopHoldersAtOnce()
+	restored := metadata.StreamRecord{
+		Stream: testStream, Revision: c.metadata.getRecord(testStream).Revision, Retired: true,
+		Epoch: numberFloor, Ceiling: numberFloor, ExpiredThrough: numberFloor, FirstNumber: numberFloor + 1,
+	}
+	if _, swapped, err := c.metadata.SwapStream(t.Context(), restored); !swapped {
+		t.Fatalf("the restored record was not stored: %v", err)
+	}
+	server.expectSaved(t, "b", 0, http.StatusCreated, numberFloor+1)
+	c.metadata.numberFloor.Store(numberFloor)
+	returned := c.startServer(owner.index, owner.disk.SimulateRestart())
+	time.Sleep(5 * time.Second)
+	if !returned.storesFirstSegment() {
+		t.Fatal("the former holder does not serve segment 1")
+	}
+	return returned
+}
+
+func TestSegmentThatTheRestoredRecordLacksIsRepaired(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.restoreWithoutRecord(t)
+		time.Sleep(time.Minute)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if actual := len(slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return !s.storesFirstSegment() })); actual < 2 {
+				t.Errorf("%d running servers store segment 1 after 60 s, expected 2", actual)
+			}
+		})
+	})
+}
+
 func TestDrainWaitsForSegmentsThatTheRestoredRecordLacks(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		const numberFloor = 1 << 20
-		c := startCluster(t, 2, 2)
-		c.servers[0].publishSegments(t, 0, 4)
-		owner, _, server := c.stopHoldersAtOnce()
-		restored := metadata.StreamRecord{
-			Stream: testStream, Revision: c.metadata.getRecord(testStream).Revision, Retired: true,
-			Epoch: numberFloor, Ceiling: numberFloor, ExpiredThrough: numberFloor, FirstNumber: numberFloor + 1,
-		}
-		if _, swapped, err := c.metadata.SwapStream(t.Context(), restored); !swapped {
-			t.Fatalf("the restored record was not stored: %v", err)
-		}
-		server.expectSaved(t, "b", 0, http.StatusCreated, numberFloor+1)
-		c.metadata.numberFloor.Store(numberFloor)
-		returned := c.startServer(owner.index, owner.disk.SimulateRestart())
-		time.Sleep(5 * time.Second)
-		if returned.lookUpSegment(&ingestpb.ReadRequest{Stream: testStream, Number: 1}).Segment == nil {
-			t.Fatal("the former holder does not serve segment 1")
-		}
+		returned := startCluster(t, 2, 2).restoreWithoutRecord(t)
 		if err := returned.drainWithin(t, 4*time.Minute); err == nil {
 			t.Fatal("the drain ended while no other server had segment 1, expected it to wait")
 		}
