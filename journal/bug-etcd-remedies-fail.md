@@ -13,4 +13,8 @@ A second test rebooted a host, whose directory node reached the wrong volume fir
 took from an etcd that was fenced afterwards. A server that restarts with such a position, or has saved segments there, still fences the right volume.
 A member that was never ready is stopped before it is closed. A backup requires the same intact generation before and after its reads. None of this cost anything.
 
+With three members, the second test also returned the volumes one at a time. In five of five runs that fenced the right volumes or left no healthy member, probably because raft
+appended the wrong log to a right volume. [The comparison of members](bug-diverged-etcd-members.md) holds only clients' requests, and etcd offers no check before its raft traffic. The manual now stops all members first,
+which passed three of three runs.
+
 **Tests.** `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.

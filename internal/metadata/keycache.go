@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -75,7 +76,7 @@ func (k *keyCache) storeKey(stream string, key StreamKey, revision int64, readAt
 	entry := k.entries[stream]
 	// A revision can have a read and a later replacement, because members commit transactions in groups.
 	if cmp.Or(cmp.Compare(revision, entry.revision), cmp.Compare(key.Order, entry.Order)) >= 0 {
-		if key.Order > entry.Order && entry.Digest != nil {
+		if key.Order > entry.Order && entry.Digest != nil && !bytes.Equal(key.Digest, entry.Digest) {
 			entry.revoked = entry.StreamKey
 		}
 		entry.StreamKey, entry.revision = key, revision
@@ -90,9 +91,13 @@ func (k *keyCache) storeKey(stream string, key StreamKey, revision int64, readAt
 // storeReplacement is storeKey for a key that has replaced another.
 func (k *keyCache) storeReplacement(stream string, key StreamKey, revision int64) {
 	k.storeKey(stream, key, revision, time.Time{})
-	if k.isRetained(stream) {
-		k.mu.Lock()
-		defer k.mu.Unlock()
+	isRetained := k.isRetained(stream)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if key.Order == 0 { // 074a7c2 has revoked the retained key, and does not name its successor.
+		delete(k.retained, stream)
+		k.retainedCopy = nil
+	} else if isRetained {
 		k.retainKey(stream, key)
 	}
 }

@@ -69,6 +69,11 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 		}
 		h.checkReplay(step)
 	}
+	for order := range uint64(2) {
+		storeKeyWithoutOrder(t, h.direct, "migrated", "key")
+		runKeyMigration(t, client, "migrated", order)
+		h.checkReplay("the migration of a key")
+	}
 	for range 2 {
 		requireSuccess(t, client.PublishWindows(t.Context(), []string{"s"}, time.Hour))
 		h.checkReplay("the publication of a window")

@@ -50,7 +50,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	pauses := new(admin.PauseGuard)
-	m.addServices(service.Run, pauses.Run)
+	m.addServices(service.Run, pauses.Run, m.metadata.RunKeyMigration)
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, pauses.WrapHandler(mux), func(context.Context) error { return nil })
 }

@@ -29,6 +29,8 @@ const (
 	backendQuotaBytes     = 8 << 30
 	// handshakeTimeout also limits how long a silent connection delays Close.
 	handshakeTimeout = 5 * time.Second
+	// peerTimeout is etcd's own read timeout of raft streams, which has no effect in 3.7.4 (journal/bug-etcd-member-stalls.md).
+	peerTimeout = 5 * time.Second
 )
 
 // Member is a running etcd member.
@@ -121,6 +123,10 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets, dial Dia
 		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
 	}
 	close(member.started)
+	if err := setPeerTimeout(member.Peers[0].Addr()); err != nil {
+		member.Close()
+		return nil, fmt.Errorf("set the timeout of etcd's peer connections: %w", err)
+	}
 	member.Server.GoAttach(func() { member.comparePeers(clusterTLS, dial) }) // etcd waits for it before it closes its store.
 	return member, nil
 }
