@@ -32,6 +32,13 @@ The seeded test found all of these.
 - "A listed file has just been sent." A slow link delays a file and its playlist together.
 - "A silent run can take any `EXT-X-ENDLIST` that fits." An old one ended a run whose next file was 1.5 s late.
 
+An independent, model-run test of the fix then found three more, with no fault or only a stall. `TestRunNearTheFilesOfAnEarlierRunLosesNothing` and `TestResentSectionAndSecondEncoder` show them.
+
+- "Different content gives different bytes." Two broadcasts can share 2 s of black. A copy that comes with its playlist now counts as a new file. A repeated request within 1 s of a lost file's time
+  has thereby become undecidable, and the seeded test moves it too.
+- "The newest playlist tells which file has just been sent." In a backlog it names only the last one. Each file now keeps the time of its own playlist.
+- "A file that follows a waiting one belongs to that one's run." With two encoders 1 s apart this mixed their files and sections. The better fit of the pace now decides.
+
 ## Cost
 
 A start and an end each write to etcd once more. A restart without `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue. A restart on the same input starts one

@@ -27,6 +27,7 @@ A server's state is for one key, and the key is checked again after the body.
 - "Files can wait for a section that is missing." The waiting files of a dead run then claimed the next run's.
 - "A wrong restart costs only a discontinuity." It left the displaced run without a section for good. Such a run now gets its section back from the window.
 - "The record can forget the runs of a revoked key." Their segments were still the newest in the window, so they passed for an unrecorded current run.
+- "A section that equals the stored one is no news." With `-hls_fmp4_init_resend` the stored one looked old and the next run was rejected, as an independent test found. Each arrival now counts.
 
 ## Cost
 

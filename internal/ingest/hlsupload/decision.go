@@ -115,7 +115,7 @@ func (d decision) isOnPace(f *file) bool {
 
 // isTimely reports whether f continues the current run without the evidence of its successors.
 func (d decision) isTimely(f *file) bool {
-	if !d.isContinuation(f) || d.isCopyOfEarlierRun(f) || (d.current.hasSentSince(f.startedAt) && d.isContested(f)) {
+	if !d.isContinuation(f) || (!f.isListed && d.isCopyOfEarlierRun(f)) || (d.current.hasSentSince(f.startedAt) && d.isContested(f)) {
 		return false
 	}
 	isNext, hasPlaylists := d.current.countMissing(f.Index) == 0, time.Since(d.openPlaylist.receivedAt) < media.MaxSegmentDuration
@@ -161,7 +161,7 @@ func (h *history) isSaved(f *file) bool {
 func (h *history) findRivalRun(f *file, matches func(*run) bool) *run {
 	for _, other := range h.earlier {
 		previous, isSaved := other.inWindow[h.current.newest.Index]
-		isRepeated := other.First.Digest == h.current.First.Digest || (isSaved && previous.Digest == h.current.newest.Digest)
+		isRepeated := (other.First.Digest == h.current.First.Digest && other.hasCopyOf(f)) || (isSaved && previous.Digest == h.current.newest.Digest)
 		if !isRepeated && other.mayHaveSent(f) && matches(other) {
 			return other
 		}
@@ -189,6 +189,7 @@ func (d decision) isRetryOfNewest(f *file) bool {
 }
 
 // followsUnknownRun reports whether f, which fits the current run, is the successor of waiting files that fit no known run.
+// It is not if it keeps the current run's pace better than theirs, as when two encoders send at once.
 func (d decision) followsUnknownRun(f *file) bool {
 	head := f
 	for previous := f; previous != nil; {
@@ -197,7 +198,12 @@ func (d decision) followsUnknownRun(f *file) bool {
 			return other.directlyPrecedes(head) && other.startedAt.Before(head.startedAt.Add(paceTolerance))
 		})
 	}
-	return head != f && !d.isContinuation(head) && !d.mayBeStale(head)
+	if head == f || d.isContinuation(head) || d.mayBeStale(head) {
+		return false
+	}
+	interval, advance := f.startedAt.Sub(head.startedAt), time.Duration(countSteps(head.Index, f.Index))*f.getDuration()
+	isBurst := interval < advance/8
+	return isBurst || (interval-advance).Abs() < d.current.measureLag(f).Abs()
 }
 
 // mayHaveRival reports whether f, which is next in the current run, must wait for another file with its index.
@@ -221,12 +227,12 @@ func (d decision) mayHaveRival(f *file) bool {
 	return time.Since(d.current.newestAt) < d.current.measureAdvance(f)+paceTolerance && time.Since(f.receivedAt) < maxLateness
 }
 
-// leadsTo reports whether earlier and later can be files of one run. A copy of a known run's file does not
-// lead to one that differs from that run's, except from its last, which the encoder has cut short.
+// leadsTo reports whether earlier and later can be files of one run. Without its playlist, a copy of a known run's
+// file does not lead to one that differs from that run's, except from its last, which the encoder has cut short.
 func (d decision) leadsTo(earlier, later *file) bool {
 	return earlier.precedes(later) && !slices.ContainsFunc(d.listRuns(), func(source *run) bool {
 		_, isSaved := source.inWindow[later.Index]
-		return isSaved && later.Index != source.newest.Index && source.hasCopyOf(earlier) && !source.hasCopyOf(later)
+		return !earlier.isListed && isSaved && later.Index != source.newest.Index && source.hasCopyOf(earlier) && !source.hasCopyOf(later)
 	})
 }
 

@@ -69,10 +69,11 @@ type process struct {
 	startAt   time.Duration
 	fileCount int
 	// prefix and startNumber determine the file names.
-	prefix      string
-	startNumber int
-	hasEnd      bool
-	bitrate     int
+	prefix         string
+	startNumber    int
+	hasEnd         bool
+	bitrate        int
+	resendsSection bool
 }
 
 func (p process) getStopTime() time.Duration {
@@ -88,6 +89,8 @@ func (p process) listRequests() (requests []encoderRequest) {
 		sentAt, name := p.startAt+time.Duration(index+1)*fileDuration, fmt.Sprint("index", p.prefix, p.startNumber+index, p.extension)
 		if index == 0 && p.section != "" {
 			addRequest(sentAt, "init.mp4", p.section, "-init")
+		} else if p.resendsSection {
+			addRequest(sentAt, "init.mp4", p.section, fmt.Sprint("-init", index))
 		}
 		addRequest(sentAt, name, body, strconv.Itoa(index))
 		if playlist += "#EXTINF:2.000000,\n" + name + "\n"; p.hasEnd && index == p.fileCount-1 {

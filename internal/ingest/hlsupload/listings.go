@@ -40,7 +40,9 @@ type listing struct {
 	duration time.Duration
 	listedAt time.Time
 	position uint64 // In the playlist.
-	isLast   bool
+	// lastAt is the arrival of the latest playlist that has ended with the file, and isOnly whether that had no other.
+	lastAt time.Time
+	isOnly bool
 }
 
 func newListings() *listings {
@@ -54,7 +56,11 @@ func (l *listings) addPlaylist(files []listedFile, hasEnded bool) {
 	for position := max(len(files)-maxTicketCount, 0); position < len(files); position++ {
 		listed := files[position]
 		if index, hasIndex := parseFileIndex(listed.uri); hasIndex && listed.duration >= media.MinSegmentDuration && listed.duration <= media.MaxSegmentDuration {
-			l.byIndex[index], l.lastDuration = listing{duration: listed.duration, listedAt: time.Now(), position: uint64(position), isLast: position == len(files)-1}, listed.duration
+			entry := l.byIndex[index]
+			if entry.duration, entry.listedAt, entry.position = listed.duration, time.Now(), uint64(position); position == len(files)-1 {
+				entry.lastAt, entry.isOnly = entry.listedAt, position == 0
+			}
+			l.byIndex[index], l.lastDuration = entry, listed.duration
 		}
 	}
 	lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
@@ -85,8 +91,8 @@ func (l *listings) getLastDuration() time.Duration {
 func (l *listings) markFile(f *file) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if listed := l.byIndex[f.Index]; listed.isLast && f.startedAt.Sub(listed.listedAt).Abs() < listingTimeout {
-		f.isListed, f.isListedFirst = true, listed.position == 0
+	if listed := l.byIndex[f.Index]; f.startedAt.Sub(listed.lastAt).Abs() < listingTimeout {
+		f.isListed, f.isListedFirst = true, listed.isOnly
 	}
 }
 

@@ -289,3 +289,55 @@ func TestFewRequestsWaitForTheCheckOfAKey(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+// replaceFile returns encoded with the file of source at index, as if both showed the same picture then.
+func replaceFile(encoded, source encodedRun, index int) encodedRun {
+	encoded.files = slices.Clone(encoded.files)
+	encoded.files[index] = source.files[index]
+	return encoded
+}
+
+func TestRunNearTheFilesOfAnEarlierRunLosesNothing(t *testing.T) {
+	for _, isMP4 := range []bool{false, true} {
+		a, b := encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4)
+		b.section = a.section
+		stall := make(map[string]float64)
+		for index := 3; index < 9; index++ {
+			stall[fmt.Sprint("b", index)], stall[fmt.Sprint("b-list", index)] = 17.8-1.98*float64(index), 17.6-1.98*float64(index)
+		}
+		restart := func(first process, second encodedRun) []process {
+			first.encodedRun, first.fileCount = a, 3
+			return []process{first, {encodedRun: second, startAt: 6 * time.Second, fileCount: 10}}
+		}
+		const expected = "a0 a1 a2 | b0 b1 b2 b3 b4 b5 b6 b7 b8 b9"
+		runScenarios(t, map[string]scenario{
+			"equal first file":         {processes: restart(process{hasEnd: true}, replaceFile(b, a, 0)), expected: strings.Replace(expected, "a0", "b0", 1)},
+			"equal file":               {processes: restart(process{hasEnd: true}, replaceFile(b, a, 1)), expected: strings.Replace(expected, "a1", "b1", 1)},
+			"stall near its last file": {processes: restart(process{}, b), delays: stall, expected: expected},
+		})
+	}
+}
+
+func TestResentSectionAndSecondEncoder(t *testing.T) {
+	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
+	similar := b
+	similar.section = a.section
+	runScenarios(t, map[string]scenario{
+		"resent section and lost first file": {
+			processes: []process{{encodedRun: a, fileCount: 6, hasEnd: true, resendsSection: true}, {encodedRun: similar, startAt: 17 * time.Second, fileCount: 6, resendsSection: true}},
+			delays:    loseRequests("b0"), expected: "a0 a1 a2 a3 a4 a5 | b1 b2 b3 b4 b5",
+		},
+		"resent section after the first is lost": {
+			processes: []process{{encodedRun: a, fileCount: 12, resendsSection: true}},
+			delays:    loseRequests("a-init a-init1 a-init2 a-init3 a-init4 a-init5"), expected: "a7 a8 a9 a10 a11",
+		},
+		"second encoder outlasts an end": {
+			processes: []process{{encodedRun: a, fileCount: 5, hasEnd: true}, {encodedRun: b, startAt: 1100 * time.Millisecond, fileCount: 8}},
+			expected:  "a0 a1 a2 a3 a4 | b3 b4 b5 b6 b7",
+		},
+		"second encoder outlasts a kill": {
+			processes: []process{{encodedRun: a, fileCount: 5}, {encodedRun: b, startAt: 700 * time.Millisecond, fileCount: 8}},
+			expected:  "a0 a1 a2 a3 a4 | b4 b5 b6 b7",
+		},
+	})
+}

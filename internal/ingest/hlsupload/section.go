@@ -19,8 +19,9 @@ const maxSectionRequestCount = 16
 type sectionTimes struct {
 	requestID uint64
 	seenAt    time.Time
-	// receivedAt is the latest arrival of its bytes at this server, or zero.
-	receivedAt time.Time
+	// receivedAt is the latest arrival of its bytes at this server, or zero, and newestNumber the stream's newest segment then.
+	receivedAt   time.Time
+	newestNumber uint64
 	// hasFirstFile is true if the first file of a run has arrived with it.
 	hasFirstFile bool
 }
@@ -40,8 +41,10 @@ func (e *encoder) storeSection(ctx context.Context, body []byte, requestID uint6
 			return err
 		}
 		record := e.history.buildRecord(nil)
-		if unclaimed := e.getUnclaimed(); unclaimed != nil && bytes.Equal(unclaimed.Body, body) && (unclaimed.RequestID == requestID || e.isSectionOfCurrentRun(body)) {
-			e.unclaimed.receivedAt = receivedAt // -hls_fmp4_init_resend repeats the section with each file.
+		// -hls_fmp4_init_resend repeats the section with each file, also to the next server, so that needs no write.
+		isResent := receivedAt.Sub(e.unclaimed.receivedAt) < arrivalDelay
+		if unclaimed := e.getUnclaimed(); unclaimed != nil && bytes.Equal(unclaimed.Body, body) && (unclaimed.RequestID == requestID || isResent) {
+			e.unclaimed.receivedAt, e.unclaimed.newestNumber = receivedAt, e.history.newestNumber
 			return nil
 		}
 		if slices.Contains(record.SectionRequestIDs, requestID) {
@@ -65,10 +68,6 @@ func (e *encoder) getUnclaimed() *metadata.InitializationSection {
 	return nil
 }
 
-func (e *encoder) isSectionOfCurrentRun(body []byte) bool {
-	return e.history.current != nil && bytes.Equal(e.history.current.Section, body)
-}
-
 // selectSection returns the section for the run of f, or nil if that has not arrived. ffmpeg completes
 // it together with the first file. A section that has arrived in another way first waits for a later one.
 func (e *encoder) selectSection(decided decision, f *file) ([]byte, error) {
@@ -89,7 +88,7 @@ func (e *encoder) selectSection(decided decision, f *file) ([]byte, error) {
 // isUnclaimedSectionOf reports whether the unclaimed section, which has not arrived with f, belongs to
 // its run. The previous run must have stopped when it arrived, and the run of f must have been sending.
 func (e *encoder) isUnclaimedSectionOf(decided decision, f *file) bool {
-	if e.history.newestNumber > e.history.record.Unclaimed.NewestNumber+maxInFlightCount && !e.unclaimed.hasFirstFile {
+	if e.history.newestNumber > max(e.history.record.Unclaimed.NewestNumber, e.unclaimed.newestNumber)+maxInFlightCount && !e.unclaimed.hasFirstFile {
 		return false
 	}
 	arrivedAt := e.unclaimed.seenAt
@@ -110,6 +109,9 @@ func (e *encoder) isUnclaimedSectionOf(decided decision, f *file) bool {
 // findDisplacedSection returns the section of an earlier run that f continues at the right time, or nil.
 // Such a run has been displaced by stray files during a pause, and ffmpeg will not send its section again.
 func (e *encoder) findDisplacedSection(ctx context.Context, f *file) []byte {
+	if e.getUnclaimed() != nil && e.unclaimed.hasFirstFile { // The run of that file may have the same timeline.
+		return nil
+	}
 	for _, earlier := range slices.Backward(e.history.earlier) {
 		if len(earlier.inWindow) == 0 || earlier.hasEnded() || !earlier.leadsTo(f) {
 			continue
