@@ -17,4 +17,6 @@ With three members, the second test also returned the volumes one at a time. In 
 appended the wrong log to a right volume. [The comparison of members](bug-diverged-etcd-members.md) holds only clients' requests, and etcd offers no check before its raft traffic. The manual now stops all members first,
 which passed three of three runs.
 
-**Tests.** `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.
+Looking for other such waits, I found that a second metadata node on a running one's `data-dir` hung and ignored SIGTERM, inside etcd's lock of its database. It now takes a lock of its own first, and exits with an error.
+
+**Tests.** `TestSecondMemberOnOneDataDirectoryFails`, `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
 
@@ -105,5 +106,22 @@ func TestMemberThatNeverHadAQuorumStops(t *testing.T) {
 	case <-stopped:
 	case <-time.After(time.Minute):
 		t.Fatal("Close has not returned")
+	}
+}
+
+func TestSecondMemberOnOneDataDirectoryFails(t *testing.T) {
+	t.Parallel()
+	running, other := metadatatest.StartEtcd(t, 1), metadatatest.StartEtcd(t, 1)
+	other.StopMember[0]()
+	other.Settings[0].DataDir = running.Settings[0].DataDir
+	result := make(chan error, 1)
+	go func() { result <- other.StartMember(t, 0) }()
+	select {
+	case err := <-result:
+		if !errors.Is(err, fileutil.ErrLocked) {
+			t.Errorf("second start = %v, expected ErrLocked", err)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the second start has not returned")
 	}
 }

@@ -54,5 +54,8 @@ func TestRevocationsReachHoldersWithoutEtcd(t *testing.T) {
 	checkNotSaved(newKey, 3)
 	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
 		waitForStatus(t, http.StatusGone, http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", "")
+		if status, _, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/live", "", nil); status == http.StatusOK {
+			t.Errorf("join at %s after the takedown = 200, expected a refusal", id)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -36,11 +37,12 @@ const (
 // Member is a running etcd member.
 type Member struct {
 	*embed.Etcd
-	clientServer atomic.Pointer[grpc.Server] // Nil until the member serves clients.
-	started      chan struct{}               // Closed once Etcd is set.
-	writes       *batching.Queue[*etcdserverpb.TxnRequest, *etcdserverpb.TxnResponse]
-	agreement    *agreement
-	divergence   chan error
+	clientServer  atomic.Pointer[grpc.Server] // Nil until the member serves clients.
+	started       chan struct{}               // Closed once Etcd is set.
+	writes        *batching.Queue[*etcdserverpb.TxnRequest, *etcdserverpb.TxnResponse]
+	directoryLock *fileutil.LockedFile
+	agreement     *agreement
+	divergence    chan error
 }
 
 // Close stops the member. It closes the client connections first, because etcd would wait 6 s for
@@ -53,6 +55,7 @@ func (m *Member) Close() {
 		server.Stop()
 	}
 	m.Etcd.Close()
+	m.directoryLock.Close()
 }
 
 // StartMember starts the member that settings describe. It serves while a quorum has its history.
@@ -60,6 +63,19 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets, dial Dia
 	if err := os.MkdirAll(settings.DataDir, 0o700); err != nil {
 		return nil, fmt.Errorf("data-dir: %w", err)
 	}
+	// etcd would wait for its own lock without a limit, and without regard to signals.
+	lock, err := fileutil.TryLockFile(filepath.Join(settings.DataDir, "metadata.lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("data-dir: only one metadata node can use %q: %w", settings.DataDir, err)
+	}
+	member, err := startLockedMember(settings, secrets, dial, lock)
+	if err != nil {
+		lock.Close()
+	}
+	return member, err
+}
+
+func startLockedMember(settings config.Metadata, secrets credentials.Secrets, dial DialFunc, lock *fileutil.LockedFile) (*Member, error) {
 	files, err := secrets.WriteClusterCertificate(settings.DataDir)
 	if err != nil {
 		return nil, err
@@ -112,7 +128,7 @@ func StartMember(settings config.Metadata, secrets credentials.Secrets, dial Dia
 	options.WarningApplyDuration = 2 * time.Second
 	options.WarningUnaryRequestDuration = 5 * time.Second
 	options.LogLevel = "error"
-	member := &Member{started: make(chan struct{}), agreement: newAgreement(), divergence: make(chan error, 1)}
+	member := &Member{started: make(chan struct{}), directoryLock: lock, agreement: newAgreement(), divergence: make(chan error, 1)}
 	member.writes = batching.NewQueue(batching.Limits{Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight}, member.commitGroup)
 	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ConnectionTimeout(handshakeTimeout),
