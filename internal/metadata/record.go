@@ -35,6 +35,9 @@ type StreamRecord struct {
 	// len(Voters)-JumpQuorum of them. Closing Epoch while both holders are silent needs JumpQuorum votes.
 	Voters     []Holder `json:"voters,omitempty"`
 	JumpQuorum int      `json:"jump_quorum,omitempty"`
+	// PreviousVoters and PreviousJumpQuorum are a further quorum that closing Epoch needs, until both holders know Voters.
+	PreviousVoters     []Holder `json:"previous_voters,omitempty"`
+	PreviousJumpQuorum int      `json:"previous_jump_quorum,omitempty"`
 	// Ceiling is the highest reserved segment number. It outlives the broadcast.
 	Ceiling    uint64 `json:"ceiling"`
 	BitrateBps int64  `json:"bitrate_bps"`

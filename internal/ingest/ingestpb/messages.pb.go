@@ -910,8 +910,10 @@ func (x *PairVote) GetGranted() bool {
 
 // JumpVoteRequest makes a voter refuse every further PairVote of an epoch.
 type JumpVoteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// That of the record which names the receiver. A later one may name a later process of the same server.
+	Revision      int64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,10 +955,18 @@ func (x *JumpVoteRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *JumpVoteRequest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // JumpVote answers a JumpVoteRequest once every PairVote that the sender has granted has expired.
 type JumpVote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the request.
+	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,9 +1001,9 @@ func (*JumpVote) Descriptor() ([]byte, []int) {
 	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *JumpVote) GetEpoch() uint64 {
+func (x *JumpVote) GetRevision() int64 {
 	if x != nil {
-		return x.Epoch
+		return x.Revision
 	}
 	return 0
 }
@@ -1009,6 +1019,8 @@ type StreamStatus struct {
 	Verified bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
 	// True if the sender is the owner, needs a new epoch, and may have lost its lease.
 	NeedsSuccessor bool `protobuf:"varint,7,opt,name=needs_successor,json=needsSuccessor,proto3" json:"needs_successor,omitempty"`
+	// The revision of the sender's record.
+	Revision int64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	// True if the sender lacks segments that it expects to get.
 	IsRepairing bool `protobuf:"varint,10,opt,name=is_repairing,json=isRepairing,proto3" json:"is_repairing,omitempty"`
 	// The time for which the receiver, and the holders that it has replaced, have lacked segments. It
@@ -1095,6 +1107,13 @@ func (x *StreamStatus) GetNeedsSuccessor() bool {
 		return x.NeedsSuccessor
 	}
 	return false
+}
+
+func (x *StreamStatus) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 func (x *StreamStatus) GetIsRepairing() bool {
@@ -1947,11 +1966,12 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\bPairVote\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\agranted\x18\x03 \x01(\bR\agranted\"'\n" +
+	"\agranted\x18\x03 \x01(\bR\agranted\"C\n" +
 	"\x0fJumpVoteRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\" \n" +
-	"\bJumpVote\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xca\x02\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"&\n" +
+	"\bJumpVote\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"\xe6\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -1959,7 +1979,8 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\fsaved_number\x18\x04 \x01(\x04R\vsavedNumber\x12'\n" +
 	"\x0fexpired_through\x18\x05 \x01(\x04R\x0eexpiredThrough\x12\x1a\n" +
 	"\bverified\x18\x06 \x01(\bR\bverified\x12'\n" +
-	"\x0fneeds_successor\x18\a \x01(\bR\x0eneedsSuccessor\x12!\n" +
+	"\x0fneeds_successor\x18\a \x01(\bR\x0eneedsSuccessor\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x03R\brevision\x12!\n" +
 	"\fis_repairing\x18\n" +
 	" \x01(\bR\visRepairing\x12&\n" +
 	"\x0fcopy_loss_nanos\x18\v \x01(\x03R\rcopyLossNanos\";\n" +

@@ -96,6 +96,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 			status.State = ingestpb.EpochState_EPOCH_STATE_OPEN
 			status.SavedNumber, status.ExpiredThrough, status.Verified = s.tail.Number, s.window.expiredThrough, s.isVerified()
 			status.NeedsSuccessor = s.role == roleOwner && s.transition != nil && !n.hasLease()
+			status.Revision = s.record.Revision
 			s.describeRepair(status)
 		case s.role != roleNone:
 			status.State, status.ExpiredThrough = ingestpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
@@ -154,7 +155,10 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if now.Sub(sentAt) <= confirmationLifetime {
 			s.silentSince = now
 		}
-		s.partnerNeedsSuccessor = status.NeedsSuccessor
+		s.partnerNeedsSuccessor, s.partnerRevision = status.NeedsSuccessor, max(s.partnerRevision, status.Revision)
+		if status.Revision > s.record.Revision && s.access.swap == nil && !s.access.reading {
+			s.requestRead()
+		}
 		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)

@@ -40,8 +40,8 @@ func TestIdleBroadcastEndsDuringARollingRestart(t *testing.T) {
 				restarted.crashProcess(time.Second)
 				sim.runFor(8 * time.Second)
 			}
-			if !sim.record.Live || sim.record.Epoch < 8 {
-				t.Fatalf("record after 88 s = %+v, expected a live broadcast and an epoch for each restart", sim.record)
+			if !sim.record.Live || sim.record.Revision < 8 {
+				t.Fatalf("record after 88 s = %+v, expected a live broadcast and a swap for each restart", sim.record)
 			}
 			if sim.runFor(6 * time.Second); sim.record.Live || sim.violation != nil {
 				t.Errorf("the broadcast is live 94 s after its upload:\n%s", strings.Join(sim.trace, "\n"))

@@ -46,6 +46,7 @@ func listMutations() []mutation {
 		{"no vote of a restarted voter for the pair", "votes.go", "slices.Index(s.record.Voters, voter)",
 			"slices.IndexFunc(s.record.Voters, func(named metadata.Holder) bool { return named.ID == voter.ID })", "two owners"},
 		{"jump only while both leases are expired", "transition.go", "[]metadata.Holder{previous.Owner, previous.Backup}", "[]metadata.Holder{}", "two owners"},
+		{"keep the previous voters until both holders know the next", "voters.go", "s.partnerRevision >= next.Revision", "true", "two owners"},
 		{"date a proof before the append", "save.go", "validAt = timing.GetEarlier(validAt, s.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
 		{"no 409 for an unresolved range", "interruption.go", "return isUnresolved || (", "return (isUnresolved && false) || (", "false rejection"},
 		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation},

@@ -95,7 +95,7 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 	return candidates
 }
 
-// isRebalanceDue reports whether the owner should now replace a working backup, or the voters.
+// isRebalanceDue reports whether the owner should now replace a working backup, or an epoch that a voter refuses.
 func (s *stream) isRebalanceDue() bool {
 	n := s.node
 	if s.role != roleOwner {
@@ -104,7 +104,7 @@ func (s *stream) isRebalanceDue() bool {
 	if n.now.Sub(s.rebalanceAt) >= rebalanceTimeout {
 		s.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
 	}
-	return s.isHostMoveDue() || s.isRegionMoveDue() || s.areVotersDue()
+	return s.isHostMoveDue() || s.isRegionMoveDue() || s.votes.isRefused
 }
 
 // isRebalanceTime reports whether a rebalance that is not urgent may run now.

@@ -24,7 +24,8 @@ type recovery struct {
 	nextAskAt   time.Time
 	answered    bool // A holder that has not restarted has answered.
 
-	jumpVoters        []cluster.NodeID // Those that have voted for a jump.
+	// jumpVotes has the revision of the record under which each voter has voted for a jump.
+	jumpVotes         map[cluster.NodeID]int64
 	nextVoteRequestAt time.Time
 }
 
@@ -68,7 +69,7 @@ func (s *stream) advanceRecovery() {
 		return
 	}
 	if s.recovery == nil {
-		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), silentSince: now}
+		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), jumpVotes: make(map[cluster.NodeID]int64), silentSince: now}
 	}
 	s.requestJumpVotes()
 	if now.Before(s.recovery.nextAskAt) {

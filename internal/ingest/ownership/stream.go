@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -83,6 +84,7 @@ type epochState struct {
 	silentSince      time.Time
 	partnerRestarted bool
 	partnerSealed    bool
+	partnerRevision  int64 // Of the partner's record.
 	// partnerNeedsSuccessor is the owner's last StreamStatus.NeedsSuccessor.
 	partnerNeedsSuccessor bool
 	// confirmedAt is the send time of the newest ping that found the epoch open on the partner.
@@ -120,6 +122,7 @@ func (s *stream) advanceState() {
 	s.advanceRecovery()
 	s.advanceTransition()
 	s.extendCeiling()
+	s.replaceVoters()
 	s.queryWitnesses()
 	s.advanceRepair()
 	s.advanceRead()
@@ -186,6 +189,8 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
 	if !wasKnown || record.Epoch != previous.Epoch {
 		s.enterEpoch(previous)
+	} else if !slices.Equal(record.Voters, previous.Voters) {
+		s.votes = pairVotes{}
 	}
 }
 

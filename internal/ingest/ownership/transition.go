@@ -210,6 +210,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
 	next.Voters = s.node.voters.getVoters(s.transition.roster, owner.ID, backup.ID)
+	next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
 	next.IdleTime = s.getIdleTime(reason)
 	next.JumpQuorum = countJumpQuorum(len(next.Voters))
 	if reason == ReasonJump && len(s.recovery.tailReports) == 0 {
@@ -258,7 +259,7 @@ func (s *stream) buildRetiredRecord() metadata.StreamRecord {
 	retired := s.record
 	retired.Epoch++
 	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
-	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters = nil, nil, nil, nil
+	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters, retired.PreviousVoters = nil, nil, nil, nil, nil
 	return retired
 }
 

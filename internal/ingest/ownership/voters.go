@@ -73,26 +73,46 @@ func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) []me
 	return voters
 }
 
-// areVotersDue reports whether the owner should now start an epoch with other voters. A server's loss
-// affects the voters of many streams, so it waits for the next rebalanceAt while both quorums have a spare voter.
+// replaceVoters changes the voters within the epoch. A seal would stop the stream if the metadata store
+// failed before the swap. A holder may count either set until it learns of the new one, so a jump needs a
+// quorum of both until then. The owner's lease outlasts the trust that the previous set has given.
+func (s *stream) replaceVoters() {
+	if s.role != roleOwner || !s.isOpen() || s.transition != nil || !s.canSwap() || !s.node.hasLease() {
+		return
+	}
+	next := s.record
+	if next.PreviousJumpQuorum > 0 {
+		if s.partnerRevision >= next.Revision {
+			next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
+			s.startSwap(next, reasonNone, nil)
+		}
+		return
+	}
+	voters := s.node.voters.getVoters(s.node.membership.GetRoster(), next.Owner.ID, next.Backup.ID)
+	if next.JumpQuorum > 0 && slices.Equal(voters, next.Voters) {
+		s.votersDueAt = time.Time{}
+	} else if s.areVotersDue() {
+		next.PreviousVoters, next.PreviousJumpQuorum = next.Voters, next.JumpQuorum
+		next.Voters, next.JumpQuorum = voters, countJumpQuorum(len(voters))
+		s.votersDueAt = time.Time{}
+		s.startSwap(next, reasonNone, nil)
+	}
+}
+
+// areVotersDue reports whether outdated voters should be replaced now. A server's loss affects the
+// voters of many streams, so that waits for the next rebalanceAt while both quorums have a spare voter.
 func (s *stream) areVotersDue() bool {
-	n, record, roster := s.node, s.record, s.node.membership.GetRoster()
+	n, roster := s.node, s.node.membership.GetRoster()
 	runningCount := 0
-	for _, voter := range record.Voters {
+	for _, voter := range s.record.Voters {
 		if member, _ := roster.GetMember(voter.ID); isRunning(roster, voter) && !member.Draining {
 			runningCount++
 		}
 	}
-	isOutdated := record.JumpQuorum == 0 || s.votes.isRefused || runningCount < len(record.Voters) ||
-		(runningCount < maxVoters && runningCount < len(n.voters.getVoters(roster, record.Owner.ID, record.Backup.ID)))
-	if !isOutdated {
-		s.votersDueAt = time.Time{}
-		return false
-	}
-	if !s.votes.isRefused && runningCount > max(countPairQuorum(record), record.JumpQuorum) {
+	if runningCount > max(countPairQuorum(s.record), s.record.JumpQuorum) {
 		return s.isRebalanceTime()
 	}
-	if s.votersDueAt.IsZero() { // The delay lets one epoch cover servers that start or stop together.
+	if s.votersDueAt.IsZero() { // The delay lets one change cover servers that start or stop together.
 		s.votersDueAt = n.now.Add(voterRenewalDelay + time.Duration(n.random.Int64N(int64(voterRenewalDelay))))
 	}
 	return !n.now.Before(s.votersDueAt)

@@ -87,9 +87,9 @@ func (s *stream) requestJumpVotes() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)
-	for _, voter := range s.record.Voters {
-		if !slices.Contains(r.jumpVoters, voter.ID) {
-			request := &ingestpb.JumpVoteRequest{Epoch: s.record.Epoch}
+	for _, voter := range slices.Concat(s.record.Voters, s.record.PreviousVoters) {
+		if r.jumpVotes[voter.ID] != s.record.Revision {
+			request := &ingestpb.JumpVoteRequest{Epoch: s.record.Epoch, Revision: s.record.Revision}
 			s.sendMessage(voter.ID, &ingestpb.Message{Kind: &ingestpb.Message_JumpVoteRequest{JumpVoteRequest: request}}, nil)
 		}
 	}
@@ -101,15 +101,23 @@ func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request
 	cast.closedEpoch = max(cast.closedEpoch, request.Epoch)
 	n.ballots[stream] = cast
 	if n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay {
-		n.sendMessage(from, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_JumpVote{JumpVote: &ingestpb.JumpVote{Epoch: request.Epoch}}}, nil)
+		n.sendMessage(from, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_JumpVote{JumpVote: &ingestpb.JumpVote{Revision: request.Revision}}}, nil)
 	}
 }
 
 func (s *stream) handleJumpVote(from cluster.NodeID, vote *ingestpb.JumpVote) {
-	if r := s.recovery; r != nil && vote.Epoch == s.record.Epoch && !slices.Contains(r.jumpVoters, from) &&
-		slices.ContainsFunc(s.record.Voters, func(voter metadata.Holder) bool { return voter.ID == from }) {
-		r.jumpVoters = append(r.jumpVoters, from)
+	if s.recovery != nil && vote.Revision == s.record.Revision {
+		s.recovery.jumpVotes[from] = vote.Revision
 	}
+}
+
+func (s *stream) countJumpVotes(voters []metadata.Holder) (voteCount int) {
+	for _, voter := range voters {
+		if s.recovery.jumpVotes[voter.ID] == s.record.Revision {
+			voteCount++
+		}
+	}
+	return voteCount
 }
 
 // hasJumpQuorum reports whether the pair can get no more votes. An operator who has removed both
@@ -118,7 +126,8 @@ func (s *stream) hasJumpQuorum() bool {
 	roster := s.node.membership.GetRoster()
 	_, hasOwner := roster.GetMember(s.record.Owner.ID)
 	_, hasBackup := roster.GetMember(s.record.Backup.ID)
-	return len(s.recovery.jumpVoters) >= s.record.JumpQuorum || (!hasOwner && !hasBackup)
+	hasVotes := s.countJumpVotes(s.record.Voters) >= s.record.JumpQuorum && s.countJumpVotes(s.record.PreviousVoters) >= s.record.PreviousJumpQuorum
+	return hasVotes || (!hasOwner && !hasBackup)
 }
 
 func (n *Node) expireBallots() {
