@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -140,7 +141,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return nil // This server has restarted, and the next epoch is on its way.
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
-	case request.assigned == entryKey{} && request.IsKeyCurrent != nil && !request.IsKeyCurrent(s.record.Revision):
+	case request.assigned == entryKey{} && request.IsKeyCurrent != nil && !request.IsKeyCurrent(cmp.Or(s.roleRevision, s.record.Revision)):
 		return &Outcome{NeedsKey: true}
 	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
 		return nil

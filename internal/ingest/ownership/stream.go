@@ -71,6 +71,8 @@ type stream struct {
 // epochState is reset by each new epoch.
 type epochState struct {
 	role role
+	// roleRevision is that of the record which gave this server its role, or 0. The server is told of each later change of the key.
+	roleRevision int64
 	// sealReason is set once this server has stopped all saves and confirmations of the epoch.
 	sealReason Reason
 	// tail is the newest saved segment.
@@ -204,9 +206,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	switch {
 	case record.Retired:
 	case record.Owner == s.node.self:
-		s.role = roleOwner
+		s.role, s.roleRevision = roleOwner, record.Revision
 	case record.Backup == s.node.self:
-		s.role = roleBackup
+		s.role, s.roleRevision = roleBackup, record.Revision
 	}
 
 	if record.Epoch <= s.node.numberFloor && previous.ExpiredThrough == s.node.numberFloor && previous.Owner.ID == "" {

@@ -66,3 +66,17 @@ func TestBackupWithOutdatedVotersSavesNothingAfterAJump(t *testing.T) {
 	sim.expectSaves(40 * time.Second)
 	sim.requireNoViolation(t)
 }
+
+func TestChangeOfVotersNeedsNoNewReadOfTheKey(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	keyRevision := sim.record.Revision
+	sim.findServer(sim.record.Voters[0].ID).crashProcess(time.Hour)
+	if sim.runFor(20 * time.Second); sim.record.Revision == keyRevision {
+		t.Fatalf("record = %+v, expected other voters", sim.record)
+	}
+	request := newRequest("a", 1)
+	request.IsKeyCurrent = func(revision int64) bool { return revision <= keyRevision }
+	if outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(request)); outcome.Number != 2 {
+		t.Errorf("upload = %+v, expected number 2 with the key from the start of the epoch", outcome)
+	}
+}
