@@ -1,6 +1,6 @@
 # A server that lacks CPU time delivers late
 
-**Found by** the project's own fault runs, which documented it instead of fixing it. **Open; no fix has been tried.**
+**Found by** the project's own fault runs, which documented it instead of fixing it. **Open; one attempt failed.**
 
 ## How it shows
 
@@ -14,6 +14,22 @@
 
 Deliveries and the ends of holds wait for an idle processor without a limit. A saturated server gives each body 5 s from its start, sheds no viewer, and admits
 every displaced one. All returning viewers need a TLS handshake at once, and handshakes get only spare CPU time.
+
+## Attempt: refuse instead of sending late
+
+A saturated server answered 503 if the viewer's next segment was over 5 s old, kept the slot, and ended every later body 6 s after its save.
+`faults/restart-all.yaml` ran at scale 0.0028 with all nodes on one core, alternately, on a machine that others used. The lab marks all four runs as invalid, because that
+core could not admit the initial viewers in the warm-up of 30 s. They show a lasting overload, not the promised load.
+
+| Unexcused violations | Unchanged | With the change |
+|---|---|---|
+| `freshness/late` | 795; 833 | 555; 1,234 |
+| `order/skipped` | 4,679; 5,072 | 2,544; 2,915 |
+| `overload/dropped` | 7; 7 | 2,934; 2,412 |
+| All | 6,905; 6,463 | 8,282; 7,175 |
+
+Skips became drops, and no fewer deliveries were late. The refusal waits for the same idle processor as the body, and costs about as much. The change was not kept.
+Not tried: refusing without that wait, and admitting returning viewers more slowly.
 
 ## Tests
 

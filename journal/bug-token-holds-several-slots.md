@@ -15,7 +15,8 @@ may not reach a running directory node within 30 s. A directory node has no disk
 
 **Open.** Refusals renew a copy of an old token without end, while its forward lasts 30 s. The copy can then take one more slot, as a displaced viewer.
 Bounding the renewals would cost real viewers their priority in a long shortage. Refreshing each forward for as long as the slot lives needs a periodic message
-for every viewer that has changed servers, along the whole chain of its former ones. That was not built.
+for every viewer that has changed servers, along the whole chain of its former ones. That was not built, because it is incomplete: a client that lets its newest slot expire ends the refreshes,
+and still has two valid tokens. Only one authority for each viewer, with state on the path of every resume, would close that.
 
 **Tests.** `TestTokenAtHopLimitLeavesOneSlot`, `TestTokenOfAStoppedServerIsOneSlot`, `TestRestartedNodeAcceptsOnlyTokensThatWereValidWhenItStopped`.
 `TestTokenThatRefusalsKeepValidIsOneSlot` is an expected failure.
