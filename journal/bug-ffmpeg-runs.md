@@ -38,16 +38,25 @@ An independent, model-run test of the fix then found three more, with no fault o
   has thereby become undecidable, and the seeded test moves it too.
 - "The newest playlist tells which file has just been sent." In a backlog it names only the last one. Each file now keeps the time of its own playlist.
 - "A file that follows a waiting one belongs to that one's run." With two encoders 1 s apart this mixed their files and sections. The better fit of the pace now decides.
+- "A run's successors come to the same server." Behind a round-robin proxy a restart on the same input was dropped whole, and a failover lost its first file. The files that wait
+  while the current run is silent are now in the record too (`TestRestartOnTheSameInputLosesNothing`). Accepting a lone file 0 would have been simpler, but lets a proxy's repetition start a broadcast.
+
+## What cannot be decided
+
+A server's input is each request's name, bytes and arrival time. In both cases below, two histories give the same input and need different results, unless the server decodes the video.
+
+- Run B's file 3 arrives on time. Or it is lost, and run A's file 3, which never arrived, comes at that instant. `TestLateFileDoesNotReplaceALostFileOfTheNextRun` is the expected failure.
+- Run A stalls for 20 s and loses files 2 and 3. Or A is killed, and B starts 20 s later and loses its section and files 0 to 3. Rejecting file 4 would end A for good, so it is saved.
+  `TestRunWhoseStartIsLostDoesNotGetTheSectionOfAKilledRun` is the expected failure.
 
 ## Cost
 
-A start and an end each write to etcd once more. A restart without `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue. A restart on the same input starts one
+A start and an end each write to etcd once more, and so does a file that waits while the run is silent. A restart without `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue. A restart on the same input starts one
 file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
 
 Some coincidences cannot be decided; `docs/publishing.md` states them, and the seeded test moves such requests. That test disturbs a quarter of all requests.
-With 1,200 seeds for each format instead of CI's 150, 3 of the 2,400 schedules fail. In two, late files of two runs form a series that passes for a restart.
-In one, two servers save files 9 and 10 of `cam1.m3u8` within 50 ms, which leaves a false discontinuity. `TestLateFileDoesNotReplaceALostFileOfTheNextRun` shows the simplest
-undecidable case as an expected failure. MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
+With 1,200 seeds for each format instead of CI's 150, 5 of the 2,400 schedules fail, mostly because late files of two runs form a series that passes for a restart.
+MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
 
 ## Tests
 

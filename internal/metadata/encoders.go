@@ -13,7 +13,7 @@ import (
 const encoderPrefix = keyRoot + "encoders/" // Never deleted, so that a late copy of a swap fails.
 
 // EncoderRecord is what HLS ingest knows about the encoder of one stream, beyond its saved
-// segments. It changes by compare-and-swap, when a run starts or ends and when a section arrives.
+// segments. It changes by compare-and-swap, when a run starts, may start or ends, and when a section arrives.
 type EncoderRecord struct {
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
@@ -23,6 +23,16 @@ type EncoderRecord struct {
 	Unclaimed *InitializationSection `json:"unclaimed,omitempty"`
 	// SectionRequestIDs identify the latest requests that have stored a section, oldest first.
 	SectionRequestIDs []uint64 `json:"section_request_ids,omitempty"`
+	// Waiting has the latest files that have arrived while the last run was silent and did not continue it, oldest first.
+	Waiting []WaitingFile `json:"waiting,omitempty"`
+}
+
+// WaitingFile is a late or repeated file, or one of the first of a new run.
+type WaitingFile struct {
+	EncoderFile
+	RequestID uint64 `json:"request_id"`
+	// StartedAt is on the wall clock of the receiving server.
+	StartedAt time.Time `json:"started_at"`
 }
 
 // EncoderRun is the output of one encoder process.
@@ -62,6 +72,8 @@ type InitializationSection struct {
 	RequestID uint64 `json:"request_id"`
 	KeyDigest []byte `json:"key_digest"`
 	Body      []byte `json:"body"`
+	// ReceivedAt is on the wall clock of the receiving server.
+	ReceivedAt time.Time `json:"received_at"`
 	// NewestNumber is the stream's newest segment at the arrival of the section, or 0.
 	NewestNumber uint64 `json:"newest_number"`
 }

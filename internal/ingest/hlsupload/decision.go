@@ -15,8 +15,6 @@ const (
 	arrivalDelay = 8 * time.Second
 	// maxDecisionDelay leaves a part of saveTimeout for the save.
 	maxDecisionDelay = 10 * time.Second
-	// provingFileCount consecutive files prove that their encoder runs, unless they come in one burst.
-	provingFileCount = 3
 )
 
 type verdict int
@@ -29,28 +27,6 @@ const (
 	verdictDrop
 )
 
-// series is a sequence of consecutive files that have not continued the current run.
-type series struct {
-	last      file // Without its body.
-	fileCount int
-	// hasFirst is true if the series begins where a run does.
-	hasFirst bool
-	// isPaced is true if two of the files have arrived about as far apart as in real time.
-	isPaced bool
-}
-
-func (s series) addFile(next *file) series {
-	s.isPaced = s.isPaced || (s.fileCount > 0 && next.startedAt.Sub(s.last.startedAt) >= next.getDuration()/2)
-	s.last = file{EncoderFile: next.EncoderFile, isMP4: next.isMP4, startedAt: next.startedAt}
-	s.fileCount++
-	return s
-}
-
-// provesEncoder reports whether the files are too many to be late or repeated requests.
-func (s series) provesEncoder() bool {
-	return (s.hasFirst && s.isPaced) || ((s.hasFirst || s.isPaced) && s.fileCount >= provingFileCount)
-}
-
 // decision is the state in which a file gets its verdict. It does no I/O.
 //
 // ffmpeg does not name its run, and a restart repeats the indexes, the timestamps and perhaps the bytes of the
@@ -59,9 +35,7 @@ func (s series) provesEncoder() bool {
 // or repeated file of a known run, only after its successors have shown that its encoder runs.
 type decision struct {
 	*history
-	backlog backlog
-	// dropped is the latest series of which no file was saved.
-	dropped      series
+	backlog      backlog
 	openPlaylist openPlaylist
 }
 
@@ -84,12 +58,16 @@ func (d decision) judgeFile(f *file) verdict {
 	if !isTimely && d.current != nil && (d.current.hasSentSince(f.startedAt) || d.isRetryOfNewest(f)) {
 		return verdictDrop
 	}
-	if waitTime < d.computeReorderDelay(f, isContinuation) {
+	// After each save, another server may have the next file of a backlog.
+	isAfterSave := isContinuation && time.Since(d.advancedAt) < listingTimeout && waitTime < maxDecisionDelay+reorderDelay
+	if waitTime < d.computeReorderDelay(f, isContinuation) || isAfterSave {
 		return verdictWait
 	}
 	isProved, maxSilence := true, arrivalDelay
 	if d.mayBeStale(f) {
 		isProved, maxSilence = d.collectSeries(f).provesEncoder() || (f.isFirst() && f.isListed && !d.isSaved(f)), maxAdvance
+	} else if len(d.backlog.files) >= maxTicketCount/2 {
+		maxSilence = 0 // Short segments would fill the queue.
 	}
 	switch isAccepted := isTimely || (isProved && (d.current == nil || d.current.isSilent(maxSilence))); {
 	case isTimely && d.mayHaveRival(f):
@@ -185,7 +163,7 @@ func (h *history) isCopyOfEarlierRun(f *file) bool {
 // isRetryOfNewest reports whether f is the newest segment again. If that is also the first file of a
 // restart on the same input, the later files continue it.
 func (d decision) isRetryOfNewest(f *file) bool {
-	return !d.current.hasEnded() && f.Index == d.current.newest.Index && d.current.hasCopyOf(f) && !d.extendDropped(f).provesEncoder()
+	return !d.current.hasEnded() && f.Index == d.current.newest.Index && d.current.hasCopyOf(f) && !d.collectSeries(f).provesEncoder()
 }
 
 // followsUnknownRun reports whether f, which fits the current run, is the successor of waiting files that fit no known run.
@@ -263,31 +241,6 @@ func (d decision) computeReorderDelay(f *file, isContinuation bool) time.Duratio
 		return arrivalDelay
 	}
 	return reorderDelay
-}
-
-// collectSeries returns the dropped files that lead to f, f itself, and its waiting successors.
-func (d decision) collectSeries(f *file) series {
-	collected := d.extendDropped(f)
-	for last := f; ; {
-		isSuccessor := func(other *file) bool {
-			return last.directlyPrecedes(other) && d.leadsTo(last, other) && !d.isTimely(other)
-		}
-		if last = d.backlog.findFile(isSuccessor); last == nil {
-			return collected
-		}
-		collected = collected.addFile(last)
-	}
-}
-
-// extendDropped returns the series that ends with f.
-func (d decision) extendDropped(f *file) series {
-	last := &d.dropped.last
-	if d.dropped.fileCount > 0 && last.directlyPrecedes(f) && f.startedAt.Sub(last.startedAt) < f.getDuration()+maxDecisionDelay &&
-		(d.current == nil || !d.current.hasSentSince(last.startedAt)) {
-		return d.dropped.addFile(f)
-	}
-	isFirst := f.isFirst() || slices.ContainsFunc(d.listRuns(), func(source *run) bool { return source.First.Index == f.Index })
-	return series{hasFirst: isFirst}.addFile(f)
 }
 
 // judgeEnd decides whether a playlist with EXT-X-ENDLIST and the last file lastIndex ends the current run. The

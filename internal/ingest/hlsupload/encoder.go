@@ -52,7 +52,6 @@ type encoder struct {
 	history      *history
 	needsRecords bool
 	recordWrites *rate.Limiter
-	dropped      series
 	unclaimed    sectionTimes
 	// sectionStartedAt is the start of the latest request with a section.
 	sectionStartedAt time.Time
@@ -98,7 +97,7 @@ func (e *encoder) repeatStep(ctx context.Context, step func() error) error {
 }
 
 func (e *encoder) newDecision() decision {
-	return decision{history: e.history, backlog: e.queue.copyBacklog(), dropped: e.dropped, openPlaylist: e.listings.getOpenPlaylist()}
+	return decision{history: e.history, backlog: e.queue.copyBacklog(), openPlaylist: e.listings.getOpenPlaylist()}
 }
 
 // saveFile saves f in its run, or returns the number that it already has.
@@ -123,13 +122,15 @@ func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, erro
 	for _, waiting := range decided.backlog.files {
 		waiting.measureInRun(current)
 		e.listings.markFile(waiting)
-		e.unclaimed.hasFirstFile = e.unclaimed.hasFirstFile || (waiting.FragmentNumber == 1 && e.arrivedWith(waiting))
+		if waiting.receivedAt.Sub(e.unclaimed.receivedAt).Abs() <= paceTolerance {
+			waiting.sectionRequestID, e.unclaimed.hasFirstFile = e.unclaimed.requestID, e.unclaimed.hasFirstFile || waiting.FragmentNumber == 1
+		}
 	}
 	switch decided.judgeFile(f) {
 	case verdictWait:
-		return ingest.Result{}, errUndecided
+		return ingest.Result{}, e.recordWaitingFile(ctx, decided, f)
 	case verdictDrop:
-		return e.dropFile(decided, f)
+		return e.dropFile(f)
 	case verdictStart:
 		return ingest.Result{}, e.startRun(ctx, decided, f)
 	}
@@ -150,8 +151,7 @@ func (e *encoder) isRoutine(f *file) bool {
 	return e.history.isContinuation(f) && current.countMissing(f.Index) == 0 && current.measureLag(f) <= paceTolerance && !e.history.isInFlightOfEarlierRun(f)
 }
 
-func (e *encoder) dropFile(decided decision, f *file) (ingest.Result, error) {
-	e.dropped = decided.extendDropped(f)
+func (e *encoder) dropFile(f *file) (ingest.Result, error) {
 	for _, source := range slices.Backward(e.history.listRuns()) {
 		if source.hasCopyOf(f) {
 			return ingest.Result{Number: source.inWindow[f.Index].Number}, nil
@@ -242,6 +242,7 @@ func (e *encoder) submitFile(ctx context.Context, f *file) (ingest.Result, error
 		saved.Number, saved.Duration, saved.Digest = result.Number, upload.Duration, f.computeSavedDigest(current)
 		current.advanceTo(f)
 		current.addSegment(saved)
+		e.history.advancedAt = time.Now()
 		if result.Created { // Another server may be ahead otherwise.
 			e.lastSave = savedFile{number: result.Number, isListed: isListed}
 		}

@@ -32,6 +32,10 @@ type file struct {
 	isListed bool
 	// isListedFirst is true if that playlist has no other file.
 	isListedFirst bool
+	// sectionRequestID identifies an unclaimed section that has arrived at about the same time.
+	sectionRequestID uint64
+	// isRecorded is true once metadata.EncoderRecord.Waiting has had the file.
+	isRecorded bool
 	// timelyRunID names a run for which the file has been found to be on pace.
 	timelyRunID string
 	// measuredRunID names the run with whose section the timestamps of a fragment have been read.
@@ -150,6 +154,9 @@ func countSteps(earlier, later uint64) uint64 {
 		return 0
 	}
 	stepCount := later - earlier
+	if stepCount < 90 { // A digit more after a prefix adds at least 90.
+		return stepCount
+	}
 	for from, to := strconv.FormatUint(earlier, 10), strconv.FormatUint(later, 10); len(from) > 1 && len(from) < len(to) && from[0] == to[0]; {
 		if from, to = from[1:], to[1:]; to[0] != '0' {
 			fromNumber, _ := strconv.ParseUint(from, 10, 64)

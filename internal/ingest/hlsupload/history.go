@@ -41,6 +41,8 @@ type history struct {
 	record     metadata.EncoderRecord
 	stream     metadata.StreamRecord
 	hasRecords bool
+	// advancedAt is when this server has learned of the current run or of its newest file.
+	advancedAt time.Time
 	// loadedAt is the end of the load. It is zero once this server has changed the stream.
 	loadedAt time.Time
 }
@@ -56,14 +58,17 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 	if err != nil && !errors.Is(err, cluster.ErrStreamUnknown) {
 		return fmt.Errorf("list the window of stream %s: %w", e.stream, err)
 	}
-	loaded := &history{record: previous.record}
+	loaded := &history{record: previous.record, advancedAt: previous.advancedAt}
 	e.readRecords(ctx, loaded)
 	loaded.assignSegments(segments, e.keyDigest)
 	if current := loaded.current; current != nil {
 		e.describeNewestFile(ctx, current, previous.current)
+		if known := previous.current; known == nil || known.ID != current.ID || known.newest.Number != current.newest.Number {
+			loaded.advancedAt = time.Now()
+		}
 	}
 	if unclaimed := loaded.record.Unclaimed; unclaimed != nil && unclaimed.RequestID != e.unclaimed.requestID {
-		e.unclaimed = sectionTimes{requestID: unclaimed.RequestID, seenAt: time.Now()}
+		e.unclaimed = sectionTimes{requestID: unclaimed.RequestID, seenAt: time.Now(), receivedAt: unclaimed.ReceivedAt}
 	}
 	loaded.loadedAt, e.history = time.Now(), loaded
 	return nil
@@ -205,7 +210,7 @@ func (h *history) buildRecord(started *metadata.EncoderRun) metadata.EncoderReco
 		}
 	}
 	if started != nil {
-		record.Runs = append(record.Runs, *started)
+		record.Runs, record.Waiting = append(record.Runs, *started), nil
 	}
 	record.Runs = record.Runs[max(len(record.Runs)-maxRunCount, 0):]
 	return record

@@ -26,6 +26,8 @@ type scenario struct {
 	isProxyRepeat   bool
 	// From failoverAt, requests go to another server. Repetitions go to the first.
 	failoverAt float64
+	// isRoundRobin sends consecutive requests to three servers in turn.
+	isRoundRobin bool
 	// changeAt is the time of change.
 	changeAt float64
 	change   func(*fakeCluster)
@@ -46,6 +48,7 @@ func (s scenario) runScenario(t *testing.T, log io.Writer) string {
 		var requests sync.WaitGroup
 		sendLater := func(delay time.Duration, send func()) { requests.Go(func() { time.Sleep(delay); send() }) }
 		var requestID uint64
+		servers := []testServer{first, second, newTestServer(cluster)}
 		for _, source := range s.processes {
 			for _, request := range source.listRequests() {
 				requestID += 2
@@ -53,6 +56,8 @@ func (s scenario) runScenario(t *testing.T, log io.Writer) string {
 				server, repeated := first, request
 				if s.failoverAt != 0 && request.sentAt >= convertSeconds(s.failoverAt) {
 					server = second
+				} else if s.isRoundRobin {
+					server = servers[requestID/2%3]
 				}
 				if s.delays[request.label] != lost {
 					sendLater(request.sentAt, func() { server.putRequest(request) })
@@ -316,6 +321,61 @@ func TestRunNearTheFilesOfAnEarlierRunLosesNothing(t *testing.T) {
 			"stall near its last file": {processes: restart(process{}, b), delays: stall, expected: expected},
 		})
 	}
+}
+
+func TestRestartOnTheSameInputLosesNothing(t *testing.T) {
+	for _, isMP4 := range []bool{false, true} {
+		first := process{encodedRun: encodeRun(t, 'a', isMP4), fileCount: 5, hasEnd: true}
+		repeat := func(first process) []process {
+			second := first
+			second.startAt = first.getStopTime() + time.Second
+			return []process{first, second}
+		}
+		const expected = "a0 a1 a2 a3 a4 | a0 a1 a2 a3 a4 end"
+		runScenarios(t, map[string]scenario{
+			"failover after the first file": {processes: repeat(first), failoverAt: 14, expected: expected},
+			"round robin":                   {processes: repeat(first), isRoundRobin: true, expected: expected},
+			"resent section": {
+				processes: repeat(process{encodedRun: first.encodedRun, fileCount: 3, hasEnd: true, resendsSection: isMP4}), expected: "a0 a1 a2 | a0 a1 a2 end",
+			},
+		})
+	}
+}
+
+func TestShortSegmentsOfARestartDoNotFillTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server := newTestServer(cluster)
+		server.putFile("index.m3u8", "#EXTM3U\n#EXTINF:6.0,\nindex0.ts\n")
+		server.putSegments("a0")
+		var requests sync.WaitGroup
+		playlist := "#EXTM3U\n"
+		for index := range 2 * maxTicketCount {
+			time.Sleep(200 * time.Millisecond)
+			requests.Go(func() { server.putSegments(fmt.Sprint("b", index)) })
+			playlist += fmt.Sprintf("#EXTINF:0.2,\nindex%d.ts\n", index)
+			server.putFile("index.m3u8", playlist)
+		}
+		if requests.Wait(); len(cluster.saved) != 1+2*maxTicketCount {
+			t.Errorf("saved %q, expected a0 and b0 to b%d", cluster.describeSaved(), 2*maxTicketCount-1)
+		}
+	})
+}
+
+// A run that stalls and then loses files sends the same requests at the same times.
+func TestRunWhoseStartIsLostDoesNotGetTheSectionOfAKilledRun(t *testing.T) {
+	actual := scenario{
+		processes: []process{{encodedRun: encodeRun(t, 'a', true), fileCount: 2}, {encodedRun: encodeRun(t, 'b', true), startAt: 24 * time.Second, fileCount: 6}},
+		delays:    loseRequests("b-init b0 b1 b2 b3"),
+	}.runScenario(t, io.Discard)
+	if !strings.HasPrefix(actual, "a0 a1") {
+		t.Fatalf("saved %q, expected the first run", actual)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if strings.Contains(actual, "!") {
+			t.Errorf("saved %q, expected no file with another run's section", actual)
+		}
+	})
 }
 
 func TestResentSectionAndSecondEncoder(t *testing.T) {

@@ -19,7 +19,7 @@ const maxSectionRequestCount = 16
 type sectionTimes struct {
 	requestID uint64
 	seenAt    time.Time
-	// receivedAt is the latest arrival of its bytes at this server, or zero, and newestNumber the stream's newest segment then.
+	// receivedAt is the latest known arrival of its bytes, and newestNumber the stream's newest segment then.
 	receivedAt   time.Time
 	newestNumber uint64
 	// hasFirstFile is true if the first file of a run has arrived with it.
@@ -50,7 +50,7 @@ func (e *encoder) storeSection(ctx context.Context, body []byte, requestID uint6
 		if slices.Contains(record.SectionRequestIDs, requestID) {
 			return nil
 		}
-		record.Unclaimed = &metadata.InitializationSection{RequestID: requestID, KeyDigest: e.keyDigest, Body: body, NewestNumber: e.history.newestNumber}
+		record.Unclaimed = &metadata.InitializationSection{RequestID: requestID, KeyDigest: e.keyDigest, Body: body, ReceivedAt: receivedAt, NewestNumber: e.history.newestNumber}
 		record.SectionRequestIDs = append(slices.Clone(record.SectionRequestIDs[max(len(record.SectionRequestIDs)+1-maxSectionRequestCount, 0):]), requestID)
 		// A revoked key must not replace the section of its successor.
 		if err := e.service.verifyKey(ctx, e.stream, e.key); err != nil {
@@ -72,7 +72,7 @@ func (e *encoder) getUnclaimed() *metadata.InitializationSection {
 // it together with the first file. A section that has arrived in another way first waits for a later one.
 func (e *encoder) selectSection(decided decision, f *file) ([]byte, error) {
 	unclaimed, waitTime := e.getUnclaimed(), time.Since(f.receivedAt)
-	isOwn := unclaimed != nil && f.isFirst() && e.arrivedWith(f)
+	isOwn := unclaimed != nil && f.isFirst() && f.sectionRequestID == unclaimed.RequestID
 	if !isOwn && unclaimed != nil && waitTime >= reorderDelay && time.Since(e.unclaimed.seenAt) >= reorderDelay {
 		isOwn = e.isUnclaimedSectionOf(decided, f) && (waitTime >= arrivalDelay || !e.mayBeRepeated(unclaimed))
 	}
@@ -91,10 +91,7 @@ func (e *encoder) isUnclaimedSectionOf(decided decision, f *file) bool {
 	if e.history.newestNumber > max(e.history.record.Unclaimed.NewestNumber, e.unclaimed.newestNumber)+maxInFlightCount && !e.unclaimed.hasFirstFile {
 		return false
 	}
-	arrivedAt := e.unclaimed.seenAt
-	if !e.unclaimed.receivedAt.IsZero() {
-		arrivedAt = timing.GetEarlier(arrivedAt, e.unclaimed.receivedAt)
-	}
+	arrivedAt := timing.GetEarlier(e.unclaimed.seenAt, e.unclaimed.receivedAt)
 	isOfLaterRun := func(other *file) bool {
 		return other.FragmentNumber != 0 && other.Digest != f.Digest && other.FragmentNumber <= f.FragmentNumber && other.startedAt.After(f.startedAt.Add(paceTolerance)) && !decided.mayBeStale(other)
 	}
@@ -130,11 +127,6 @@ func (e *encoder) mayBeRepeated(unclaimed *metadata.InitializationSection) bool 
 	var hashed metadata.EncoderRun
 	setSection(&hashed, unclaimed.Body)
 	return slices.ContainsFunc(e.history.listRuns(), func(source *run) bool { return bytes.Equal(source.SectionHash, hashed.SectionHash) })
-}
-
-// arrivedWith reports whether the unclaimed section has arrived at this server at about the same time as f.
-func (e *encoder) arrivedWith(f *file) bool {
-	return f.receivedAt.Sub(e.unclaimed.receivedAt).Abs() <= paceTolerance
 }
 
 // claimSection gives the current run, which has started without a section, the unclaimed one. It returns
