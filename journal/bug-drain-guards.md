@@ -15,3 +15,9 @@ The directory node could have written the state itself. But if its call to the s
 A server of 074a7c2 is guarded only by the roster.
 
 **Tests.** `test/e2e/drain_guard_test.go`, `internal/metadata/draining_test.go`, and `TestDrainMovesAViewerThatAsksRarely` in `internal/delivery`.
+
+## A race in the first fix
+
+`TestConcurrentDrainsLeaveTwoServersInService` accepted four of five drains once, on a busy machine. A registration that had loaded the node's state before the drain's
+write could store it afterwards, and for a moment the server counted as in service. Both writers now take one semaphore.
+`TestRegistrationThatBeganBeforeADrainDoesNotUndoIt` forces that order.

@@ -76,8 +76,10 @@ type Client struct {
 
 	self        atomic.Pointer[cluster.Member]
 	selfChanged chan struct{} // Makes the node register again.
-	lastContact atomic.Pointer[time.Time]
-	suspensions *suspension.Detector
+	// registration serializes the writes of this node's record. Each must have loaded self after the previous one has updated it.
+	registration *semaphore.Weighted
+	lastContact  atomic.Pointer[time.Time]
+	suspensions  *suspension.Detector
 	// lateContactAt is the end of the latest gap of more than maxContactGap between two contacts.
 	lateContactAt atomic.Pointer[time.Time]
 	members       *memberTable
@@ -99,19 +101,20 @@ func NewClient(options Options) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
-		logger:      options.Logger,
-		endpoints:   endpoints,
-		history:     sharedHistory{current: history{position: options.Position}},
-		checkNeeded: make(chan struct{}, 1),
-		isRunning:   options.IsRunning,
-		dialMember:  options.DialMember,
-		members:     &memberTable{logger: options.Logger, changed: make(chan struct{})},
-		suspensions: suspension.NewDetector(nil),
-		selfChanged: make(chan struct{}, 1),
-		resigned:    make(chan struct{}),
-		registered:  make(chan struct{}),
-		keyReads:    semaphore.NewWeighted(maxKeyReads),
-		barrier:     newWatchBarrier(),
+		logger:       options.Logger,
+		endpoints:    endpoints,
+		history:      sharedHistory{current: history{position: options.Position}},
+		checkNeeded:  make(chan struct{}, 1),
+		isRunning:    options.IsRunning,
+		dialMember:   options.DialMember,
+		members:      &memberTable{logger: options.Logger, changed: make(chan struct{})},
+		suspensions:  suspension.NewDetector(nil),
+		registration: semaphore.NewWeighted(1),
+		selfChanged:  make(chan struct{}, 1),
+		resigned:     make(chan struct{}),
+		registered:   make(chan struct{}),
+		keyReads:     semaphore.NewWeighted(maxKeyReads),
+		barrier:      newWatchBarrier(),
 	}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
 	client.keys = newKeyCache(options.RetainedKeys, client.isKeyRetained)

@@ -17,6 +17,10 @@ var ErrTooFewServers = errors.New("too few other servers are in service")
 // SetDrainingIfReplaceable is SetDraining in a transaction that requires minOtherCount other servers to be in
 // service. So concurrent calls cannot count on each other's servers. After an error this node is not draining.
 func (c *Client) SetDrainingIfReplaceable(ctx context.Context, minOtherCount int) error {
+	if err := c.registration.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for the registration of %q: %w", c.self.Load().ID, err)
+	}
+	defer c.registration.Release(1)
 	for !c.self.Load().Draining {
 		isStored, err := c.storeDraining(ctx, minOtherCount)
 		if err != nil {

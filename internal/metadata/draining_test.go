@@ -4,13 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/testwait"
 )
 
@@ -62,4 +68,55 @@ func TestConcurrentDrainsLeaveTwoServersInService(t *testing.T) {
 		t.Errorf("%d of 5 drains were accepted, expected 3", acceptedCount.Load())
 	}
 	h.checkReplay("concurrent drains")
+}
+
+// delayingKV delays the next transaction on key after delays is set, and closes started when that begins.
+type delayingKV struct {
+	etcdserverpb.KVClient
+	key     string
+	delays  *atomic.Bool
+	started chan struct{}
+}
+
+func (d delayingKV) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, options ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	if strings.Contains(request.String(), d.key) && d.delays.CompareAndSwap(true, false) {
+		close(d.started)
+		time.Sleep(300 * time.Millisecond)
+	}
+	return d.KVClient.Txn(ctx, request, options...)
+}
+
+func TestRegistrationThatBeganBeforeADrainDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	const memberKey = "/bitlark/nodes/member/a"
+	h := newReplayHarness(t)
+	client, err := metadata.NewClient(h.etcd.NewOptions(t, newMember("a")))
+	requireSuccess(t, err)
+	delayed := delayingKV{key: memberKey, delays: new(atomic.Bool), started: make(chan struct{})}
+	client.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient {
+		delayed.KVClient = next
+		return delayed
+	})
+	peertest.StartService(t, client.Run)
+	requireSuccess(t, client.WaitForRegistration(t.Context()))
+	delayed.delays.Store(true)
+	client.SetCertificateUnusable(true)
+	<-delayed.started
+	requireSuccess(t, client.SetDrainingIfReplaceable(t.Context(), 0))
+	client.SetCertificateUnusable(false)
+
+	// The last registration has the drain, and not the certificate.
+	isDraining := false
+	for response := range h.direct.Watch(t.Context(), memberKey, clientv3.WithRev(1)) {
+		for _, event := range response.Events {
+			record, wasDraining := string(event.Kv.Value), isDraining
+			if isDraining = strings.Contains(record, `"draining":true`); wasDraining && !isDraining {
+				t.Fatalf("record after the drain = %s, expected it to stay draining", record)
+			}
+			if isDraining && !strings.Contains(record, "certificate_unusable") {
+				return
+			}
+		}
+	}
+	t.Fatal("the watch ended before the last registration")
 }

@@ -115,6 +115,10 @@ func (c *Client) revokeLease(ctx context.Context, lease clientv3.LeaseID) {
 // publishMember registers this process and updates publishedRevision. It replaces a predecessor that
 // no longer answers, without waiting for its lease to expire. It never replaces a successor.
 func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publishedRevision *int64) error {
+	if err := c.registration.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.registration.Release(1)
 	self := c.self.Load()
 	memberKey, leaseKey := memberPrefix+string(self.ID), leasePrefix+string(self.ID)
 	current, err := c.readRegistration(ctx, self.ID)
