@@ -14,7 +14,8 @@ Serving the last entry without a receipt is unsafe: a lost epoch may have given 
 **Cost.** Each acknowledgement waits for one more sync on the owner; viewers do not. The log has one more entry, without a body, for each segment.
 After a restore, offline streams get 503 for up to 315 s if a former server stays away.
 
-**Remaining limit.** The restore knows the servers in the backup and in etcd. If neither names a holder, a retry before its start can get a second number
+**Remaining limit.** The restore knows the servers in the backup, in etcd, and in the rosters of servers that ran during the loss
+(`TestRestoreWithoutABackupWaitsForStoppedServers`). If none of those names a holder, a retry before its start can get a second number
 (`TestRestoreWaitsForAServerThatIsNewerThanItsBackup`, an expected failure). Refusing every such stream for 315 s would cover it, at that cost in every restore.
 
 ## Later finds

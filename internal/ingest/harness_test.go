@@ -149,6 +149,8 @@ func (*fakeMetadata) RepublishTakedowns(context.Context, map[string]metadata.Tak
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
 func (*fakeMetadata) PublishWindows(context.Context, []string, time.Duration) error   { return nil }
 
+func (*fakeMetadata) RepublishServers(context.Context, []cluster.NodeID) error { return nil }
+
 func (*fakeMetadata) ReleaseAwaitedServer(context.Context, cluster.NodeID) (bool, error) {
 	return false, nil
 }

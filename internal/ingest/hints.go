@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -72,14 +73,20 @@ func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {
 	store, fenceID, pendingWindows := s.options.Metadata, "", retainedStreams
 	republished := make(map[string]uint64) // Epochs by stream.
 	var pendingTakedowns map[string]metadata.Takedown
+	var pendingServers []cluster.NodeID
+	servers := knownServers{}
 	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
 		if current := store.GetFenceID(); current != fenceID {
-			fenceID, pendingTakedowns = current, s.listTakedowns()
+			fenceID, pendingTakedowns, pendingServers = current, s.listTakedowns(), servers.listIDs()
 			clear(republished)
 			s.useNode(func(node *ownership.Node, _ time.Time) {
 				pendingWindows = append(node.ListStreams(), retainedStreams...)
 			})
 			pendingWindows = slices.Compact(slices.Sorted(slices.Values(pendingWindows)))
+		}
+		servers.observeRoster(time.Now(), store.GetRoster())
+		if len(pendingServers) > 0 && store.RepublishServers(ctx, pendingServers) == nil {
+			pendingServers = nil
 		}
 		if len(pendingTakedowns) > 0 && store.RepublishTakedowns(ctx, pendingTakedowns) == nil {
 			pendingTakedowns = nil

@@ -16,6 +16,8 @@ import (
 const (
 	// awaitedPrefix has an empty value for each server that may still write records back after a restore.
 	awaitedPrefix = keyRoot + "awaited/"
+	// formerServersKey has, during a fence, the servers that running servers knew before the loss.
+	formerServersKey = keyRoot + "former-servers"
 	// WriteBackTime is how long after a restore absent records wait for the former servers.
 	WriteBackTime = segment.WindowDuration + 15*time.Second
 )
@@ -25,7 +27,31 @@ func getAwaitedPrefix(numberFloor uint64) string {
 	return fmt.Sprintf("%s%d/", awaitedPrefix, numberFloor)
 }
 
-// listFormerServers returns the registered servers, and those of recorded that have not been removed, ascending.
+// RepublishServers adds ids to the servers that the restore of a fenced etcd waits for.
+func (c *Client) RepublishServers(ctx context.Context, ids []cluster.NodeID) error {
+	for {
+		stored, revision, err := c.readRepublishedServers(ctx)
+		merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored, ids))))
+		if err != nil || len(merged) == len(stored) {
+			return err
+		}
+		write := newConditionalWrite(formerServersKey, revision, clientv3.OpPut(formerServersKey, encodeValue(merged)))
+		if err := c.endpoints.commitInGeneration(ctx, encodeValue(c.history.getHistory().fence), []clientv3.Op{write}); err != nil {
+			return fmt.Errorf("republish %d servers: %w", len(ids), err)
+		}
+	}
+}
+
+func (c *Client) readRepublishedServers(ctx context.Context) (ids []cluster.NodeID, revision int64, err error) {
+	response, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(formerServersKey))
+	if err != nil {
+		return nil, 0, fmt.Errorf("read the republished servers: %w", err)
+	}
+	ids, err = decodeRead[[]cluster.NodeID](response.Responses[0])
+	return ids, getModRevision(response.Responses[0]), err
+}
+
+// listFormerServers returns the registered servers, and the recorded and republished ones that have not been removed, ascending.
 func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeID) ([]cluster.NodeID, error) {
 	members, _, err := listValues[cluster.Member](ctx, c, memberPrefix)
 	if err != nil {
@@ -35,8 +61,12 @@ func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeI
 	if err != nil {
 		return nil, fmt.Errorf("list removed nodes: %w", err)
 	}
+	republished, _, err := c.readRepublishedServers(ctx)
+	if err != nil {
+		return nil, err
+	}
 	ids := make(map[cluster.NodeID]bool)
-	for _, id := range recorded {
+	for _, id := range slices.Concat(recorded, republished) {
 		ids[id] = true
 	}
 	for _, removal := range removals {

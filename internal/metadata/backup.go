@@ -194,7 +194,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return Generation{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),
-		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()))
+		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpDelete(formerServersKey))
 	if err == nil && !stored {
 		err = errGenerationChanged
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
@@ -126,6 +127,7 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 	for epoch := range uint64(2) {
 		requireSuccess(t, witness.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "held", Epoch: epoch + 1}}))
 		requireSuccess(t, witness.RepublishTakedowns(t.Context(), map[string]metadata.Takedown{"removed": {Epoch: epoch + 1}}))
+		requireSuccess(t, witness.RepublishServers(t.Context(), []cluster.NodeID{cluster.NodeID(fmt.Sprint("former-", epoch))}))
 		h.checkReplay("a write-back")
 	}
 	stop()

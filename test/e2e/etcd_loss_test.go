@@ -91,7 +91,11 @@ func (c *etcdLoss) checkFenced(broadcasts ...*testBroadcast) {
 }
 
 func waitForHistoryLostGauge(t *testing.T, c *testcluster.Cluster, expected int) {
-	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
+	waitForHistoryLostGaugeOf(t, c, c.ListIDs(cluster.RoleServer, cluster.RoleDirectory), expected)
+}
+
+func waitForHistoryLostGaugeOf(t *testing.T, c *testcluster.Cluster, ids []string, expected int) {
+	for _, id := range ids {
 		testwait.WaitUntil(t, progressTimeout, func() error {
 			_, metrics, err := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/metrics", "", nil)
 			if line := fmt.Sprintf("\n%s %d\n", historyLostGauge, expected); !strings.Contains(string(metrics), line) {

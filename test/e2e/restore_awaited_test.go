@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testcluster"
+)
+
+func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 4})
+	saved := repeatUpload(t, c.DirectoryURLs[0], c.CreateKey("chess"), "a", 0)
+	holders := c.GetStream("chess")
+	for _, id := range []string{etcdID, holders.Owner, holders.Backup} {
+		c.KillNode(id)
+	}
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	var survivors []string
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
+		if id != holders.Owner && id != holders.Backup {
+			survivors = append(survivors, id)
+		}
+	}
+	waitForHistoryLostGaugeOf(t, c, survivors, 1)
+	c.RunCommand("etcd", "restore", "--without-backup")
+	waitForHistoryLostGaugeOf(t, c, survivors, 0)
+
+	key := c.CreateKey("chess")
+	for range 5 {
+		if actual := uploadShortSegment(t, c.DirectoryURLs[0], key, "a", 0); actual.Status != http.StatusServiceUnavailable {
+			t.Fatalf("retry without its holders = %+v, expected 503", actual)
+		}
+	}
+	c.RestartNodes(holders.Owner)
+	c.RunCommand("remove", holders.Backup)
+	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 0); actual.Number != saved.Number {
+		t.Errorf("retry = %+v, expected number %d", actual, saved.Number)
+	}
+}
