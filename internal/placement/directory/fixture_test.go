@@ -46,6 +46,8 @@ type fakeMetadata struct {
 	records   map[string]metadata.StreamRecord
 	observers []metadata.StreamObserver
 	err       error
+	// deliveredRecords are the records at the last WaitForStreamWatch.
+	deliveredRecords map[string]metadata.StreamRecord
 	// loadedAt is the time until which the watch is still reading the records.
 	loadedAt time.Time
 	// barrierDelay is the duration of each WaitForStreamWatch.
@@ -74,6 +76,9 @@ func (m *fakeMetadata) stopEtcd() {
 func (m *fakeMetadata) WatchStreams(ctx context.Context, observer metadata.StreamObserver) error {
 	m.mutex.Lock()
 	m.observers = append(m.observers, observer)
+	for _, record := range m.deliveredRecords { // This node's first WaitForStreamWatch may have preceded this call.
+		observer.SetStream(record.GetLocation())
+	}
 	m.mutex.Unlock()
 	<-ctx.Done()
 	return nil
@@ -87,6 +92,7 @@ func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
 	if time.Now().Before(m.loadedAt) {
 		return context.DeadlineExceeded
 	}
+	m.deliveredRecords = maps.Clone(m.records)
 	for _, observer := range m.observers {
 		for _, record := range m.records {
 			observer.SetStream(record.GetLocation())
