@@ -76,8 +76,10 @@ func (m *fakeMetadata) stopEtcd() {
 func (m *fakeMetadata) WatchStreams(ctx context.Context, observer metadata.StreamObserver) error {
 	m.mutex.Lock()
 	m.observers = append(m.observers, observer)
-	for _, record := range m.deliveredRecords { // This node's first WaitForStreamWatch may have preceded this call.
-		observer.SetStream(record.GetLocation())
+	if !time.Now().Before(m.loadedAt) { // This node's first WaitForStreamWatch may have preceded this call.
+		for _, record := range m.deliveredRecords {
+			observer.SetStream(record.GetLocation())
+		}
 	}
 	m.mutex.Unlock()
 	<-ctx.Done()
