@@ -370,7 +370,7 @@ func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		owner, backup := c.getHolders()
-		owner.disk.FlipBit(backup.disk.GetUsedBytes()*8/5 - 100) // The body of the first segment. The backup stores no receipts.
+		owner.disk.FlipBit(findBitOfNewestBody(owner, backup, 5))
 		owner.expectWindow(t, 4)
 		if owner.options.Log.GetDamageCount() == 0 {
 			t.Fatal("the flipped bit damaged no record")

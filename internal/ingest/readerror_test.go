@@ -71,15 +71,24 @@ func TestReadErrorOfBothHoldersLosesNothing(t *testing.T) {
 	})
 }
 
+// findBitOfNewestBody returns an index for owner.disk.FlipBit. A receipt follows each of the owner's segmentCount segments.
+func findBitOfNewestBody(owner, backup *testServer, segmentCount int64) int64 {
+	receiptBytes := (owner.disk.GetUsedBytes() - backup.disk.GetUsedBytes()) / segmentCount
+	return (owner.disk.GetUsedBytes()-receiptBytes)*8 - 100
+}
+
 func TestTransientChecksumMismatchOfTheOnlyCopyLosesNothing(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		c.servers[0].publishSegments(t, 0, 4)
 		owner, backup := c.getHolders()
-		successor, bitIndex := c.getBystander(), owner.disk.GetUsedBytes()*8-100
+		successor, bitIndex := c.getBystander(), findBitOfNewestBody(owner, backup, 5)
 		owner.disk.FlipBit(bitIndex)
 		backup.stop()
 		time.Sleep(5 * time.Second)
+		if owner.options.Log.GetDamageCount() == 0 {
+			t.Fatal("the flipped bit damaged no record")
+		}
 		owner.disk.FlipBit(bitIndex)
 		time.Sleep(10 * time.Second)
 		owner.stop()
