@@ -45,3 +45,22 @@ func TestOnlyAnEarlierHorizonExcusesAMissingWriter(t *testing.T) {
 		t.Errorf("read with a lost checkpoint = %v, expected ErrHistoryLost", err)
 	}
 }
+
+func TestLostTransactionOfAKnownWriterIsALoss(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	options := etcd.NewOptions(t, newMember("stopped"))
+	t.Run("first process", func(t *testing.T) {
+		client := metadatatest.StartClient(t, options)
+		swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
+		options.Position = client.GetPosition()
+	})
+	other := newMember("running")
+	other.BootID++
+	swapRecord(t, etcd.StartClient(t, other), metadata.StreamRecord{Stream: "later"}) // etcd's revision passes the lost one.
+	options.Position.Checkpoint.Revision++
+	options.Self.BootID += 2
+	if _, err := metadatatest.StartClient(t, options).GetStream(t.Context(), "s"); !errors.Is(err, metadata.ErrHistoryLost) {
+		t.Errorf("read with a lost checkpoint = %v, expected ErrHistoryLost", err)
+	}
+}
