@@ -55,7 +55,7 @@ A start and an end each write to etcd once more, and so does a file that waits w
 file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
 
 Some coincidences cannot be decided; `docs/publishing.md` states them, and the seeded test moves such requests. That test disturbs a quarter of all requests.
-With 1,200 seeds for each format instead of CI's 150, 5 of the 2,400 schedules fail, mostly because late files of two runs form a series that passes for a restart.
+With 1,200 seeds for each format instead of CI's 150, 5 or 6 of the 2,400 schedules fail, mostly because late files of two runs form a series that passes for a restart.
 MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
 
 ## Tests
@@ -64,4 +64,4 @@ MPEG-TS continuity counters would decide most such cases, but fMP4 has no equiva
 `TestFileWaitsForTheReportsOfServers` and `TestLostFilesAreCountedAtTheStartAndAcrossServers`.
 
 Two cases of `TestUploadSequences` sent a restart on the same input one response at a time. They now send it at ffmpeg's pace, with the same expected result:
-a lone copy of file 0 must no longer start a broadcast.
+a lone copy of file 0 must no longer start a broadcast. The old workload loses that file, and is the expected failure `TestRestartOnTheSameInputThatAwaitsResponsesKeepsItsFirstFile`.

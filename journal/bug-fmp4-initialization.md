@@ -28,6 +28,8 @@ A server's state is for one key, and the key is checked again after the body.
 - "A wrong restart costs only a discontinuity." It left the displaced run without a section for good. Such a run now gets its section back from the window.
 - "The record can forget the runs of a revoked key." Their segments were still the newest in the window, so they passed for an unrecorded current run.
 - "A section that equals the stored one is no news." With `-hls_fmp4_init_resend` the stored one looked old and the next run was rejected, as an independent test found. Each arrival now counts.
+- "A file that a run has sent before is a repetition." One that was rejected for lack of a section then got 409 when it returned with it. `TestFragmentsGetTheInitializationOfTheirRun` showed this,
+  and its first file was wrongly changed to make it pass. An independent review of the changed tests found that; the workload is restored, and `TestRejectedFileIsSavedWhenItReturnsWithItsSection` covers later files too.
 
 ## Cost
 

@@ -124,10 +124,20 @@ func (h *history) hasSectionOfNextRun(f *file) bool {
 
 // mayBeStale reports whether f can be a late or repeated file of a known run.
 func (h *history) mayBeStale(f *file) bool {
+	if h.isRetryWithSection(f) {
+		return false
+	}
 	if slices.ContainsFunc(h.earlier, func(other *run) bool { return other.mayHaveSent(f) }) {
 		return true
 	}
 	return h.current != nil && h.current.mayHaveSent(f) && !h.isContinuation(f) && (f.FragmentNumber != 0 || !h.hasSectionOfNextRun(f))
+}
+
+// isRetryWithSection reports whether f was rejected for lack of a section, and has now arrived with one.
+func (h *history) isRetryWithSection(f *file) bool {
+	current, unclaimed := h.current, h.record.Unclaimed
+	return current != nil && current.lacksSection() && unclaimed != nil && f.sectionRequestID == unclaimed.RequestID &&
+		(f.Digest == current.First.Digest || f.Digest == current.Last.Digest)
 }
 
 func (h *history) isSaved(f *file) bool {

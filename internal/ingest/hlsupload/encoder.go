@@ -182,6 +182,9 @@ func (e *encoder) startRun(ctx context.Context, decided decision, f *file) error
 	}
 	setSection(started, section)
 	record := e.history.buildRecord(started)
+	if decided.isRetryWithSection(f) { // It is the same run, so the rejected one cannot have sent late files.
+		record.Runs = slices.Delete(record.Runs, len(record.Runs)-2, len(record.Runs)-1)
+	}
 	if isClaim {
 		record.Unclaimed = nil
 	}

@@ -188,6 +188,35 @@ func TestLateFileDoesNotReplaceALostFileOfTheNextRun(t *testing.T) {
 	})
 }
 
+func TestRejectedFileIsSavedWhenItReturnsWithItsSection(t *testing.T) {
+	a := encodeRun(t, 'a', true)
+	for index := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &fakeCluster{}
+			server, name := newTestServer(cluster), fmt.Sprintf("index%d.m4s", index)
+			actual := []int{server.putFile(name, a.files[index]), server.putFile("init.mp4", a.section), server.putFile(name, a.files[index])}
+			if expected := []int{400, 204, 201}; !slices.Equal(actual, expected) {
+				t.Errorf("statuses of %s, init.mp4 and %[1]s = %v, expected %v", name, actual, expected)
+			}
+		})
+	}
+}
+
+// Such a client sends no successor while its first file waits, so that file looks like a repeated request.
+func TestRestartOnTheSameInputThatAwaitsResponsesKeepsItsFirstFile(t *testing.T) {
+	cluster := &fakeCluster{}
+	synctest.Test(t, func(*testing.T) { newTestServer(cluster).putSegments("a0 a1 a0 a1") })
+	actual := cluster.describeSaved()
+	if !strings.HasPrefix(actual, "a0 a1 | ") || !strings.HasSuffix(actual, " a1") {
+		t.Fatalf("saved %q, expected a second broadcast with a1", actual)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := "a0 a1 | a0 a1"; actual != expected {
+			t.Errorf("saved %q, expected %q", actual, expected)
+		}
+	})
+}
+
 func TestLostFilesAreCountedAtTheStartAndAcrossServers(t *testing.T) {
 	var log strings.Builder
 	scenario{processes: []process{{encodedRun: encodeRun(t, 'a', false), fileCount: 8}}, delays: loseRequests("a0 a1 a5"), failoverAt: 11}.runScenario(t, &log)

@@ -72,7 +72,7 @@ func (e *encoder) getUnclaimed() *metadata.InitializationSection {
 // it together with the first file. A section that has arrived in another way first waits for a later one.
 func (e *encoder) selectSection(decided decision, f *file) ([]byte, error) {
 	unclaimed, waitTime := e.getUnclaimed(), time.Since(f.receivedAt)
-	isOwn := unclaimed != nil && f.isFirst() && f.sectionRequestID == unclaimed.RequestID
+	isOwn := unclaimed != nil && (f.isFirst() || decided.isRetryWithSection(f)) && f.sectionRequestID == unclaimed.RequestID
 	if !isOwn && unclaimed != nil && waitTime >= reorderDelay && time.Since(e.unclaimed.seenAt) >= reorderDelay {
 		isOwn = e.isUnclaimedSectionOf(decided, f) && (waitTime >= arrivalDelay || !e.mayBeRepeated(unclaimed))
 	}

@@ -99,8 +99,6 @@ func TestUploadSequences(t *testing.T) {
 			other.streamSegments("a0 a1")
 			s.putSegments("a2")
 		}, "a0 a1 | a0 a1 a2"},
-		// The first file alone may be a repetition.
-		"restart that waits for responses": {func(s, _ testServer, _ *fakeCluster) { s.putSegments("a0 a1 a0 a1 a2") }, "a0 a1 | a1 a2"},
 		"first file repeated at another server": {func(s, other testServer, _ *fakeCluster) {
 			s.putSegments("a0")
 			other.putSegments("a0 a1")
@@ -185,7 +183,7 @@ func TestFragmentsGetTheInitializationOfTheirRun(t *testing.T) {
 		cluster := &fakeCluster{}
 		first, second := newTestServer(cluster), newTestServer(cluster)
 		oldSection, newSection, fragment := formatBox("moov", "old"), formatBox("moov", "new"), formatBox("moof", "")
-		if status := first.putFile("index0.m4s", formatBox("moof", "lost")); status != http.StatusBadRequest {
+		if status := first.putFile("index0.m4s", fragment); status != http.StatusBadRequest {
 			t.Errorf("status without an initialization section = %d, expected 400", status)
 		}
 		first.putFile("init.mp4", oldSection)
