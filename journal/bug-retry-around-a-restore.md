@@ -12,6 +12,8 @@
 Serving the last entry without a receipt is unsafe: a lost epoch may have given its number other bytes. A receipt after the acknowledgement would only narrow the case.
 
 **Cost.** Each acknowledgement waits for one more sync on the owner; viewers do not. The log has one more entry, without a body, for each segment.
+Measured on an idle 32-core virtual machine with `BenchmarkIngestLoad/streams=100`, alternating: p50 was 10.9, 9.9 and 8.6 ms at 074a7c2, and 9.6, 9.8 and 9.6 ms at d240188,
+which has other fixes too. p99 was 55, 57 and 52 ms, and then 53, 53 and 53 ms. So the cost is within the noise on that disk; a disk with slow syncs was not measured.
 After a restore, offline streams get 503 for up to 315 s if a former server stays away.
 
 **Remaining limit.** The restore knows the servers in the backup, in etcd, and in the rosters of servers that ran during the loss
