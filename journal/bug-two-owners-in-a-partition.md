@@ -30,4 +30,7 @@ the voter's votes for the pair have expired. The jump's swap compares both lease
 `TestBroadcastOutlastsAMetadataOutageThatBeginsDuringAChangeOfVoters`, `TestPartitionModelHasOneOwner`, `TestStreamOutlastsTheRegionsOfBothHolders` and
 `TestSwapRequiresTheExpiryOfLeases`. The three reproductions pass. In the long one the pair now stops after five uploads, so it has no fetch left to check.
 
+**One more hole.** Schedule 22,536 of the simulation still had two owners. A paused server read a repeated `Prepare` and then an old `Activate`, and took the
+time of the first as one at which that epoch was current. `Activate` now returns the time of an answer that preceded the swap (`TestLateActivationStartsNoSaveAfterAJump`).
+
 **A wrong step.** The first version read the record in a loop while the lease was lost, because a read no longer ended the isolation.

@@ -1341,8 +1341,10 @@ type Prepared struct {
 	// Identifies the sender's in-memory state of the stream.
 	StateId uint64 `protobuf:"fixed64,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// The key of the tail that is now durable on the sender.
-	TailEpoch     uint64 `protobuf:"varint,4,opt,name=tail_epoch,json=tailEpoch,proto3" json:"tail_epoch,omitempty"`
-	TailNumber    uint64 `protobuf:"varint,5,opt,name=tail_number,json=tailNumber,proto3" json:"tail_number,omitempty"`
+	TailEpoch  uint64 `protobuf:"varint,4,opt,name=tail_epoch,json=tailEpoch,proto3" json:"tail_epoch,omitempty"`
+	TailNumber uint64 `protobuf:"varint,5,opt,name=tail_number,json=tailNumber,proto3" json:"tail_number,omitempty"`
+	// Monotonic time since the start of the sender.
+	SentNanos     int64 `protobuf:"varint,6,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,13 +1414,22 @@ func (x *Prepared) GetTailNumber() uint64 {
 	return 0
 }
 
+func (x *Prepared) GetSentNanos() int64 {
+	if x != nil {
+		return x.SentNanos
+	}
+	return 0
+}
+
 // Activate announces a swapped record. A receiver whose state has another state_id reads the
 // record from the metadata store instead.
 type Activate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StateId       uint64                 `protobuf:"fixed64,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	RecordJson    []byte                 `protobuf:"bytes,3,opt,name=record_json,json=recordJson,proto3" json:"record_json,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StateId    uint64                 `protobuf:"fixed64,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	Revision   int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	RecordJson []byte                 `protobuf:"bytes,3,opt,name=record_json,json=recordJson,proto3" json:"record_json,omitempty"`
+	// The sent_nanos of a Prepared that preceded the swap. A later Prepare may be a delayed repetition.
+	PreparedNanos int64 `protobuf:"varint,4,opt,name=prepared_nanos,json=preparedNanos,proto3" json:"prepared_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1483,13 @@ func (x *Activate) GetRecordJson() []byte {
 		return x.RecordJson
 	}
 	return nil
+}
+
+func (x *Activate) GetPreparedNanos() int64 {
+	if x != nil {
+		return x.PreparedNanos
+	}
+	return 0
 }
 
 // TailQuery asks a holder of an epoch for its newest entry, if it can no longer save in that epoch.
@@ -1994,7 +2012,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\aPrepare\x12+\n" +
 	"\x04tail\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\x04tail\x12$\n" +
 	"\x0etail_age_nanos\x18\x02 \x01(\x03R\ftailAgeNanos\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x98\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb7\x01\n" +
 	"\bPrepared\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x19\n" +
@@ -2002,12 +2020,15 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"tail_epoch\x18\x04 \x01(\x04R\ttailEpoch\x12\x1f\n" +
 	"\vtail_number\x18\x05 \x01(\x04R\n" +
-	"tailNumber\"b\n" +
+	"tailNumber\x12\x1d\n" +
+	"\n" +
+	"sent_nanos\x18\x06 \x01(\x03R\tsentNanos\"\x89\x01\n" +
 	"\bActivate\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x06R\astateId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
 	"\vrecord_json\x18\x03 \x01(\fR\n" +
-	"recordJson\"\x84\x01\n" +
+	"recordJson\x12%\n" +
+	"\x0eprepared_nanos\x18\x04 \x01(\x03R\rpreparedNanos\"\x84\x01\n" +
 	"\tTailQuery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +

@@ -55,3 +55,25 @@ func TestRestartedOwnerServesItsLastAcknowledgedSegmentAlone(t *testing.T) {
 		t.Errorf("status of number %d = %v, expected number 1 to be stored", number, actual)
 	}
 }
+
+func TestRetryWithoutAnyAssignmentGetsNo409AfterAJump(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	others := sim.listOtherServers(sim.listHolders()...)
+	for _, holder := range sim.listHolders() {
+		holder.crashProcess(time.Hour)
+	}
+	for _, observer := range others {
+		observer.startProcess()
+	}
+	others[0].node.InspectStream(sim.now, streamName)
+	if sim.runFor(20 * time.Second); sim.record.Owner.ID != others[0].member.ID {
+		t.Fatalf("record = %+v, expected a jump", sim.record)
+	}
+	for range 30 {
+		if problem := sim.waitForOutcome(others[0].submitRequest(newRequest("a", 0))).Problem; problem != nil && problem.Type != api.ProblemBroadcastInterrupted {
+			sim.checkRejection(others[0], "a/0")
+		}
+		sim.runFor(time.Second)
+	}
+	sim.requireNoViolation(t)
+}

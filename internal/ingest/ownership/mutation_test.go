@@ -3,6 +3,7 @@ package ownership_test
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,6 +54,8 @@ func listMutations() []mutation {
 		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
 		{"restore only the assigned bytes", "interruption.go", " && record.Digest == request.Digest", "", "two contents"},
 		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges"},
+		{"no 409 without an assignment", "interruption.go", "assigned.BroadcastID != request.BroadcastID || ", "", "false rejection"},
+		{"date an activation before its swap", "prepare.go", "s.node.startedAt.Add(time.Duration(activate.PreparedNanos))", "s.node.now", "two owners"},
 		{"ask the observers", "unresolved.go", "s.queryObservers(r)", "", "no progress|record = "},
 		{"store the record's checkpoint with each segment", "disk.go", ", Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint())", "", anySafetyViolation},
 		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
@@ -72,12 +75,16 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 			if !*runMutations {
 				t.Skip("-mutations compiles and simulates the mutated code")
 			}
-			output := simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1), m.violation)
-			report := regexp.MustCompile("VIOLATION: (" + m.violation + ").*").Find(output)
-			if report == nil {
-				t.Fatalf("the simulation reported no violation that matches %q:\n%s", m.violation, output)
+			t.Parallel()
+			var output []byte
+			for _, scheduleCount := range []int{20, 200, 1500, 5000} { // Most mutants fail early, but only in one kind of schedule.
+				output = simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1), m.violation, scheduleCount)
+				if report := regexp.MustCompile("VIOLATION: (" + m.violation + ").*").Find(output); report != nil {
+					t.Logf("%s; %s", report, regexp.MustCompile(`-seed=\d+`).Find(output))
+					return
+				}
 			}
-			t.Logf("%s; %s", report, regexp.MustCompile(`-seed=\d+`).Find(output))
+			t.Fatalf("the simulation reported no violation that matches %q:\n%s", m.violation, output)
 		})
 	}
 }
@@ -85,7 +92,7 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 // simulateMutant runs the seeded schedules and the scenarios of a jump with source in place of file, and
 // returns the output. A mutant may also break other rules, so the run continues until a report
 // matches violation.
-func simulateMutant(t *testing.T, file, source, violation string) []byte {
+func simulateMutant(t *testing.T, file, source, violation string, scheduleCount int) []byte {
 	directory := t.TempDir()
 	mutantPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{file: mutantPath}})
@@ -98,7 +105,7 @@ func simulateMutant(t *testing.T, file, source, violation string) []byte {
 		}
 	}
 	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "Schedules|AfterAJump", "-failfast", ".",
-		"-schedules=5000", "-violation=^("+violation+")")
+		fmt.Sprint("-schedules=", scheduleCount), "-violation=^("+violation+")")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output
 }

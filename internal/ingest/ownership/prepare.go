@@ -22,7 +22,9 @@ type candidate struct {
 	// waitingSince is the time of the oldest unanswered request, or zero.
 	waitingSince time.Time
 	preparedAt   time.Time
-	refused      bool
+	// preparedNanos is the send time of its newest answer, on its own clock.
+	preparedNanos int64
+	refused       bool
 }
 
 // owedPrepare is a Prepare that is answered once its tail is durable.
@@ -121,9 +123,7 @@ func (s *stream) answerPrepares() {
 			StateId:    s.stateID,
 			TailEpoch:  owed.tail.epoch,
 			TailNumber: owed.tail.number,
-		}
-		if !prepared.Refused && owed.coordinator != s.node.self.ID {
-			s.preparedAt = s.node.now
+			SentNanos:  int64(s.node.now.Sub(s.node.startedAt)),
 		}
 		s.sendMessage(owed.coordinator, &ingestpb.Message{Kind: &ingestpb.Message_Prepared{Prepared: prepared}}, nil)
 		return true
@@ -148,6 +148,7 @@ func (s *stream) handlePrepared(from cluster.NodeID, prepared *ingestpb.Prepared
 		c.storedTail = tail
 	}
 	c.holder.BootID, c.stateID, c.preparedAt = cluster.BootID(prepared.BootId), prepared.StateId, s.node.now
+	c.preparedNanos = prepared.SentNanos
 }
 
 // announceEpoch sends a swapped record to the candidates and to the previous holders.
@@ -164,7 +165,7 @@ func (s *stream) announceEpoch(record metadata.StreamRecord, attempt *swapAttemp
 		}
 	}
 	for _, c := range attempt.prepared {
-		sendActivate(c.holder.ID, &ingestpb.Activate{StateId: c.stateID, Revision: record.Revision, RecordJson: encoded})
+		sendActivate(c.holder.ID, &ingestpb.Activate{StateId: c.stateID, PreparedNanos: c.preparedNanos, Revision: record.Revision, RecordJson: encoded})
 	}
 	if !attempt.previous.Retired {
 		sendActivate(attempt.previous.Owner.ID, &ingestpb.Activate{Revision: record.Revision})
@@ -186,5 +187,5 @@ func (s *stream) handleActivate(activate *ingestpb.Activate) {
 		return
 	}
 	record.Revision = activate.Revision
-	s.adoptRecord(record, s.preparedAt)
+	s.adoptRecord(record, s.node.startedAt.Add(time.Duration(activate.PreparedNanos)))
 }

@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // exposure is the first acknowledgement or delivery of a number. Its body is "broadcast/index:variant".
@@ -37,6 +38,7 @@ type history struct {
 	acknowledgedNumbers map[string]uint64 // By body.
 	newestNumber        uint64
 	acknowledgedAt      time.Time             // The last acknowledgement of the newest number.
+	retryAcknowledgedAt time.Time             // The last acknowledgement of any number.
 	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
 	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
 	provedAt            time.Time
@@ -92,7 +94,7 @@ func (sim *simulation) checkRejection(s *server, upload string) {
 
 func (sim *simulation) checkAcknowledgement(s *server, number uint64, body string) {
 	sim.checkExposure(s, number, body)
-	sim.acknowledgedNumbers[body] = number
+	sim.acknowledgedNumbers[body], sim.retryAcknowledgedAt = number, sim.now
 	if number == sim.newestNumber {
 		sim.acknowledgedAt = sim.now
 	}
@@ -188,7 +190,7 @@ func (sim *simulation) checkRecovery() {
 	isSaving := func() bool {
 		return sim.newestNumber > endNumber+1 && sim.acknowledgedAt.After(endedAt) && sim.provedAt.After(sim.acknowledgedAt)
 	}
-	if !sim.runUntil(timeout, isSaving) && (!sim.lacksEvidenceFor409() || !sim.runUntil(2*ownership.Retention, isSaving)) {
+	if !sim.waitForProgress(timeout, isSaving) {
 		sim.reportViolation("no progress: nothing was saved and proved within %v", timeout)
 	}
 	for deadline := sim.now.Add(recoveryTime); sim.violation == nil; sim.runFor(330 * time.Millisecond) {
@@ -202,11 +204,25 @@ func (sim *simulation) checkRecovery() {
 	}
 }
 
+// waitForProgress reports whether isDone holds within timeout. The timeout starts again while lacksEvidenceFor409, up to
+// the expiry of the range. The acknowledgement of a retry restarts that retention, for at most one more.
+func (sim *simulation) waitForProgress(timeout time.Duration, isDone func() bool) bool {
+	startedAt, deadline := sim.now, sim.now.Add(timeout)
+	sim.runUntil(3*ownership.Retention, func() bool {
+		if sim.lacksEvidenceFor409() {
+			retainedSince := timing.GetEarlier(timing.GetLater(startedAt, sim.retryAcknowledgedAt), startedAt.Add(ownership.Retention))
+			deadline = timing.GetEarlier(sim.now.Add(timeout), retainedSince.Add(ownership.Retention+recoveryTime))
+		}
+		return isDone() || sim.now.After(deadline)
+	})
+	return isDone()
+}
+
 // lacksEvidenceFor409 reports whether a persistent broadcaster must wait for the expiry of an unresolved
 // range, because no running server knows an assignment of its epoch.
 func (sim *simulation) lacksEvidenceFor409() bool {
 	return sim.broadcasters[0].isPersistent && slices.ContainsFunc(sim.record.Ranges, func(r metadata.EpochRange) bool {
-		return r.Unresolved && !slices.ContainsFunc(sim.servers, func(s *server) bool {
+		return r.Unresolved && r.BroadcastID == sim.broadcasters[0].getBroadcastID() && !slices.ContainsFunc(sim.servers, func(s *server) bool {
 			return slices.ContainsFunc(s.assignments, func(assigned observedAssignment) bool { return assigned.Epoch == r.Epoch })
 		})
 	})

@@ -44,6 +44,7 @@ type server struct {
 	assignments []observedAssignment
 	// lastAssignedNumber is the highest number that the server has started to write.
 	lastAssignedNumber uint64
+	lastPrepared       *ingestpb.Prepared
 
 	pausedUntil, diskFailsUntil, diskHangsUntil, metadataCutUntil time.Time
 	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
@@ -154,6 +155,7 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 
 func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	sim, target := s.sim, s.sim.findServer(to)
+	s.lastPrepared = cmp.Or(message.GetPrepared(), s.lastPrepared)
 	if len(payload) > 0 && target != s {
 		sim.sentBodyCount++
 	}

@@ -58,7 +58,6 @@ type stream struct {
 
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend  *unsavedSegment
-	preparedAt   time.Time
 	owedPrepares []owedPrepare
 	// Until awaitEpochUntil the record is polled for the successor of closingEpoch, because a
 	// coordinator may die right after its swap.

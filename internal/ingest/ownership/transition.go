@@ -117,7 +117,12 @@ func (s *stream) advanceTransition() {
 	if owner == nil {
 		s.scheduleRead(recordRecheckDelay)
 	} else if s.canSwap() {
-		prepared := slices.DeleteFunc(slices.Clone(s.transition.candidates), func(c *candidate) bool { return c.stateID == 0 })
+		var prepared []*candidate
+		for _, c := range s.transition.candidates {
+			if c.stateID != 0 {
+				prepared = append(prepared, new(*c)) // A later answer may follow the swap.
+			}
+		}
 		s.startSwap(s.buildRecord(reason, tail, owner.holder, backup.holder), reason, prepared)
 	}
 }
