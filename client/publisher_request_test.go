@@ -81,8 +81,8 @@ func TestOnlyNodeGetsASecondConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &fakeTransport{nodes: map[string]fakeNode{"d": newSequenceNode(hangRequest, acknowledgeUpload)}}
 		publisher, _ := NewPublisher(PublisherOptions{URLs: buildBaseURLs("d"), Stream: "a", Key: "k", Transport: transport})
-		if elapsed, err := publishSegment(t, publisher); err != nil || elapsed != maxUploadHedgeDelay {
-			t.Errorf("PublishSegment = %v after %v, expected success after %v", err, elapsed, maxUploadHedgeDelay)
+		if elapsed, err := publishSegment(t, publisher); err != nil || elapsed != time.Second {
+			t.Errorf("PublishSegment = %v after %v, expected success after 1s", err, elapsed)
 		}
 	})
 }

@@ -13,6 +13,6 @@ audience only by admissions, which exclude moves.
 
 ## Two other tests that could fail by chance
 
-`TestBurstOfJoinsOnStaleReports` once counted 104 viewers on a server with 100 slots for new ones. Resumes may use 10 more, so the test was wrong. It now allows one
+`TestBurstOfJoinsOnStaleReports` once counted 104 viewers on a server with 100 slots for new ones. Resumes may use 10 more, so the limit was wrong; that this run had any is inferred. It now allows one
 of those for each resume that the server has counted, and none otherwise. `TestAddressLimit` ran several hubs in one `synctest` bubble without the `GOMAXPROCS` of 1 that
 [the race detector needs](proof-clocks.md#a-test-problem), and now has it.
