@@ -54,8 +54,23 @@ A server's input is each request's name, bytes and arrival time. In both cases b
 A start and an end each write to etcd once more, and so does a file that waits while the run is silent. A restart without `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue. A restart on the same input starts one
 file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
 
-Some coincidences cannot be decided; `docs/publishing.md` states them, and the seeded test moves such requests. That test disturbs a quarter of all requests.
-With 1,200 seeds for each format instead of CI's 150, 5 or 6 of the 2,400 schedules fail, mostly because late files of two runs form a series that passes for a restart.
+## Open schedules
+
+The seeded test disturbs a quarter of all requests. Its generator excludes what cannot be decided, by postponing an earlier run's request that would arrive near the time of a later run's with the same
+position. For repeated files that exclusion was added after seed 119 had failed; the case "repeated file" of `TestLateFileDoesNotReplaceALostFileOfTheNextRun` covers it.
+The check also excuses the first six files of a run with a disturbed start, and a file that waits for its predecessor during a failover.
+
+With 1,200 seeds for each format instead of CI's 150, five MPEG-TS schedules fail. `TestRunsSurviveCoincidingFaults` has them as expected failures.
+
+| Seed | Result |
+|---|---|
+| 277 | After the last run has stopped, its late file 0 and two late files of earlier runs are saved behind it |
+| 519 | After the last run's last file, a late file of the previous run and one of its own are saved behind it |
+| 601 | After the last run, one late file of the previous run is saved behind it |
+| 843 | The previous run's late file 0 and the current run's late file 1 displace the current run, whose files 4 to 6 are not saved |
+| 947 | Two servers save files 9 and 10 of `cam1.m3u8` within 50 ms, which leaves a false discontinuity. Nothing is lost |
+
+fMP4 seed 792 failed in one of several runs, because requests that wake at one instant have no fixed order: the last file of a run got 400. It was not traced, and cannot be an expected failure.
 MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
 
 ## Tests

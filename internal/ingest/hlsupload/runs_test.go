@@ -174,18 +174,26 @@ func TestFragmentsGetOnlyTheSectionOfTheirRun(t *testing.T) {
 
 // Both files have the same name and timestamps, and the late one arrives when the lost one is due.
 func TestLateFileDoesNotReplaceALostFileOfTheNextRun(t *testing.T) {
-	actual := scenario{
-		processes: []process{{encodedRun: encodeRun(t, 'a', false), fileCount: 4}, {encodedRun: encodeRun(t, 'b', false), startAt: 8 * time.Second, fileCount: 6}},
-		delays:    map[string]float64{"a3": 8, "b3": lost},
-	}.runScenario(t, io.Discard)
-	if !strings.HasPrefix(actual, "a0 a1 a2 | b0 b1 b2 ") {
-		t.Fatalf("saved %q, expected the files before the fault", actual)
+	processes := []process{{encodedRun: encodeRun(t, 'a', false), fileCount: 4}, {encodedRun: encodeRun(t, 'b', false), startAt: 8 * time.Second, fileCount: 6}}
+	for name, s := range map[string]scenario{
+		"late file": {delays: map[string]float64{"a3": 8, "b3": lost}, expected: "a0 a1 a2 | b0 b1 b2 ~ b4 b5"},
+		"repeated file": {
+			delays: loseRequests("b0"), repeats: map[string]float64{"a0": 7.9}, isProxyRepeat: true, expected: "a0 a1 a2 a3 | b1 b2 b3 b4 b5",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s.processes = processes
+			actual := s.runScenario(t, io.Discard)
+			if !strings.HasPrefix(actual, "a0 a1 a2 ") || !strings.HasSuffix(actual, " b4 b5") {
+				t.Fatalf("saved %q, expected the files before and after the fault", actual)
+			}
+			knownissue.ExpectFailure(t, func(t testing.TB) {
+				if actual != s.expected {
+					t.Errorf("saved %q, expected %q", actual, s.expected)
+				}
+			})
+		})
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := "a0 a1 a2 | b0 b1 b2 ~ b4 b5"; actual != expected {
-			t.Errorf("saved %q, expected %q", actual, expected)
-		}
-	})
 }
 
 func TestRejectedFileIsSavedWhenItReturnsWithItsSection(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media/mediatest"
 )
 
@@ -191,5 +192,25 @@ func TestRunsSurviveRandomFaults(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// These seeds are above the default of -schedules. Each must fail, or else be removed here.
+func TestRunsSurviveCoincidingFaults(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', false), encodeRun(t, 'b', false), encodeRun(t, 'c', false)}
+	for _, seed := range []uint64{277, 519, 601, 843, 947} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			drawn, cluster := drawSchedule(rand.New(rand.NewPCG(seed, 0)), encodings), &fakeCluster{}
+			synctest.Test(t, func(*testing.T) { drawn.sendRequests(cluster) })
+			labels := labelSaved(cluster, encodings)
+			if len(labels) < 15 {
+				t.Fatalf("saved %v, expected most files of three runs", labels)
+			}
+			knownissue.ExpectFailure(t, func(t testing.TB) {
+				if err := drawn.checkSaved(cluster, labels); err != nil {
+					t.Error(err)
+				}
+			})
+		})
 	}
 }
