@@ -19,3 +19,12 @@ fix left the stream offline for as long as the errors lasted, because the holder
 the other holder lacks it, the stream waits, and after 10 s its broadcast ends with a jump.
 
 **Tests.** `internal/ingest/readerror_test.go`. `TestUnreadableSegmentIsReplaced` passed before the fix too, and keeps the old repair working.
+
+## Reads that return wrong bytes
+
+A later model-run test let reads return zeros for some seconds, with the backup lost.
+
+- **While the server ran,** the page cache kept the zeros, so no repair succeeded afterwards. The in-memory file system of the tests has no such cache. A checksum mismatch now
+  evicts the file's pages: `TestWrongBytesOfAReadDoNotStayInThePageCache`.
+- **During a start,** recovery found no valid header and deleted the files. **This is open, and no fix has been tried:** `TestWrongBytesDuringRecoveryDeleteNoFile`. Keeping the
+  files is not enough, because the server has then reported an empty disk. It would have to scan them again, and report what it finds as a returning holder does.

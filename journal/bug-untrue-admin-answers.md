@@ -10,3 +10,6 @@
 | A silent stream left `troubled_streams` when its owner was drained | Only the current owner's report counted, because a former owner reports every moved stream as overdue | A server that has taken over also reports, so the merged report decides | `TestSaveIsOverdueUntilAnyOwnerSavesTheNext`, `TestSilentStreamStaysTroubledAtANewOwner` |
 
 The last two tests replace one that required the wrong answer. The status request now also carries the streams that changed their owner within 5 minutes.
+
+A later model-run test found that a playlist named `cam1.m3u8` still counted 90 dropped uploads, because ffmpeg goes from `cam19.ts` to `cam110.ts`. Health now subtracts
+the indexes that the encoder has not used (`TestUnusedIndexesAreNoDrops`).

@@ -96,7 +96,7 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 		f.names = append(f.names, name)
 		saved := metadata.SegmentRecord{BroadcastID: "first", Info: segment.Info{Number: 1, Size: 1.5e6}}
 		saved.Duration = time.Minute // No save becomes overdue during a benchmark.
-		owners[index%serverCount].RecordSave(name, saved, metadata.SegmentRecord{})
+		owners[index%serverCount].RecordSave(name, saved, metadata.SegmentRecord{}, 0)
 		for viewer := range 4 * streamCount / (index + 1) {
 			nodes[(index+viewer)%fleetRegionCount].viewerCounts[name]++
 			f.viewerCount++

@@ -76,7 +76,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 			if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (floor == 0 || saved.Number != floor+1) {
 				s.options.Uploads.RecordBroadcastStart(request.Stream, saved)
 			}
-			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail)
+			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail, queued.UnusedIndexCount)
 		}
 		return &ingestpb.SubmitResponse{
 			Route:      ingestpb.EncodeRoute(outcome.Record),

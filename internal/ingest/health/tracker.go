@@ -68,7 +68,8 @@ func NewTracker(self cluster.NodeID, logger *slog.Logger) *Tracker {
 }
 
 // RecordSave records a new segment. epochTail is the newest segment before its epoch, which another server may have saved.
-func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRecord) {
+// The encoder has not used the unusedIndexCount indexes below that of saved.
+func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRecord, unusedIndexCount uint64) {
 	if t == nil {
 		return
 	}
@@ -83,9 +84,9 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRec
 			return
 		}
 		// Each saved upload takes one number. After a jump of the numbers, the count is unknown.
-		if numberStep := saved.Number - previous.Number; saved.BroadcastID == previous.BroadcastID && saved.Index > previous.Index+numberStep {
+		if expectedIndex := previous.Index + saved.Number - previous.Number + unusedIndexCount; saved.BroadcastID == previous.BroadcastID && saved.Index > expectedIndex {
 			bucket := e.openBucket(now)
-			droppedCount, isFirstDrop = saved.Index-previous.Index-numberStep, bucket.droppedCount == 0
+			droppedCount, isFirstDrop = saved.Index-expectedIndex, bucket.droppedCount == 0
 			bucket.droppedCount += droppedCount
 		}
 		e.newest, e.savedAt = saved, now

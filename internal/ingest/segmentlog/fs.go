@@ -30,6 +30,8 @@ type File interface {
 	// Sync makes the content and the size durable. After an error, the content written since the
 	// last successful Sync is undefined, even if a later Sync succeeds.
 	Sync() error
+	// EvictPages asks the system to read the file from the disk again.
+	EvictPages()
 	Truncate(size int64) error
 	GetSize() (int64, error)
 }

@@ -118,6 +118,7 @@ func (l *Log) ReadEntry(key Key) (Entry, error) {
 			// The record is still indexed, so the cause was not the removal of its file.
 			if errors.Is(readErr, errChecksumMismatch) || errors.Is(readErr, io.EOF) {
 				l.markDamaged(current)
+				current.file.EvictPages() // The disk may return the right bytes next time.
 				readErr = fmt.Errorf("%w: %w", ErrCorrupt, readErr)
 			}
 			return Entry{}, fmt.Errorf("read %v at offset %d of %s: %w", key, current.offset, current.file.path, readErr)

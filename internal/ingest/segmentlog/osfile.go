@@ -70,6 +70,8 @@ func (f *osFile) writeAndSync(buffers [][]byte, offset int64) error {
 	return f.Sync()
 }
 
+func (f *osFile) EvictPages() { f.evictPages(0) } // A length of 0 extends to the end of the file.
+
 func countBytes(buffers [][]byte) (byteCount int) {
 	for _, buffer := range buffers {
 		byteCount += len(buffer)

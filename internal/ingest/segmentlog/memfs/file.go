@@ -125,6 +125,9 @@ func (f *file) Sync() error {
 	})
 }
 
+// EvictPages does nothing: reads of an FS cannot leave wrong bytes in a cache.
+func (f *file) EvictPages() {}
+
 func (f *file) Truncate(size int64) error {
 	return f.runOperation(OperationTruncate, func() error {
 		f.node.content = resizeContent(f.node.content, size)
