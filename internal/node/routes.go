@@ -34,7 +34,9 @@ func newMux(metrics prometheus.Gatherer, checkHealth func() error) *http.ServeMu
 // name, it would turn DELETE /v1/admin/streams//raid into the takedown of the stream "raid".
 func rejectUncleanAdminPaths(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if requested := request.URL.Path; strings.HasPrefix(requested, "/v1/admin/") && path.Clean(requested) != strings.TrimSuffix(requested, "/") {
+		requested := request.URL.Path
+		cleaned := path.Clean(requested)
+		if cleaned != strings.TrimSuffix(requested, "/") && (strings.HasPrefix(requested, "/v1/admin/") || strings.HasPrefix(cleaned, "/v1/admin/")) {
 			api.WriteError(writer, api.NewInvalidRequest(`path %.200q has an element that is empty, "." or ".."`, requested))
 			return
 		}

@@ -71,8 +71,10 @@ func TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode(t *testing.T
 func TestUncleanAdminPathIsRejectedWithPrivateStreams(t *testing.T) {
 	t.Parallel()
 	c, _ := startPartlyPrivateCluster(t, "")
-	url := c.ListNodes(cluster.RoleDirectory, cluster.AllRegions)[0].URL + "/v1/admin/streams//raid"
-	if status, _, err := requestStatus(t.Context(), http.MethodDelete, url, c.AdminToken, nil); status != http.StatusBadRequest {
-		t.Errorf("DELETE %s = %d %v, expected 400", url, status, err)
+	for _, path := range []string{"/v1/admin/streams//raid", "//v1/admin/streams//raid", "/x/../v1//admin/streams/./raid"} {
+		url := c.ListNodes(cluster.RoleDirectory, cluster.AllRegions)[0].URL + path
+		if status, _, err := requestStatus(t.Context(), http.MethodDelete, url, c.AdminToken, nil); status != http.StatusBadRequest {
+			t.Errorf("DELETE %s = %d %v, expected 400", url, status, err)
+		}
 	}
 }
