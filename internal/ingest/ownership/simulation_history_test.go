@@ -222,7 +222,8 @@ func (sim *simulation) waitForProgress(timeout time.Duration, isDone func() bool
 // range, because no running server knows an assignment of its epoch.
 func (sim *simulation) lacksEvidenceFor409() bool {
 	return sim.broadcasters[0].isPersistent && slices.ContainsFunc(sim.record.Ranges, func(r metadata.EpochRange) bool {
-		return r.Unresolved && r.BroadcastID == sim.broadcasters[0].getBroadcastID() && !slices.ContainsFunc(sim.servers, func(s *server) bool {
+		isRetried := slices.ContainsFunc(sim.broadcasters, func(b *broadcaster) bool { return b.getBroadcastID() == r.BroadcastID })
+		return r.Unresolved && isRetried && !slices.ContainsFunc(sim.servers, func(s *server) bool {
 			return slices.ContainsFunc(s.assignments, func(assigned observedAssignment) bool { return assigned.Epoch == r.Epoch })
 		})
 	})
