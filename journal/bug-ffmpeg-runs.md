@@ -40,6 +40,8 @@ An independent, model-run test of the fix then found three more, with no fault o
 - "A file that follows a waiting one belongs to that one's run." With two encoders 1 s apart this mixed their files and sections. The better fit of the pace now decides.
 - "A run's successors come to the same server." Behind a round-robin proxy a restart on the same input was dropped whole, and a failover lost its first file. The files that wait
   while the current run is silent are now in the record too (`TestRestartOnTheSameInputLosesNothing`). Accepting a lone file 0 would have been simpler, but lets a proxy's repetition start a broadcast.
+- "The successor comes within twice the file's duration." With libx264's default keyframe interval, or an irregular one, each restart on the same input lost its first file. A first file with its playlist now waits the full 10 s,
+  and not at all if the earlier run's second file lasted over 8 s. There, a proxy that repeats both file 0 and its playlist after the end starts a broadcast (`TestRestartOnTheSameInputWithLongFilesKeepsItsFirstFile`).
 
 ## What cannot be decided
 
@@ -70,7 +72,7 @@ With 1,200 seeds for each format instead of CI's 150, five MPEG-TS schedules fai
 | 843 | The previous run's late file 0 and the current run's late file 1 displace the current run, whose files 4 to 6 are not saved |
 | 947 | Two servers save files 9 and 10 of `cam1.m3u8` within 50 ms, which leaves a false discontinuity. Nothing is lost |
 
-fMP4 seed 792 failed in one of several runs, because requests that wake at one instant have no fixed order: the last file of a run got 400. It was not traced, and cannot be an expected failure.
+fMP4 seed 792 fails in some runs only, because requests that wake at one instant have no fixed order: the last file of a run got 400. It was not traced, and cannot be an expected failure.
 MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
 
 ## Tests

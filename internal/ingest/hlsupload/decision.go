@@ -2,6 +2,7 @@ package hlsupload
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,7 +66,7 @@ func (d decision) judgeFile(f *file) verdict {
 	}
 	isProved, maxSilence := true, arrivalDelay
 	if d.mayBeStale(f) {
-		isProved, maxSilence = d.collectSeries(f).provesEncoder() || (f.isFirst() && f.isListed && !d.isSaved(f)), maxAdvance
+		isProved, maxSilence = d.collectSeries(f).provesEncoder() || (f.isFirst() && f.isListed && !d.canAwaitSuccessor(f)), maxAdvance
 	} else if len(d.backlog.files) >= maxTicketCount/2 {
 		maxSilence = 0 // Short segments would fill the queue.
 	}
@@ -75,7 +76,7 @@ func (d decision) judgeFile(f *file) verdict {
 		return verdictContinue
 	case isAccepted:
 		return verdictStart
-	case waitTime >= maxDecisionDelay, !isProved && waitTime >= (provingFileCount-1)*f.getDuration()+reorderDelay:
+	case waitTime >= maxDecisionDelay, !isProved && !f.isListedFirst && waitTime >= (provingFileCount-1)*f.getDuration()+reorderDelay:
 		return verdictDrop
 	}
 	return verdictWait
@@ -140,8 +141,11 @@ func (h *history) isRetryWithSection(f *file) bool {
 		(f.Digest == current.First.Digest || f.Digest == current.Last.Digest)
 }
 
-func (h *history) isSaved(f *file) bool {
-	return slices.ContainsFunc(h.listRuns(), func(source *run) bool { return source.hasCopyOf(f) })
+// canAwaitSuccessor reports whether a run has saved f, and the same input would give the next file within maxDecisionDelay.
+func (h *history) canAwaitSuccessor(f *file) bool {
+	return slices.ContainsFunc(h.listRuns(), func(source *run) bool {
+		return source.hasCopyOf(f) && cmp.Or(source.inWindow[f.Index+1].Duration, source.inWindow[f.Index].Duration)+reorderDelay <= maxDecisionDelay
+	})
 }
 
 // findRivalRun returns an earlier run that can have sent f and that matches, or nil. It omits a run

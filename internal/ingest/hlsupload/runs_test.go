@@ -438,3 +438,27 @@ func TestResentSectionAndSecondEncoder(t *testing.T) {
 		},
 	})
 }
+
+func TestRestartOnTheSameInputWithLongFilesKeepsItsFirstFile(t *testing.T) {
+	for _, seconds := range [][2]float64{{2, 7}, {3, 10}, {10.4, 10.4}} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &fakeCluster{}
+			server := newTestServer(cluster)
+			var requests sync.WaitGroup
+			for range 2 {
+				playlist := "#EXTM3U\n"
+				for index, duration := range seconds {
+					time.Sleep(convertSeconds(duration))
+					playlist += fmt.Sprintf("#EXTINF:%.1f,\nindex%d.ts\n%s", duration, index, strings.Repeat("#EXT-X-ENDLIST\n", index))
+					sent := playlist
+					requests.Go(func() { server.putSegments(fmt.Sprint("a", index)) })
+					requests.Go(func() { server.putFile("index.m3u8", sent) })
+				}
+			}
+			requests.Wait()
+			if actual, expected := cluster.describeSaved(), "a0 a1 | a0 a1 end"; actual != expected {
+				t.Errorf("with files of %v s, saved %q, expected %q", seconds, actual, expected)
+			}
+		})
+	}
+}
