@@ -16,6 +16,9 @@ The simulation's check of progress allows that wait only if no running server ha
 
 **Tests.** `TestRetryGetsNo409AfterItsObserversHaveRestarted`, `TestObserverKeepsFewEpochsOfOneStream`, `TestRetryOfAnEndedBroadcastGetsNo409AfterTheNextHasSaved`.
 
+The limit of broadcast starts stops the set-up of the reproduction with a full table. A copy starts the same 66,000 broadcasts on 1,100 streams instead of 150, with the
+same check. In one run each, the retry got 409 from 074a7c2, and 200 with its number after the fix.
+
 ## Still open
 
 If the pair saves an upload while it is cut off from every observer, and the acknowledgement is lost, the retry gets 409 after 10 s. The expected failure is
