@@ -30,6 +30,7 @@ A server's state is for one key, and the key is checked again after the body.
 - "A section that equals the stored one is no news." With `-hls_fmp4_init_resend` the stored one looked old and the next run was rejected, as an independent test found. Each arrival now counts.
 - "A file that a run has sent before is a repetition." One that was rejected for lack of a section then got 409 when it returned with it. `TestFragmentsGetTheInitializationOfTheirRun` showed this,
   and its first file was wrongly changed to make it pass. An independent review of the changed tests found that; the workload is restored, and `TestRejectedFileIsSavedWhenItReturnsWithItsSection` covers later files too.
+- "Eight seconds are enough for a section." After an etcd outage of 21 s, the waiting files got their turn before it and were rejected, as an independent test found. They now wait while a section is being stored.
 
 ## Cost
 

@@ -24,6 +24,8 @@ because a replica that lags would move the playlist back.
 
 - "Take the last three target durations." A rising target duration then moves the start back at the next server, which the replay avoids.
 - "`SavedAt` tells when a segment expires." It is only a lower bound, and 5 minutes too early after a holder's restart. That would have emptied every playlist.
+- "The last playlist that this server has sent is the player's last." An independent test found that a player which returned from another server got the segments in between as a backlog.
+  That memory now counts only for the same slot.
 
 ## Cost
 

@@ -39,6 +39,9 @@ func (s *Service) ExtendSlot(claims token.Claims, duration time.Duration) {
 // GetProofTime returns an instant at which no segment above those of any later snapshot had been saved.
 func (s *Session) GetProofTime() time.Time { return s.slot.audience.replica.GetCurrentAt() }
 
+// GetAdmissionTime returns since when the viewer has had its present slot on this server.
+func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
+
 // BlockReload calls respond once the viewer's slot has the segment number, or its proof is overdue, or after
 // timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
 // of the viewer's next segment, so a stream's playlists leave at the link's pace.

@@ -26,11 +26,12 @@ const retention = segment.WindowDuration + 15*time.Second
 // fixture is a Service on the server east-0, whose replica of stream "show" retains one segment.
 // It is also the Service's Session and Window.
 type fixture struct {
-	service *Service
-	mux     *http.ServeMux
-	signer  *token.Signer
-	members []cluster.Member
-	notice  raid.Notice
+	service    *Service
+	mux        *http.ServeMux
+	signer     *token.Signer
+	members    []cluster.Member
+	notice     raid.Notice
+	admittedAt time.Time
 
 	mu         sync.Mutex // Guards the fields below.
 	saved      []*segment.Segment
@@ -137,6 +138,8 @@ func (f *fixture) GetProofTime() time.Time {
 	defer f.mu.Unlock()
 	return time.Now().Add(-f.proofAge)
 }
+
+func (f *fixture) GetAdmissionTime() time.Time { return f.admittedAt }
 
 func (f *fixture) PrefetchPredecessors() {}
 

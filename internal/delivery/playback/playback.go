@@ -49,6 +49,7 @@ type Session interface {
 	GetRaidNotice() raid.Notice
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
 	GetProofTime() time.Time
+	GetAdmissionTime() time.Time
 	PrefetchPredecessors()
 	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
 	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error

@@ -41,7 +41,7 @@ type mediaPlaylist struct {
 // target duration falls. Both follow from the session's URL and the window, so every server arrives at the same
 // values. A server that lacks a part of the window returns errListingNeeded instead of a shorter playlist.
 // One that is new to the session returns errProofNeeded unless isProven: its proof is younger than the request.
-func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot, isProven bool) (mediaPlaylist, error) {
+func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot, admittedAt time.Time, isProven bool) (mediaPlaylist, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
@@ -50,6 +50,8 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	if previous.isLive != isLive {
 		previous, hasPrevious = progress{}, false
 	}
+	// A viewer that has been admitted anew may have had later playlists elsewhere, so previous has only lower bounds.
+	hasPrevious = hasPrevious && !previous.listedAt.Before(admittedAt)
 	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
 	listed := mediaPlaylist{infos: infos, targetDuration: max(time.Second, path.targetDuration, previous.targetDuration)}
 	if oldestNumber := infos[0].Number; !hasPrevious && path.targetDuration == 0 && oldestNumber > max(path.firstNumber, 1) {

@@ -107,6 +107,21 @@ func TestOnlyAPlayerFromAnotherServerWaitsForALaggingReplica(t *testing.T) {
 	})
 }
 
+func TestPlayerThatReturnsFromAnotherServerGetsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, other := newFixture(t), newFixture(t)
+		target := f.buildPath(1, playlistFile)
+		f.saveSegments(5, nil)
+		f.expectListed(t, target, 1, 5)
+		time.Sleep(10 * time.Second)
+		f.saveSegments(20, nil)
+		other.saveSegments(25, nil)
+		other.expectListed(t, target, 11, 25)
+		f.admittedAt = time.Now()
+		f.expectListed(t, target, 11, 25)
+	})
+}
+
 func TestBacklogOfAnyLengthIsListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

@@ -152,7 +152,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 		return api.NewOfflineProblem(path.stream)
 	}
 	session.CommitSlot()
-	listed, err := s.catalog.continuePlaylist(path, snapshot, isProven)
+	listed, err := s.catalog.continuePlaylist(path, snapshot, session.GetAdmissionTime(), isProven)
 	if err != nil {
 		return err
 	}

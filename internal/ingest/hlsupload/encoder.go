@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -47,6 +48,8 @@ type encoder struct {
 	listings    *listings
 	losses      *lossDetector
 	turn        *semaphore.Weighted
+	// storingCount is the number of complete sections that wait for etcd.
+	storingCount atomic.Int32
 
 	// Owned by the request that has the turn.
 	history      *history

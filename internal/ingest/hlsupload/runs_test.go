@@ -166,6 +166,10 @@ func TestFragmentsGetOnlyTheSectionOfTheirRun(t *testing.T) {
 		"etcd outage at the start": {
 			processes: long, change: func(f *fakeCluster) { f.etcdReturnsAt = time.Now().Add(9 * time.Second) }, expected: "a0 a1 a2 a3 a4 a5",
 		},
+		"etcd outage beyond the timeout of the first files": {
+			processes: []process{{encodedRun: a, fileCount: 2, hasEnd: true}, {encodedRun: b, startAt: 5 * time.Second, fileCount: 12}},
+			changeAt:  5, change: func(f *fakeCluster) { f.etcdReturnsAt = time.Now().Add(22 * time.Second) }, expected: "a0 a1 | b3 b4 b5 b6 b7 b8 b9 b10 b11",
+		},
 		"restore of etcd": {
 			processes: long, failoverAt: 5, changeAt: 5, change: func(f *fakeCluster) { f.encoder.Runs = nil; f.endBroadcast() }, expected: "a0 a1 | a2 a3 a4 a5",
 		},

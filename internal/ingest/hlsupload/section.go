@@ -26,9 +26,13 @@ type sectionTimes struct {
 	hasFirstFile bool
 }
 
+func (t sectionTimes) getArrivalTime() time.Time { return timing.GetEarlier(t.seenAt, t.receivedAt) }
+
 // storeSection makes body the unclaimed section in etcd, where it outlasts this server and the window.
 func (e *encoder) storeSection(ctx context.Context, body []byte, requestID uint64, startedAt time.Time) error {
 	receivedAt := time.Now()
+	e.storingCount.Add(1)
+	defer e.storingCount.Add(-1)
 	return e.repeatStep(ctx, func() error {
 		if startedAt.Before(e.sectionStartedAt) {
 			return nil // The section of a later run has overtaken it.
@@ -73,10 +77,12 @@ func (e *encoder) getUnclaimed() *metadata.InitializationSection {
 func (e *encoder) selectSection(decided decision, f *file) ([]byte, error) {
 	unclaimed, waitTime := e.getUnclaimed(), time.Since(f.receivedAt)
 	isOwn := unclaimed != nil && (f.isFirst() || decided.isRetryWithSection(f)) && f.sectionRequestID == unclaimed.RequestID
-	if !isOwn && unclaimed != nil && waitTime >= reorderDelay && time.Since(e.unclaimed.seenAt) >= reorderDelay {
+	if !isOwn && unclaimed != nil && waitTime >= reorderDelay && time.Since(e.unclaimed.getArrivalTime()) >= reorderDelay {
 		isOwn = e.isUnclaimedSectionOf(decided, f) && (waitTime >= arrivalDelay || !e.mayBeRepeated(unclaimed))
 	}
 	switch {
+	case e.storingCount.Load() > 0: // After an etcd outage, a file can get the turn before its section.
+		return nil, errUndecided
 	case isOwn && (waitTime >= arrivalDelay || !decided.backlog.isSectionArriving()):
 		return unclaimed.Body, nil
 	case waitTime < arrivalDelay:
@@ -91,7 +97,7 @@ func (e *encoder) isUnclaimedSectionOf(decided decision, f *file) bool {
 	if e.history.newestNumber > max(e.history.record.Unclaimed.NewestNumber, e.unclaimed.newestNumber)+maxInFlightCount && !e.unclaimed.hasFirstFile {
 		return false
 	}
-	arrivedAt := timing.GetEarlier(e.unclaimed.seenAt, e.unclaimed.receivedAt)
+	arrivedAt := e.unclaimed.getArrivalTime()
 	isOfLaterRun := func(other *file) bool {
 		return other.FragmentNumber != 0 && other.Digest != f.Digest && other.FragmentNumber <= f.FragmentNumber && other.startedAt.After(f.startedAt.Add(paceTolerance)) && !decided.mayBeStale(other)
 	}
