@@ -8,7 +8,7 @@
 | A viewer whose server failed at the instant of a raid stayed, and read that the target had not admitted it | Every failure counted as a refusal. The notice tested only the clock | Only a 4xx or `no-capacity` is a refusal. After a network error the page joins the source elsewhere, which announces the raid again |
 | A viewer that was paused during a raid moved forward every 10 s | The switch marked the player as live, so hls.js sought to the edge | A paused player is never live |
 | The page asked an isolated server for ever (found by a later model-run test) | A refusal with `Retry-After` never changed the node | From the second failure in a row, each join goes to another node |
-| A rewound page failed again and again if a later broadcast added an audio track, and froze for 14 s if it removed one (found by the same later test) | hls.js buffers across the discontinuity, and each rejoin repeated the error | The page plays its buffer up to a segment with other tracks, and joins again there. A first version reacted to the error, and so missed the removal |
+| A rewound page failed again and again if a later broadcast added an audio track, and froze for 14 s if it removed one (found by the same later test) | hls.js buffers across the discontinuity, and each rejoin repeated the error | The page plays its buffer up to a segment with other tracks, and joins again there. A first version reacted to the error, and so missed the removal. A second waited for the segment's time, which a track that ends early never reaches |
 | **Back 30 s** from an expired position jumped forward silently | No message existed | A notice says so |
 | The page of an ended broadcast counted as a viewer for ever | Its retries carried the token | It releases the slot, and retries without one |
 | A token in curly quotes showed "This directory node does not answer" | `fetch` throws for such a header | It is reported as invalid |

@@ -177,8 +177,8 @@ func TestWatchPagePlaysUpToAChangeOfTracksAndBeyond(t *testing.T) {
 	browser := startBrowser(t)
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key := c.CreateKey("show")
-	silent := encodeBrowserSegments(t, 14, "160x90", "-c:a", "ac3") // Chromium plays no AC-3.
-	audible := encodeBrowserSegments(t, 6, "160x90", "-c:a", "aac")
+	silent := encodeBrowserSegments(t, 14, "160x90", "-c:a", "ac3")                                    // Chromium plays no AC-3.
+	audible := encodeBrowserSegments(t, 6, "160x90", "-c:a", "aac", "-bsf:a", `noise=drop=gt(n\,225)`) // The audio ends 1.2 s early.
 	publisher := publishVideo(t, c, "show", key, silent)
 	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
 	page.waitForText("#status", "Waiting for the broadcaster")
@@ -192,6 +192,10 @@ func TestWatchPagePlaysUpToAChangeOfTracksAndBeyond(t *testing.T) {
 	publishVideo(t, c, "show", key, silent)
 
 	page.runScript(`meter.playedSeconds = 0; void document.querySelector("video").play()`)
+	page.runScript(`{
+		let bufferingSeconds = 0;
+		setInterval(() => window.hasFailed ||= (bufferingSeconds = document.querySelector("#status").textContent === "Buffering" ? bufferingSeconds + 1 : 0) > 6, 1000);
+	}`)
 	runInWindow(page.browserWindow, chromedp.Poll[bool](`document.querySelector("video").webkitAudioDecodedByteCount > 0`, chromedp.WithPollingTimeout(progressTimeout)))
 	page.waitForText("#notice", "No sound")
 	if hasFailed := runInWindow(page.browserWindow, chromedp.Evaluate[bool]("window.hasFailed === true")); hasFailed || page.getPlayedTime() < 15*time.Second {

@@ -373,7 +373,8 @@ export class Player {
 
   #checkProgress() {
     const rejected = this.#rejectedFragment;
-    if (rejected && this.#video.currentTime > rejected.start - TOLERANCE_SECONDS / 2) {
+    const isBufferExhausted = this.#video.readyState === HTMLMediaElement.HAVE_CURRENT_DATA && !this.#video.seeking; // The shorter track ends it.
+    if (rejected && (isBufferExhausted || this.#video.currentTime > rejected.start - TOLERANCE_SECONDS / 2)) {
       this.#stopPlayback();
       this.#position = { segmentNumber: rejected.sn, offsetSeconds: 0 };
       this.joinStream();
