@@ -10,3 +10,31 @@
 | `stale-replica` outside a cut region that had etcd's leader | [`etcd-access.md`](etcd-access.md) | Not run again |
 | Takeovers without a failure, at 1,000 streams | [`ingest-throughput.md`](ingest-throughput.md) | Not run again |
 | Joins refused beside free capacity, after a cut or a server's return | [`region-evacuation.md`](region-evacuation.md), [`late-reports.md`](late-reports.md) | Not run again |
+
+## Leads from the tests of the bug fixes
+
+Independent, model-run tests saw these after 074a7c2, and did not reproduce or trace them. Suspected wrong answers are first.
+
+| Seen | Conditions |
+|---|---|
+| Two fMP4 files that had got 409 were saved 8 s later in the next run, with the wrong section and no marker. A second forwarded copy is suspected | Once, at 0514afc, on saturated cores |
+| Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2 |
+| An abandoned broadcast stayed live beyond 95 s | Several runs with faults; two followed a change of holders |
+| Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared |
+| A restart of one server during a fence stopped four of six broadcasts for at least 5 s | Twice |
+| Three joins got `stale-replica` while all directory nodes were paused | One run |
+| A joining metadata node whose peers were paused took 18 s to obey SIGTERM | Once |
+| A blocking reload takes 2.5 s on an ended broadcast | One probe at 074a7c2 |
+
+Only read, not run:
+
+- `PreviousVoters` may never clear while the backup runs 074a7c2 or lacks etcd, and `replaceVoters` ignores etcd's quota alarm.
+- Two nodes that are cut off together confirm each other's view of the private streams.
+- Copies are never refused for capacity, and a full peer queue ends all subscriptions of that peer.
+- With `max_fails=0`, nginx keeps trying an unreachable directory node.
+
+## The last record of requests
+
+Seventeen runs between d240188 and 6786b37 recorded 544,331 exchanges under 193 faults: kills, pauses, partitions, restarts, lost disks, losses of etcd with restores, and
+upgrades from 074a7c2. The seeds were 701 to 705, 711 to 714, 721 to 723, 731, 732 and 741 to 743. None had a conflict, disorder, a missing marker on the live endpoint, or a false 404 or 410 for a saved segment.
+Only three ran past the expiry of a segment, and those saturated their cores. Lateness and refusals during faults were sampled, not all traced. The runs found one bug in the ingest of fMP4.
