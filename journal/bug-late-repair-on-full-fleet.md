@@ -19,3 +19,10 @@ computes the rate that ends 55 s after it. A source whose link has given the rep
 pair with such a server evicts nobody. A window that the source's whole link cannot send in 55 s is still late.
 
 **Tests.** `TestOnlyALateRepairTakesSlotsFromViewers` in `internal/delivery`, and `copyloss_test.go` in `internal/ingest/ownership`.
+
+## A drain of the only copy
+
+**Found by** an independent, model-run test of the fix above. It added a SIGTERM for the owner 3 s after the first disk loss. In 3 of 3 runs, both new holders
+still lacked segments after 65 s, and the second loss took at least 4 of 56.
+
+**Test.** `TestRepairKeepsItsDeadlineWhenTheOnlyCopyDrains`, an expected failure.
