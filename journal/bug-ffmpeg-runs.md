@@ -42,6 +42,8 @@ An independent, model-run test of the fix then found three more, with no fault o
   while the current run is silent are now in the record too (`TestRestartOnTheSameInputLosesNothing`). Accepting a lone file 0 would have been simpler, but lets a proxy's repetition start a broadcast.
 - "The successor comes within twice the file's duration." With libx264's default keyframe interval, or an irregular one, each restart on the same input lost its first file. A first file with its playlist now waits the full 10 s,
   and not at all if the earlier run's second file lasted over 8 s. There, a proxy that repeats both file 0 and its playlist after the end starts a broadcast (`TestRestartOnTheSameInputWithLongFilesKeepsItsFirstFile`).
+- "Three paced files prove a new encoder." A backlog that one file has overtaken drains like that. It displaced its own run, and with fMP4 nothing was saved afterwards. Files in a gap of the
+  current run now prove nothing, and a fragment that the current run can have sent starts no run without a section (`TestOvertakenBacklogDoesNotDisplaceItsRun`).
 
 ## What cannot be decided
 
@@ -57,6 +59,9 @@ A start and an end each write to etcd once more, and so does a file that waits w
 file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
 
 ## Open schedules
+
+Runs without `-re` that arrive within a second of each other overlap in one queue, and etcd holds only the latest unclaimed section. An independent test saw three such fMP4 runs save 3 of 18 files,
+where 074a7c2 saved all. With runs 150 ms apart, the test saves one or two files, with a later run's section. No fix was tried. `TestRunsThatArriveWithinASecondAreAllSaved` is the expected failure.
 
 The seeded test disturbs a quarter of all requests. Its generator excludes what cannot be decided, by postponing an earlier run's request that would arrive near the time of a later run's with the same
 position. For repeated files that exclusion was added after seed 119 had failed; the case "repeated file" of `TestLateFileDoesNotReplaceALostFileOfTheNextRun` covers it.

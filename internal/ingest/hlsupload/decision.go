@@ -65,7 +65,9 @@ func (d decision) judgeFile(f *file) verdict {
 		return verdictWait
 	}
 	isProved, maxSilence := true, arrivalDelay
-	if d.mayBeStale(f) {
+	if d.current != nil && d.current.hasGapFor(f) {
+		isProved = false // An overtaken backlog has any length and pace. A new run starts once it has left the gap.
+	} else if d.mayBeStale(f) {
 		isProved, maxSilence = d.collectSeries(f).provesEncoder() || (f.isFirst() && f.isListed && !d.canAwaitSuccessor(f)), maxAdvance
 	} else if len(d.backlog.files) >= maxTicketCount/2 {
 		maxSilence = 0 // Short segments would fill the queue.

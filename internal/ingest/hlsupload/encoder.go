@@ -175,6 +175,9 @@ func (e *encoder) startRun(ctx context.Context, decided decision, f *file) error
 			if section, err = e.selectSection(decided, f); err != nil {
 				return err
 			}
+			if current := e.history.current; section == nil && current != nil && !current.lacksSection() && current.mayHaveSent(f) {
+				return newSectionProblem(f) // A run that can save nothing must not displace the one that may have sent f.
+			}
 			isClaim = section != nil
 		}
 		f.measureFragments(section)

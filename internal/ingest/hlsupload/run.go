@@ -124,6 +124,12 @@ func (r *run) mayHaveSent(f *file) bool {
 	return canFollow(r.First, f.EncoderFile) && (r.Last.Index < r.newest.Index || f.Index == r.Last.Index || canFollow(f.EncoderFile, r.Last))
 }
 
+// hasGapFor reports whether f fits between two of the run's saved files, in the position of a missing one.
+func (r *run) hasGapFor(f *file) bool {
+	_, isSaved := r.inWindow[f.Index]
+	return !isSaved && r.First.Index < f.Index && f.Index < r.newest.Index && r.mayHaveSent(f)
+}
+
 // mayEndWith reports whether index can be the run's last file.
 func (r *run) mayEndWith(index uint64) bool {
 	if r.hasEnded() {

@@ -466,3 +466,19 @@ func TestRestartOnTheSameInputWithLongFilesKeepsItsFirstFile(t *testing.T) {
 		})
 	}
 }
+
+func TestOvertakenBacklogDoesNotDisplaceItsRun(t *testing.T) {
+	for _, isMP4 := range []bool{false, true} {
+		// File 10 is sent at 22 s. The files before it then drain, ahead of the later ones.
+		delays := make(map[string]float64)
+		for index := 2; index < encodedFileCount; index++ {
+			arrivesAt, sentAt := 24.5+1.6*float64(min(index-2, 8))+0.1*float64(index), 2*float64(index+1)
+			if index != 10 {
+				delays[fmt.Sprint("a", index)], delays[fmt.Sprint("a-list", index)] = arrivesAt-sentAt, arrivesAt-sentAt
+			}
+		}
+		runScenarios(t, map[string]scenario{
+			fmt.Sprint("MP4 ", isMP4): {processes: []process{{encodedRun: encodeRun(t, 'a', isMP4), fileCount: encodedFileCount}}, delays: delays, expected: "a0 a1 ~ a10 a11 a12 a13 a14 a15"},
+		})
+	}
+}

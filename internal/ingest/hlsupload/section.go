@@ -165,5 +165,9 @@ func (e *encoder) claimSection(ctx context.Context, decided decision, f *file) e
 	current.advanceTo(f)
 	current.HasRejected = true
 	_ = e.swapRecord(ctx, e.history.buildRecord(nil))
+	return newSectionProblem(f)
+}
+
+func newSectionProblem(f *file) error {
 	return api.NewInvalidRequest("the initialization section of MP4 fragment %d, such as init.mp4, has not arrived; restart the encoder", f.Index)
 }
