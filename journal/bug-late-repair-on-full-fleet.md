@@ -25,4 +25,14 @@ pair with such a server evicts nobody. A window that the source's whole link can
 **Found by** an independent, model-run test of the fix above. It added a SIGTERM for the owner 3 s after the first disk loss. In 3 of 3 runs, both new holders
 still lacked segments after 65 s, and the second loss took at least 4 of 56.
 
-**Test.** `TestRepairKeepsItsDeadlineWhenTheOnlyCopyDrains`, an expected failure.
+**Cause.** After the handover neither holder had the window. The date of the loss left with the draining server, whose copy also counted as a spare.
+That server pings nobody, so each tick deleted its state of both requesters, and with it their required rates. A requester also charged its rate only to the source of its next fetch.
+
+**Fix.** A holder keeps the date until it has the whole window, and tells it to its new partner. A former partner is a spare only for a complete holder. The state of a
+peer lasts as long as a repair with it, and every source of a pending fetch gets the rate. A first attempt without the change to the peer state still failed the test: the source's rate kept falling to 0.
+
+**Cost.** If a drain replaces both holders before either new one is complete, both repairs have a deadline and can evict viewers. Two sources can each evict for one repair.
+
+**Test.** `TestRepairKeepsItsDeadlineWhenTheOnlyCopyDrains` failed before the fix. With the fix, the reproduction lost nothing in 3 of 3 completed runs; a fourth failed in its set-up on a busy machine.
+One of the three still had 52 unrepaired segments on one server at 65 s, of an undetermined stream. One run without the fix also lost nothing, with 84 unrepaired, so the reproduction alone is weak evidence.
+A drain of a healthy pair on the full fleet evicted nobody, with and without the fix. In both runs, one server's repair made almost no progress for 60 s, and the drain had not ended.

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -15,6 +16,9 @@ type copyLoss struct {
 	partnerLacksSince time.Time
 	// selfLacksSince is the same for this holder, as its partner reports it. It is zero while a third server has a copy.
 	selfLacksSince time.Time
+	// inheritedSince is selfLacksSince as former partners reported it, until this holder has the whole window.
+	// A new partner does not know that time.
+	inheritedSince time.Time
 
 	// formerPartner had the whole window at partnerLacksSince.
 	formerPartner metadata.Holder
@@ -26,6 +30,15 @@ type copyLoss struct {
 	wasRebalanced bool
 }
 
+// getSelfLacksSince returns the time from which the deadline of this holder's repair counts, or zero.
+func (l *copyLoss) getSelfLacksSince() time.Time {
+	return getEarlierNonzero(l.selfLacksSince, l.inheritedSince)
+}
+
+func getEarlierNonzero(a, b time.Time) time.Time {
+	return timing.GetEarlier(cmp.Or(a, b), cmp.Or(b, a))
+}
+
 // trackPartner dates the loss of a copy when the partner of a holder changes.
 func (s *stream) trackPartner() {
 	loss := &s.repair.loss
@@ -33,7 +46,10 @@ func (s *stream) trackPartner() {
 		if loss.partnerLacksSince.IsZero() {
 			loss.partnerLacksSince, loss.formerPartner, loss.wasRebalanced = loss.partnerHeardAt, loss.partner, loss.isRebalancing
 		}
-		loss.partner = partner
+		loss.partner, loss.inheritedSince = partner, loss.getSelfLacksSince()
+	}
+	if s.repair.countMissing() == 0 {
+		loss.inheritedSince = time.Time{}
 	}
 	loss.partnerHeardAt, loss.isRebalancing = timing.GetEarlier(s.silentSince, s.node.now), s.sealReason == ReasonRebalance
 	if s.hasSpareCopy() {
@@ -41,10 +57,11 @@ func (s *stream) trackPartner() {
 	}
 }
 
-// hasSpareCopy reports whether the former partner has left as planned, and still runs.
+// hasSpareCopy reports whether the former partner has left as planned, and still runs. While this holder
+// lacks segments too, that copy may be the only one.
 func (s *stream) hasSpareCopy() bool {
 	loss := &s.repair.loss
-	if loss.formerPartner.ID == "" {
+	if loss.formerPartner.ID == "" || s.repair.countFetchable() > 0 {
 		return false
 	}
 	roster := s.node.membership.GetRoster()
@@ -55,7 +72,11 @@ func (s *stream) hasSpareCopy() bool {
 // describeRepair fills the fields of status that handleRepairStatus reads.
 func (s *stream) describeRepair(status *ingestpb.StreamStatus) {
 	status.IsRepairing = s.repair.countFetchable() > 0
-	if since := s.repair.loss.partnerLacksSince; !since.IsZero() && !s.hasSpareCopy() {
+	since := s.repair.loss.partnerLacksSince
+	if status.IsRepairing {
+		since = getEarlierNonzero(since, s.repair.loss.inheritedSince)
+	}
+	if !since.IsZero() && !s.hasSpareCopy() {
 		status.CopyLossNanos = max(int64(s.node.now.Sub(since)), 1)
 	}
 }

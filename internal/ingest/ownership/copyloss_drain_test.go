@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // The source is busy, so both new holders lack its whole window, and the required rate shows the time that is left.
@@ -24,11 +23,9 @@ func TestRepairKeepsItsDeadlineWhenTheOnlyCopyDrains(t *testing.T) {
 		rateRatios = append(rateRatios, float64(owner.node.GetRequiredRepairBps(sim.now))/float64(firstBps))
 		sim.runFor(15 * time.Second)
 	})
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		for seed, ratio := range rateRatios {
-			if ratio < 8 {
-				t.Errorf("seed %d: required rate of two holders with 8 s left = %.1f times that of one with 40 s left, expected at least 8", seed, ratio)
-			}
+	for seed, ratio := range rateRatios {
+		if ratio < 8 {
+			t.Errorf("seed %d: required rate of two holders with 8 s left = %.1f times that of one with 40 s left, expected at least 8", seed, ratio)
 		}
-	})
+	}
 }

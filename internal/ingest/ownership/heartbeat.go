@@ -78,7 +78,8 @@ func (n *Node) sendPings() {
 		n.sendMessage(id, &ingestpb.Message{Kind: &ingestpb.Message_Ping{Ping: pings[id]}}, nil)
 	}
 	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
-		return n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
+		isInRepair := p.repairRates.neededBps > 0 || p.repairRates.requested.getBps(n.now) > 0 // A former holder pings nobody.
+		return !isInRepair && n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
 	})
 }
 

@@ -1,6 +1,11 @@
 package ownership
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
 
 const (
 	// repairTargetTime leaves the rest of the promised 60 s for a takeover and for retries.
@@ -66,13 +71,27 @@ func (n *Node) updateRepairRates() {
 			return s.computeRepairBps(missingCount, max(deadline.Sub(n.now), minRepairTimeLeft))
 		}
 		var requiredBps int64
-		if since := s.repair.loss.selfLacksSince; !since.IsZero() {
+		if since := s.repair.loss.getSelfLacksSince(); !since.IsZero() {
 			requiredBps = computeBps(since.Add(repairDeadline))
 		}
-		rates := &n.openPeer(s.getRepairSource(s.repair.sourceIndex)).repairRates
-		rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
-		rates.requiredBps += requiredBps
+		for _, source := range s.listActiveSources() {
+			rates := &n.openPeer(source).repairRates
+			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
+			rates.requiredBps += requiredBps
+		}
 	}
+}
+
+// listActiveSources returns the source of the next fetch, and those of the pending ones. Any of them may
+// be the only server that has the missing segments.
+func (s *stream) listActiveSources() []cluster.NodeID {
+	sources := []cluster.NodeID{s.getRepairSource(s.repair.sourceIndex)}
+	for _, pending := range slices.Concat(s.repair.fetches, s.repair.retries) {
+		if source := s.getRepairSource(pending.sourceIndex); !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	return sources
 }
 
 // GetRequiredRepairBps returns the rate that this server must send, so that no segment stays on one server for over 60 s.
