@@ -482,3 +482,21 @@ func TestOvertakenBacklogDoesNotDisplaceItsRun(t *testing.T) {
 		})
 	}
 }
+
+// Without -re, ffmpeg sends a short input at once, so the next run's section arrives before the first file is saved.
+func TestRunsThatArriveWithinASecondAreAllSaved(t *testing.T) {
+	s := scenario{delays: make(map[string]float64), change: func(f *fakeCluster) { f.recordDelay = 100 * time.Millisecond }}
+	for position, letter := range "abc" {
+		source := process{encodedRun: encodeRun(t, letter, true), fileCount: 6, hasEnd: true}
+		for order, request := range source.listRequests() {
+			s.delays[request.label] = 20 + 0.15*float64(position) + 0.005*float64(order) - request.sentAt.Seconds()
+		}
+		s.processes = append(s.processes, source)
+	}
+	actual := s.runScenario(t, io.Discard)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 | c0 c1 c2 c3 c4 c5 end"; actual != expected {
+			t.Errorf("saved %q, expected %q", actual, expected)
+		}
+	})
+}
