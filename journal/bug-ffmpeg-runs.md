@@ -80,6 +80,9 @@ With 1,200 seeds for each format instead of CI's 150, five MPEG-TS schedules fai
 fMP4 seed 792 fails in some runs only, because requests that wake at one instant have no fixed order: the last file of a run got 400. It was not traced, and cannot be an expected failure.
 MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
 
+The fix stays despite the open regressions. The old bugs were worse: one late file put old video at the head of a live stream, and one failover could make a whole broadcast undecodable.
+But `decision.go` has grown into a set of timing rules, and each of three rounds of model-run tests found a regression in it.
+
 ## Tests
 
 `TestLateAndRepeatedFilesStartAndEndNothing`, `TestRunsSurviveRandomFaults`, `TestAnnouncedFileDelaysItsSuccessor`, `TestSlowFileIsAnnouncedToAServer`,
