@@ -26,5 +26,20 @@ A later model-run test let reads return zeros for some seconds, with the backup 
 
 - **While the server ran,** the page cache kept the zeros, so no repair succeeded afterwards. The in-memory file system of the tests has no such cache. A checksum mismatch now
   evicts the file's pages: `TestWrongBytesOfAReadDoNotStayInThePageCache`.
-- **During a start,** recovery found no valid header and deleted the files. **This is open, and no fix has been tried:** `TestWrongBytesDuringRecoveryDeleteNoFile`. Keeping the
-  files is not enough, because the server has then reported an empty disk. It would have to scan them again, and report what it finds as a returning holder does.
+- **During a start,** recovery found no valid header and deleted the files. If only the newest records were unreadable and the other holder had lost its disk, the
+  shorter tail closed the epoch, and the saved segments above it got 410.
+
+A start cannot tell a wrong read from wrong stored bytes, so it now concludes nothing from either. The file stays for one retention and is scanned again, and a scan with more records
+starts the server again, which then reports them as any returning holder does. Meanwhile the report of a tail that precedes the damage counts like that of an empty disk.
+
+| Option | Why it lost |
+|---|---|
+| Refuse to start | One flipped bit would hide every other entry |
+| Delay the start and read again | It needs a time limit, and a fault may outlast any |
+| Add the records to the running server | A second way into the window, and none of the tail reports that were already sent would be corrected |
+| Distrust every damaged log | A kill leaves a file that ends inside a record. That is no wrong read, and must not end broadcasts. The first version also distrusted tails that follow the damage, and an existing test showed that this blocks a drain |
+
+**Cost.** The server's viewers reconnect at that second start. If both holders restart and each has an empty disk or wrong bytes after its tail, the broadcast ends with a jump instead of continuing, and its
+skipped numbers get 503 for 315 s. A power loss that tears a write inside the file's size can cause that.
+
+**Tests.** `internal/ingest/segmentlog/wrongread_test.go`, `TestWrongBytesDuringTheStartOfTheOnlyCopyLoseNothing`, and with real processes `TestServerRecoversALogThatWasUnreadableAtItsStart`.

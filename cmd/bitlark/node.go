@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
 )
@@ -25,13 +26,14 @@ func (f processFlags) newEnvironment(terminated terminationSignal) node.Environm
 	return node.Environment{Logger: logger, StopRequested: terminated}
 }
 
-// runNode calls run again after each restore of etcd.
+// runNode calls run again after each restore of etcd, and when the segment log has more entries than the node has found at its start.
 func runNode[Settings any](ctx context.Context, run func(context.Context, Settings, node.Environment) error, settings Settings, environment node.Environment) error {
 	for {
-		if err := run(ctx, settings, environment); !errors.Is(err, metadata.ErrRestored) {
+		err := run(ctx, settings, environment)
+		if !errors.Is(err, metadata.ErrRestored) && !errors.Is(err, segmentlog.ErrEntriesReadable) {
 			return err
 		}
-		environment.Logger.Warn("etcd was restored; the node starts again")
+		environment.Logger.Warn(err.Error() + "; the node starts again")
 	}
 }
 

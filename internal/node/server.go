@@ -71,6 +71,7 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 		return err
 	}
 	s.addServices(newStateFile(positionPath, s.metadata.GetPosition, s.Logger).saveChanges)
+	s.addServices(func(ctx context.Context) error { return log.RescanDamagedFiles(ctx, ownership.Retention) })
 	s.addServices(func(context.Context) error { markRegistered(); return nil })
 	s.resumeDrain()
 	defer s.recordDrain()

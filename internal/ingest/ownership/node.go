@@ -30,6 +30,8 @@ type Options struct {
 	Random     *rand.Rand
 	// Entries are the contents of the segment log at process start, ascending by key.
 	Entries []segmentlog.Entry
+	// MayLackEntries is true if damage may have hidden entries of the log.
+	MayLackEntries bool
 	// HeldStreams is a result of ListHeldStreams in the previous process.
 	HeldStreams []HeldStream
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare.
@@ -44,7 +46,8 @@ type Node struct {
 	effects    Effects
 	random     *rand.Rand
 
-	maxBitrateBps int64
+	maxBitrateBps  int64
+	mayLackEntries bool
 
 	startedAt time.Time
 	now       time.Time
@@ -90,6 +93,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		effects:         options.Effects,
 		random:          options.Random,
 		maxBitrateBps:   options.MaxBitrateBps,
+		mayLackEntries:  options.MayLackEntries,
 		startedAt:       now,
 		now:             now,
 		streamsByName:   make(map[string]*stream),
@@ -109,7 +113,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 			receipts = append(receipts, func() { n.openStream(stored.Stream).restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number}) })
 			continue
 		}
-		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved, stored.IsUnsynced)
+		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved, stored)
 		n.effects.RequireCheckpoint(ingestpb.DecodeCheckpoint(header.Checkpoint))
 	}
 	for _, restoreReceipt := range receipts {

@@ -121,10 +121,14 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	}
 }
 
-// hasDamagedTail reports whether an entry of epoch above newest, which may be nil, has failed its checksum.
+// hasDamagedTail reports whether an entry of epoch above newest, which may be nil, has failed its checksum,
+// or may be hidden by damage that the process has found at its start.
 // Like an empty disk, the report of newest then does not show that higher numbers are unused.
 func (s *stream) hasDamagedTail(epoch uint64, newest *entry) bool {
 	for _, e := range s.window.entries {
+		if e.restored && s.node.mayLackEntries && (newest == nil || newest.precedesDamage) {
+			return true
+		}
 		if e.Epoch == epoch && e.readFailure == readFailureDamage && (newest == nil || e.Number > newest.Number) {
 			return true
 		}

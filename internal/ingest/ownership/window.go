@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
@@ -29,6 +30,8 @@ type entry struct {
 	readFailure readFailure
 	// isUnsynced is segmentlog.Entry.IsUnsynced, until the entry is replaced.
 	isUnsynced bool
+	// precedesDamage is segmentlog.Entry.PrecedesDamage.
+	precedesDamage bool
 	// saved is true once the entry is known to be the content of its number. Otherwise the entry
 	// may be an orphan. Only entries that are both durable and saved are served.
 	saved bool
@@ -202,9 +205,9 @@ func (s *stream) expireDueEntries() {
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
 // clock may have been stepped, so its retention starts again.
-func (s *stream) restoreEntry(record metadata.SegmentRecord, saved, isUnsynced bool) {
+func (s *stream) restoreEntry(record metadata.SegmentRecord, saved bool, stored segmentlog.Entry) {
 	restored := newEntry(s.node.now, record, saved)
-	restored.durable, restored.restored, restored.isUnsynced = true, true, isUnsynced
+	restored.durable, restored.restored, restored.isUnsynced, restored.precedesDamage = true, true, stored.IsUnsynced, stored.PrecedesDamage
 	restored.savedAt = s.node.now.Add(-segment.WindowDuration)
 	s.window.addEntry(restored)
 	// An owner assigns a number only after the previous one is saved.

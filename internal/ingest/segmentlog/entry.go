@@ -40,4 +40,6 @@ type Entry struct {
 	// IsUnsynced is set by ListEntries for an entry that may be in the page cache only, because Open
 	// failed to write it again.
 	IsUnsynced bool
+	// PrecedesDamage is set by ListEntries if Open has read wrong bytes after the entry, which may hide newer entries.
+	PrecedesDamage bool
 }

@@ -39,6 +39,8 @@ type Log struct {
 	metrics   metrics
 	removals  sync.WaitGroup // Started with mu held and closed false.
 
+	damagedFiles []damagedFile // Constant after Open. Each has a reference that RescanDamagedFiles releases.
+
 	// Owned by the AppendEntries call that set committing.
 	lastSequence uint64
 
@@ -60,7 +62,7 @@ type logFile struct {
 	createdAt time.Time
 	// Guarded by Log.mu.
 	size int64
-	// referenceCount is the number of indexed records, plus one during a commit or recovery.
+	// referenceCount is the number of indexed records, plus one during a commit, a recovery or a rescan.
 	referenceCount int
 }
 
@@ -180,7 +182,7 @@ func (l *Log) ListEntries() []Entry {
 	l.mu.Lock()
 	entries := make([]Entry, 0, len(l.records))
 	for key, indexed := range l.records {
-		entries = append(entries, Entry{Key: key, Metadata: bytes.Clone(indexed.metadata), IsUnsynced: indexed.isUnsynced})
+		entries = append(entries, Entry{Key: key, Metadata: bytes.Clone(indexed.metadata), IsUnsynced: indexed.isUnsynced, PrecedesDamage: l.precedesDamage(indexed)})
 	}
 	l.mu.Unlock()
 	slices.SortFunc(entries, func(a, b Entry) int {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 )
 
 const markerSearchBytes = 256 << 10
@@ -55,58 +56,95 @@ func (l *Log) recoverFile(id fileID) (*logFile, error) {
 	file := &logFile{File: opened, id: id, path: path, size: size}
 	l.addFile(file)
 
-	records, err := l.scanHeaders(file)
+	scan, err := scanFile(file)
 	if err != nil {
 		return nil, err
 	}
-	records, err = l.recoverLastBatch(records)
-	if err != nil {
-		return nil, err
+	for _, offset := range scan.damagedOffsets {
+		l.countDamage(file, offset)
 	}
-	l.indexRecords(records)
+	if len(scan.wrongOffsets) > 0 {
+		file.referenceCount++
+		l.damagedFiles = append(l.damagedFiles, damagedFile{file, len(scan.records), slices.Max(scan.wrongOffsets)})
+	}
+	l.rewriteRuns(scan.lastBatchRuns)
+	l.indexRecords(scan.records)
 	return file, nil
 }
 
-// scanHeaders returns the records of file that have a valid header and end inside the file.
-func (l *Log) scanHeaders(file *logFile) ([]*record, error) {
-	var records []*record
-	for offset := int64(0); offset < file.size; {
-		header, valid, err := readHeader(file, offset)
-		if err != nil {
-			return nil, err
-		}
-		if valid {
-			records = append(records, &record{recordHeader: header, file: file, offset: offset})
-			offset += header.getRecordSize()
-			continue
-		}
-		l.countDamage(file, offset)
-		if offset, err = findMarker(file, offset+1); err != nil {
-			return nil, err
-		}
-	}
-	return records, nil
+// fileScan is the result of reading one file.
+type fileScan struct {
+	// records have a valid header, and those of the last batch also a valid body.
+	records []*record
+	// lastBatchRuns are the adjacent records of the last batch.
+	lastBatchRuns  []*batch
+	damagedOffsets []int64
+	// wrongOffsets omits the damage that no read can cause: a file that ends inside a record.
+	wrongOffsets []int64
 }
 
-func readHeader(file *logFile, offset int64) (header recordHeader, valid bool, err error) {
+func scanFile(file *logFile) (*fileScan, error) {
+	scan := &fileScan{}
+	if err := scan.readHeaders(file); err != nil {
+		return nil, err
+	}
+	return scan, scan.verifyLastBatch()
+}
+
+// readHeaders collects the records of file that have a valid header and end inside the file.
+func (s *fileScan) readHeaders(file *logFile) error {
+	for offset := int64(0); offset < file.size; {
+		switch header, err := readHeader(file, offset); {
+		case err == nil:
+			s.records = append(s.records, &record{recordHeader: header, file: file, offset: offset})
+			offset += header.getRecordSize()
+		case errors.Is(err, errIncompleteRecord), errors.Is(err, errChecksumMismatch):
+			s.addDamage(offset, err)
+			if offset, err = findMarker(file, offset+1); err != nil {
+				return err
+			}
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *fileScan) addDamage(offset int64, cause error) {
+	s.damagedOffsets = append(s.damagedOffsets, offset)
+	if errors.Is(cause, errChecksumMismatch) {
+		s.wrongOffsets = append(s.wrongOffsets, offset)
+	}
+}
+
+var errIncompleteRecord = errors.New("file ends inside the record")
+
+// readHeader returns errIncompleteRecord, errChecksumMismatch or the disk's error if offset has no valid record.
+func readHeader(file *logFile, offset int64) (recordHeader, error) {
 	remainingBytes := file.size - offset
 	if remainingBytes < fixedHeaderBytes {
-		return recordHeader{}, false, nil
+		return recordHeader{}, errIncompleteRecord
 	}
 	fixed := make([]byte, fixedHeaderBytes)
 	if _, err := file.ReadAt(fixed, offset); err != nil {
-		return recordHeader{}, false, err
+		return recordHeader{}, err
 	}
 	headerSize, valid := decodeHeaderSize(fixed, file.id.marker)
-	if !valid || headerSize > remainingBytes {
-		return recordHeader{}, false, nil
+	if !valid || headerSize > remainingBytes { // No checksum has verified headerSize.
+		return recordHeader{}, errChecksumMismatch
 	}
 	encoded := make([]byte, headerSize)
 	if _, err := file.ReadAt(encoded, offset); err != nil {
-		return recordHeader{}, false, err
+		return recordHeader{}, err
 	}
-	header, valid = decodeHeader(encoded)
-	return header, valid && header.getRecordSize() <= remainingBytes, nil
+	switch header, valid := decodeHeader(encoded); {
+	case !valid:
+		return recordHeader{}, errChecksumMismatch
+	case header.getRecordSize() > remainingBytes:
+		return recordHeader{}, errIncompleteRecord
+	default:
+		return header, nil
+	}
 }
 
 // findMarker returns the first offset from start that holds the marker of file, or the file size.
@@ -127,35 +165,34 @@ func findMarker(file *logFile, start int64) (int64, error) {
 	return file.size, nil
 }
 
-// recoverLastBatch verifies the bodies of the last batch, the only one that a crash can have torn.
+// verifyLastBatch verifies the bodies of the last batch, the only one that a crash can have torn.
 // A torn record must not replace a confirmed record with the same key. ReadEntry verifies the others.
-func (l *Log) recoverLastBatch(records []*record) ([]*record, error) {
+func (s *fileScan) verifyLastBatch() error {
 	lastBatchIndex := 0
-	for index, scanned := range records {
+	for index, scanned := range s.records {
 		if scanned.startsBatch {
 			lastBatchIndex = index
 		}
 	}
-	intact := records[:lastBatchIndex]
-	var runs []*batch // Of adjacent intact records.
+	intact := s.records[:lastBatchIndex]
 	endOffset := int64(-1)
-	for _, scanned := range records[lastBatchIndex:] {
+	for _, scanned := range s.records[lastBatchIndex:] {
 		switch body, err := scanned.readBody(); {
 		case errors.Is(err, errChecksumMismatch):
-			l.countDamage(scanned.file, scanned.offset)
+			s.addDamage(scanned.offset, err)
 		case err != nil:
-			return nil, err
+			return err
 		default:
 			if scanned.offset != endOffset {
-				runs = append(runs, &batch{})
+				s.lastBatchRuns = append(s.lastBatchRuns, &batch{})
 			}
-			run := runs[len(runs)-1]
+			run := s.lastBatchRuns[len(s.lastBatchRuns)-1]
 			run.records, run.bodies = append(run.records, scanned), append(run.bodies, body)
 			intact, endOffset = append(intact, scanned), scanned.offset+scanned.getRecordSize()
 		}
 	}
-	l.rewriteRuns(runs)
-	return intact, nil
+	s.records = intact
+	return nil
 }
 
 // rewriteRuns writes the records of one file again, at their offsets and with the same bytes. If their

@@ -1,17 +1,20 @@
 package segmentlog_test
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // zeroingFS returns zeros for each read while isFaulty is true, and afterwards until the file's pages are evicted.
 type zeroingFS struct {
 	*memfs.FS
-	isFaulty bool
+	isFaulty atomic.Bool
 }
 
 type zeroingFile struct {
@@ -27,7 +30,7 @@ func (f *zeroingFS) OpenFile(path string) (segmentlog.File, error) {
 
 func (f *zeroingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	byteCount, err := f.File.ReadAt(buffer, offset)
-	if f.hasCachedZeros = f.hasCachedZeros || f.disk.isFaulty; f.hasCachedZeros {
+	if f.hasCachedZeros = f.hasCachedZeros || f.disk.isFaulty.Load(); f.hasCachedZeros {
 		clear(buffer)
 	}
 	return byteCount, err
@@ -45,18 +48,62 @@ func TestWrongBytesOfAReadDoNotStayInThePageCache(t *testing.T) {
 	stored := makeEntry(1, 100)
 	disk := newZeroingFS(t, stored)
 	log := openLog(t, memoryDirectory, segmentlog.Options{FS: disk})
-	disk.isFaulty = true
+	disk.isFaulty.Store(true)
 	_, err := log.ReadEntry(stored.Key)
 	assertError(t, err, segmentlog.ErrCorrupt)
-	disk.isFaulty = false
+	disk.isFaulty.Store(false)
 	assertEntries(t, log, stored)
 }
 
 func TestWrongBytesDuringRecoveryDeleteNoFile(t *testing.T) {
 	stored := makeEntry(1, 100)
 	disk := newZeroingFS(t, stored)
-	disk.isFaulty = true
+	disk.isFaulty.Store(true)
 	openLog(t, memoryDirectory, segmentlog.Options{FS: disk})
+	assertEntries(t, openMemoryLog(t, disk.SimulateRestart()), stored)
+}
+
+const testRetention = 315 * time.Second
+
+func TestRescanFindsEntriesAfterWrongBytesOfAnyDuration(t *testing.T) {
+	for _, faultDuration := range []time.Duration{time.Millisecond, 20 * time.Second, testRetention - time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := newZeroingFS(t, makeEntry(1, 100))
+			disk.isFaulty.Store(true)
+			log := openLog(t, memoryDirectory, segmentlog.Options{FS: disk})
+			time.AfterFunc(faultDuration, func() { disk.isFaulty.Store(false) })
+			startedAt := time.Now()
+			assertError(t, log.RescanDamagedFiles(t.Context(), testRetention), segmentlog.ErrEntriesReadable)
+			if elapsed := time.Since(startedAt); elapsed > 2*faultDuration+time.Second {
+				t.Fatalf("the rescan took %v after a fault of %v", elapsed, faultDuration)
+			}
+		})
+	}
+}
+
+func TestFileWithLastingDamageIsRemovedAfterTheRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := memfs.New()
+		appendEntries(t, openMemoryLog(t, disk), makeEntry(1, 100))
+		disk = disk.SimulateRestart()
+		disk.FlipBit(0)
+		log := openMemoryLog(t, disk)
+		assertError(t, log.RescanDamagedFiles(t.Context(), testRetention), nil)
+		if usedBytes := disk.GetUsedBytes(); usedBytes != 0 {
+			t.Fatalf("the log has %d bytes, expected 0", usedBytes)
+		}
+	})
+}
+
+func TestInterruptedWriteHidesNoEntry(t *testing.T) {
+	disk := memfs.New()
+	log := openMemoryLog(t, disk)
+	appendEntries(t, log, makeEntry(1, 100))
+	disk.SetCapacity(disk.GetUsedBytes() + 500)
+	failOperation(disk, memfs.OperationTruncate)
+	assertError(t, log.AppendEntries(makeEntry(2, 1000)), syscall.ENOSPC)
 	reopened := openMemoryLog(t, disk.SimulateRestart())
-	knownissue.ExpectFailure(t, func(t testing.TB) { assertEntries(t, reopened, stored) })
+	if reopened.GetDamageCount() != 1 || reopened.MayLackEntries() {
+		t.Fatalf("damage count = %d and MayLackEntries = %t, expected 1 and false", reopened.GetDamageCount(), reopened.MayLackEntries())
+	}
 }

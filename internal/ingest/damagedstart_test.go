@@ -1,0 +1,43 @@
+package ingest
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+)
+
+// The only copy is unreadable, wholly or in its newer part, while its server starts. The next start reads it.
+func TestWrongBytesDuringTheStartOfTheOnlyCopyLoseNothing(t *testing.T) {
+	for name, intactShare := range map[string]float64{"all records": 0, "newest records": 0.5} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 1, 2)
+				c.servers[0].publishSegments(t, 0, 9)
+				c.servers[0].stop()
+				c.servers[1].stop()
+				disk := c.servers[0].disk.SimulateRestart()
+				storedBytes := disk.GetUsedBytes()
+				toggleDamage := func() {
+					for offset := int64(float64(storedBytes) * intactShare); offset < storedBytes; offset++ {
+						disk.FlipBit(offset * 8)
+					}
+				}
+				toggleDamage()
+				damaged, emptied := c.startServer(0, disk), c.startServer(1, memfs.New())
+				for range 10 {
+					expectProblem(t, emptied.fetchSegment(10), http.StatusServiceUnavailable, api.ProblemUnavailable)
+					time.Sleep(2 * time.Second)
+				}
+				toggleDamage()
+				damaged.stop()
+				recovered := c.startServer(0, disk.SimulateRestart())
+				time.Sleep(10 * time.Second)
+				recovered.stop()
+				emptied.expectWindow(t, 9)
+			})
+		})
+	}
+}
