@@ -15,9 +15,6 @@ import (
 const (
 	drainCheckInterval = 200 * time.Millisecond
 	maxHandoverChecks  = 64
-	// handoverLifetime is how long a passed check outweighs failed ones. Holders fail the check while they
-	// change their epoch, and among many streams some always do.
-	handoverLifetime = 3 * time.Second
 )
 
 // StartDrain makes the server hand over every stream and refuse new epochs. It may precede Run.
@@ -25,29 +22,21 @@ func (s *Service) StartDrain() {
 	s.useNode(func(node *ownership.Node, _ time.Time) { node.StartDrain() })
 }
 
-// DrainStreams calls StartDrain, and returns once two other servers store every segment of this one. Each
-// round checks all streams again, because a stream can come to depend on this server after its check.
+// DrainStreams calls StartDrain, and returns once two other servers store every segment of this one. All
+// streams must pass in the same round, because a holder can fail, or a stream come to depend on this server, after a check.
 func (s *Service) DrainStreams(ctx context.Context) error {
 	s.StartDrain()
-	passedAt := make(map[string]time.Time)
 	for {
 		var handovers []ownership.Handover
 		s.useNode(func(node *ownership.Node, now time.Time) { handovers = node.ListHandovers(now, s.isTakenDown) })
 		if s.lifetime.Err() != nil {
 			return errStopped
 		}
-		startedAt := time.Now()
 		var pending []string
 		for index, hasPassed := range s.checkHandovers(ctx, handovers) {
-			stream := handovers[index].Stream
-			if hasPassed {
-				passedAt[stream] = time.Now()
-				continue
-			}
-			s.inspectStream(stream)
-			if handovers[index].Route == nil || startedAt.Sub(passedAt[stream]) > handoverLifetime {
-				delete(passedAt, stream)
-				pending = append(pending, stream)
+			if !hasPassed {
+				s.inspectStream(handovers[index].Stream)
+				pending = append(pending, handovers[index].Stream)
 			}
 		}
 		if len(pending) == 0 {

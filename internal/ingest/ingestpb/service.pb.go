@@ -486,8 +486,10 @@ type DescribeResponse struct {
 	Segments     []*Segment `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The time until the expiry of each of segments.
 	RemainingNanos []int64 `protobuf:"varint,20,rep,packed,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if the server is a holder of route.epoch, which may be sealed.
+	IsHolder      bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -553,6 +555,13 @@ func (x *DescribeResponse) GetRemainingNanos() []int64 {
 		return x.RemainingNanos
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetIsHolder() bool {
+	if x != nil {
+		return x.IsHolder
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -733,13 +742,14 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
-	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xdc\x01\n" +
+	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xf9\x01\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\x123\n" +
 	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12'\n" +
-	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\"`\n" +
+	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\x12\x1b\n" +
+	"\tis_holder\x18\x15 \x01(\bR\bisHolder\"`\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +

@@ -26,10 +26,10 @@ func TestRepairKeepsItsDeadlineWhenTheNewBackupFails(t *testing.T) {
 
 func TestHandoverRequiresNoRepairWhileTheDrainingHolderRuns(t *testing.T) {
 	runScenarios(t, func(sim *simulation, owner, backup *server) {
-		owner.linkBusyUntil = sim.now.Add(40 * time.Second)
+		owner.linkBusyUntil, backup.linkBusyUntil = sim.now.Add(40*time.Second), sim.now.Add(40*time.Second)
 		backup.scheduleCall(0, func(node *ownership.Node) { node.StartDrain(); backup.draining = true })
 		sim.runFor(15 * time.Second)
-		if actual := owner.node.GetRequiredRepairBps(sim.now); actual > 0 || sim.record.Backup.ID == backup.member.ID {
+		if actual := owner.node.GetRequiredRepairBps(sim.now) + backup.node.GetRequiredRepairBps(sim.now); actual > 0 || sim.record.Backup.ID == backup.member.ID {
 			sim.reportViolation("required rate = %d bit/s with record %+v, expected 0 and another backup", actual, sim.record)
 		}
 		backup.pausedUntil = sim.now.Add(25 * time.Second)

@@ -19,9 +19,10 @@ type Handover struct {
 }
 
 // IsStoredBy reports whether holder, which may be nil, describes a holder of h.Route or a later epoch that has each of
-// h.Numbers, unless it has expired there. A segment that no server has must not block a drain.
+// h.Numbers, unless it has expired there. A segment that no server has must not block a drain. Nor must a seal, because among
+// many streams some holders are always changing their epoch.
 func (h Handover) IsStoredBy(holder *ingestpb.DescribeResponse) bool {
-	if !holder.GetCurrent() || holder.Route.GetEpoch() < h.Route.Epoch {
+	if (!holder.GetIsHolder() && !holder.GetCurrent()) || holder.Route.GetEpoch() < h.Route.Epoch {
 		return false
 	}
 	stored := make(map[uint64]bool, len(holder.Segments))

@@ -70,7 +70,7 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *in
 	if s == nil {
 		return &ingestpb.DescribeResponse{}
 	}
-	response := &ingestpb.DescribeResponse{Route: ingestpb.EncodeRoute(s.record), Current: s.isCurrent()}
+	response := &ingestpb.DescribeResponse{Route: ingestpb.EncodeRoute(s.record), Current: s.isCurrent(), IsHolder: s.role != roleNone}
 	if s.role != roleNone {
 		response.MissingCount = int64(len(s.listMissing()))
 	}

@@ -25,11 +25,11 @@ type repair struct {
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
-	// retries precede queue. Each goes to the next source, or again to one that was busy.
+	// retries precede queue. Each goes to the next source, or to that of findSpareSource.
 	retries []fetch
 	// isStalled is true from the failure of one segment at all sources until a source shows that it has another.
 	isStalled bool
-	// sourceIndex selects the partner or a former holder. It advances when the source fails.
+	// sourceIndex selects the partner or a former holder. It is that of the last segment, and advances when the source fails.
 	sourceIndex  int
 	failureCount int // Consecutive failures.
 	startedAt    time.Time
@@ -76,6 +76,21 @@ func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
 		return s.record.FormerHolders[index-1]
 	}
 	return s.getPartner().ID
+}
+
+// findSpareSource returns the source to ask after that of busyIndex had no time. After a planned change, the partner and a
+// running former holder both have the window, and neither evicts viewers for it. After a loss, the busy source stays: another
+// one may be the lost server, and this one would release its reservation.
+func (s *stream) findSpareSource(busyIndex int) int {
+	if !s.repair.loss.getSelfLacksSince().IsZero() {
+		return busyIndex
+	}
+	for index := busyIndex + 1; index <= busyIndex+len(s.record.FormerHolders); index++ {
+		if member, _ := s.node.membership.GetRoster().GetMember(s.getRepairSource(index)); member.Live {
+			return index
+		}
+	}
+	return busyIndex
 }
 
 func (s *stream) advanceRepair() {
@@ -256,7 +271,8 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 	switch key := fetched.getKey(); {
 	case answer.Segment != nil && s.isMissing(key): // A late answer counts too.
 		if index >= 0 {
-			fetched.savedAt = s.removeFetch(index).startedAt.Add(-time.Duration(answer.AgeNanos))
+			finished := s.removeFetch(index)
+			fetched.savedAt, r.sourceIndex = finished.startedAt.Add(-time.Duration(answer.AgeNanos)), finished.sourceIndex
 		} else {
 			r.queue = slices.DeleteFunc(r.queue, func(queued entryKey) bool { return queued == key })
 		}
@@ -267,8 +283,10 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 	case !s.isMissing(r.fetches[index].key):
 		s.removeFetch(index)
 	case from != r.fetches[index].source:
-	case answer.Busy: // Another source may be the lost server, and this one would release its reservation.
-		r.retries = append(r.retries, s.removeFetch(index))
+	case answer.Busy:
+		retry := s.removeFetch(index)
+		retry.sourceIndex, retry.failedCount = s.findSpareSource(retry.sourceIndex), 0
+		r.retries = append(r.retries, retry)
 		r.pausedUntil, r.isStalled = now.Add(TickInterval), false
 	default:
 		s.failFetch(index)

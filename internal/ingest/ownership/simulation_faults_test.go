@@ -31,6 +31,8 @@ type faults struct {
 	hasLostData     bool
 	// failsAtNextSwap starts an outage of the metadata store when a swap is sent.
 	failsAtNextSwap bool
+	// nextSwapPause pauses a server between its decision to swap and the request.
+	nextSwapPause time.Duration
 }
 
 func (sim *simulation) drawDelay() time.Duration {

@@ -254,6 +254,11 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 	sim := s.sim
 	var current metadata.StreamRecord
 	var swapped bool
+	if sim.nextSwapPause > 0 {
+		s.pausedUntil, sim.nextSwapPause = sim.now.Add(sim.nextSwapPause), 0
+		s.scheduleCall(0, func(*ownership.Node) { s.SwapRecord(record) })
+		return
+	}
 	if sim.failsAtNextSwap {
 		sim.failsAtNextSwap, sim.metadataDownUntil = false, sim.now.Add(time.Hour)
 	}

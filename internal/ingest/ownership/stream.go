@@ -244,6 +244,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		}
 		return
 	}
+	if previousRole == roleNone && s.node.draining { // The swap may be so late that the drain has ended.
+		s.sealEpoch(ReasonHandover)
+	}
 	if pending != nil && pending.SegmentRecord == record.Tail {
 		s.publishSegment(pending)
 	}
