@@ -47,15 +47,14 @@ func TestRetryRestoresTheLastSegmentWithoutItsHolders(t *testing.T) {
 	})
 }
 
-func TestOnlyAnUploadWithoutANumberGets409AfterAJump(t *testing.T) {
+func TestOnlyTheAssignedUploadIsSavedAfterAJump(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		_, _, server := c.stopHoldersUntilJump()
 
 		server.expectInterruptedFor(t, time.Minute, 3, makeBody("a", 3))
-		server.expectInterruptedFor(t, 10*time.Second, 4, []byte("other"))
-		expectProblem(t, server.serveRequest(newUpload("a", 4, []byte("other"))), http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectInterruptedFor(t, time.Minute, 4, []byte("other"))
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
 		server.expectInterruptedFor(t, time.Minute, 3, makeBody("a", 3))
 	})
@@ -70,8 +69,7 @@ func TestSilentCompetitorDoesNotKeepAnInterruptedPublisherOffline(t *testing.T) 
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 
 		time.Sleep(4 * time.Second) // Twice the segment duration.
-		server.expectInterruptedFor(t, 10*time.Second, 5, makeBody("a", 5))
-		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
+		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
 		server.expectSaved(t, "c", 0, http.StatusCreated, ceiling+2)
 	})

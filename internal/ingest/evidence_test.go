@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"bitlark.example/bitlark/internal/api"
 )
 
 func TestRetryGetsNo409AfterItsObserversHaveRestarted(t *testing.T) {
@@ -41,19 +39,6 @@ func TestObserverKeepsFewEpochsOfOneStream(t *testing.T) {
 		if actual := c.getBystander().getSummary().AssignmentCount; actual != 8 {
 			t.Errorf("the observer keeps %d epochs, expected 8", actual)
 		}
-	})
-}
-
-func TestPublisherThatRepeatsEvery503Gets409InAnEpochWithoutUploads(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 3, 2)
-		c.servers[0].publishSegments(t, 0, 4)
-		_, backup := c.getHolders()
-		backup.stop()
-		time.Sleep(10 * time.Second)
-		_, _, server := c.stopHoldersUntilJump()
-		server.expectInterruptedFor(t, 10*time.Second, 5, makeBody("a", 5))
-		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
 	})
 }
 

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -241,17 +242,18 @@ func TestOwnerAloneRestoresItsLastSegmentAfterAJump(t *testing.T) {
 	})
 }
 
-func TestPublisherThatRepeatsEvery503IsLiveAgainWithin30Seconds(t *testing.T) {
+func TestPublisherThatLeavesAnInterruptedBroadcastIsLiveAgainWithin30Seconds(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		ceiling, lostAt := c.metadata.getRecord(testStream).Ceiling, time.Now()
 		_, _, server := c.stopHoldersAtOnce()
-		for server.serveRequest(newUpload("a", 5, makeBody("a", 5))).Code == http.StatusServiceUnavailable && time.Since(lostAt) < time.Minute {
+		for time.Since(lostAt) < time.Minute {
+			if response := server.serveRequest(newUpload("a", 5, makeBody("a", 5))); strings.Contains(response.Body.String(), string(api.ProblemBroadcastInterrupted)) {
+				break
+			}
 			time.Sleep(time.Second)
 		}
-		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
-		server.expectRejected(t, 3, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
 		if elapsed := time.Since(lostAt); elapsed > 24*time.Second {
 			t.Fatalf("the new broadcast began %v after the first failed upload, expected at most 30 s less one segment of 6 s", elapsed)
@@ -260,15 +262,13 @@ func TestPublisherThatRepeatsEvery503IsLiveAgainWithin30Seconds(t *testing.T) {
 	})
 }
 
-func TestStallOfAPublisherDoesNotRestartItsGrace(t *testing.T) {
+func TestPublisherThatRepeatsEvery503Gets409OnceTheWindowHasExpired(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		_, _, server := c.stopHoldersUntilJump()
-		for _, gap := range []time.Duration{8 * time.Second, 12 * time.Second, 2 * time.Second} {
-			server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
-			time.Sleep(gap)
-		}
+		server.expectInterruptedFor(t, segment.WindowDuration, 5, makeBody("a", 5))
+		time.Sleep(17 * time.Second)
 		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
 	})
 }

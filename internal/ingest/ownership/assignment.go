@@ -31,7 +31,7 @@ type assignment struct {
 }
 
 // observerCache holds the results of listObservers for all rosters of one epoch, up to roster. An observer
-// stays one, because its outdated assignment would suggest that later uploads have no number.
+// stays one, because the query after a jump may use any of those rosters.
 type observerCache struct {
 	roster *cluster.Roster
 	ids    []cluster.NodeID

@@ -6,34 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/metadata"
 )
-
-// observedAssignment is an Assignment message that a simulated process has received.
-type observedAssignment struct {
-	metadata.SegmentRecord
-	receivedAt  time.Time
-	isFromOwner bool
-}
-
-// canLearnAssignment reports whether owner has, or could have asked for, an assignment that shows
-// that request may have a number.
-func (sim *simulation) canLearnAssignment(owner *server, request ownership.Request) bool {
-	since := sim.now.Add(-5 * time.Second)
-	isConnected := func(s *server) bool {
-		faultEnds := []time.Time{sim.lossEndsAt, sim.metadataDownUntil, s.pausedUntil, s.sendCutUntil, s.receiveCutUntil, s.metadataCutUntil}
-		return s.node != nil && !slices.ContainsFunc(faultEnds, since.Before)
-	}
-	for _, s := range sim.servers {
-		for _, assigned := range s.assignments {
-			coversRequest := assigned.BroadcastID == request.BroadcastID && (assigned.Digest == request.Digest || assigned.Index > request.Index)
-			if coversRequest && (s == owner || (assigned.isFromOwner && assigned.receivedAt.Before(since) && isConnected(s) && isConnected(owner))) {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // crashRegions crashes every server in the regions of the given servers, with intact disks.
 func (sim *simulation) crashRegions(downtime time.Duration, servers ...*server) {
@@ -66,12 +39,14 @@ func TestUploadInFlightKeepsItsNumberAfterAJump(t *testing.T) {
 				sim.crashRegions(downtime, owner, backup)
 				returnAt := sim.now.Add(downtime)
 
-				isLive := func() bool { return sim.record.BroadcastID != "" && sim.record.BroadcastID != broadcastID }
-				if !sim.runUntil(downtime-time.Second, isLive) {
-					sim.reportViolation("record = %+v, expected a new broadcast before the holders return", sim.record)
-				}
+				sim.runUntil(downtime/2, func() bool { return sim.acknowledgedNumbers[upload.body] != 0 })
 				if actual := sim.acknowledgedNumbers[upload.body]; actual != upload.number {
-					sim.reportViolation("upload %s is acknowledged with number %d, expected %d", upload.body, actual, upload.number)
+					sim.reportViolation("record = %+v and upload %s has number %d, expected %d", sim.record, upload.body, actual, upload.number)
+				}
+				sim.broadcasters[0].startNewBroadcast()
+				isLive := func() bool { return sim.record.BroadcastID != "" && sim.record.BroadcastID != broadcastID }
+				if !sim.runUntil(returnAt.Sub(sim.now)-time.Second, isLive) {
+					sim.reportViolation("record = %+v, expected a new broadcast before the holders return", sim.record)
 				}
 				sim.runFor(returnAt.Sub(sim.now))
 			})

@@ -6,7 +6,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 func TestRetryGetsNo409IfEveryObserverWasCutOffFromItsSave(t *testing.T) {
@@ -29,16 +28,18 @@ func TestRetryGetsNo409IfEveryObserverWasCutOffFromItsSave(t *testing.T) {
 	if sim.runFor(20 * time.Second); sim.record.Owner.ID != others[0].member.ID {
 		t.Fatalf("record = %+v, expected a jump", sim.record)
 	}
-	var problem *api.Problem
-	for range 15 {
-		problem = sim.waitForOutcome(others[0].submitRequest(newRequest("a", 1))).Problem
+	for range 280 {
+		if outcome := sim.waitForOutcome(others[0].submitRequest(newRequest("a", 1))); outcome.Problem == nil || outcome.Problem.Type != api.ProblemBroadcastInterrupted {
+			t.Fatalf("retry of a saved upload = %+v, expected 503 broadcast-interrupted", outcome)
+		}
 		sim.runFor(time.Second)
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if problem != nil && problem.Type != api.ProblemBroadcastInterrupted {
-			t.Errorf("retry of a saved upload = %v, expected 200 or 503", problem)
-		}
-	})
+	owner.startProcess()
+	sim.cutLinks(holders, others, time.Time{})
+	sim.runFor(5 * time.Second)
+	if outcome := sim.waitForOutcome(others[0].submitRequest(newRequest("a", 1))); outcome.Number != 2 {
+		t.Errorf("retry after the return of the owner = %+v, expected number 2", outcome)
+	}
 }
 
 func TestRestartedOwnerServesItsLastAcknowledgedSegmentAlone(t *testing.T) {

@@ -196,9 +196,10 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
 func (s *stream) checkUpload(request *Request) *api.Problem {
+	if problem := s.checkInterruption(request); problem != nil {
+		return problem
+	}
 	switch {
-	case s.isInterrupted(request):
-		return s.refuseInterrupted(request)
 	case hasEnded(s.record, request.BroadcastID):
 		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:

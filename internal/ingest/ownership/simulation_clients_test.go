@@ -1,7 +1,6 @@
 package ownership_test
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/metadata"
 )
 
 const (
@@ -34,12 +32,10 @@ type broadcaster struct {
 	side []*server
 	// attempt identifies the request that the broadcaster waits for.
 	attempt int
-	// interruptedAt holds the first 503 broadcast-interrupted of each broadcast ID.
-	interruptedAt map[string]time.Time
 }
 
 func (sim *simulation) startBroadcaster(index int, isErratic bool) {
-	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer(), interruptedAt: make(map[string]time.Time)}
+	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer()}
 	sim.broadcasters = append(sim.broadcasters, b)
 	b.scheduleUpload(sim.drawDuration(time.Second))
 }
@@ -111,20 +107,8 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 
 func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
 
-// isDocumentedRejection reports whether outcome is the one 409 that an upload may get although it
-// is saved: broadcast-ended, after 10 s of 503, while no other broadcast has started, from an
-// owner that knows an earlier assignment and cannot learn of the upload's.
-func (b *broadcaster) isDocumentedRejection(owner *server, request ownership.Request, outcome ownership.Outcome) bool {
-	interruptedAt, found := b.interruptedAt[request.BroadcastID]
-	isInterrupted := func(r metadata.EpochRange) bool { return r.Unresolved && r.BroadcastID == request.BroadcastID }
-	isOfBroadcast := func(assigned observedAssignment) bool { return assigned.BroadcastID == request.BroadcastID }
-	return found && b.sim.now.Sub(interruptedAt) >= 10*time.Second &&
-		outcome.Problem.Type == api.ProblemBroadcastEnded && outcome.Record.BroadcastID == "" && !b.sim.canLearnAssignment(owner, request) &&
-		(!slices.ContainsFunc(outcome.Record.Ranges, isInterrupted) || slices.ContainsFunc(owner.assignments, isOfBroadcast))
-}
-
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
-	broadcastID, isCurrentIndex := b.getBroadcastID(), index == b.index
+	broadcastID := b.getBroadcastID()
 	upload := fmt.Sprintf("%s/%d", broadcastID, index)
 	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited
 	request := ownership.Request{BroadcastID: broadcastID, Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
@@ -136,9 +120,6 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 			if outcome.Created && wasExposed {
 				b.sim.reportViolation("false creation: the retry of upload %s got 201", upload)
 			}
-		case outcome.Problem.Type == api.ProblemBroadcastInterrupted:
-			b.interruptedAt[broadcastID] = cmp.Or(b.interruptedAt[broadcastID], b.sim.now)
-		case isCurrentIndex && b.isDocumentedRejection(target, request, outcome):
 		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
 			b.sim.checkRejection(target, upload)
 		}

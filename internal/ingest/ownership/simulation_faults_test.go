@@ -17,7 +17,6 @@ type faults struct {
 	metadataDownUntil time.Time
 	partitionEndsAt   time.Time
 	linksCutUntil     map[[2]*server]time.Time // By sender and receiver.
-	lossEndsAt        time.Time
 	lossProbability   float64
 	// A message takes up to maxDelay, and with probability lossProbability/4 up to 15 s.
 	maxDelay time.Duration
@@ -54,9 +53,6 @@ func (sim *simulation) drawFaultDuration(limit time.Duration) time.Duration {
 func (sim *simulation) injectFaults(duration time.Duration) {
 	sim.faultsEndAt, sim.hasLostData = sim.now.Add(duration), false
 	sim.lossProbability = []float64{0, 0.02, 0.2}[sim.random.IntN(3)]
-	if sim.lossProbability > 0 {
-		sim.lossEndsAt = sim.faultsEndAt
-	}
 	sim.maxDelay = []time.Duration{5, 100, 400}[sim.random.IntN(3)] * time.Millisecond
 	maxGap := []time.Duration{1, 4, 15}[sim.random.IntN(3)] * time.Second
 	sim.logEvent("faults begin: loss %v, delay %v, unlimited disk loss %v", sim.lossProbability, sim.maxDelay, sim.isLossUnlimited)

@@ -204,12 +204,12 @@ func (sim *simulation) checkRecovery() {
 	}
 }
 
-// waitForProgress reports whether isDone holds within timeout. The timeout starts again while lacksEvidenceFor409, up to
+// waitForProgress reports whether isDone holds within timeout. The timeout starts again while repeatsInterruptedUpload, up to
 // the expiry of the range. The acknowledgement of a retry restarts that retention, for at most one more.
 func (sim *simulation) waitForProgress(timeout time.Duration, isDone func() bool) bool {
 	startedAt, deadline := sim.now, sim.now.Add(timeout)
 	sim.runUntil(3*ownership.Retention, func() bool {
-		if sim.lacksEvidenceFor409() {
+		if sim.repeatsInterruptedUpload() {
 			retainedSince := timing.GetEarlier(timing.GetLater(startedAt, sim.retryAcknowledgedAt), startedAt.Add(ownership.Retention))
 			deadline = timing.GetEarlier(sim.now.Add(timeout), retainedSince.Add(ownership.Retention+recoveryTime))
 		}
@@ -218,14 +218,10 @@ func (sim *simulation) waitForProgress(timeout time.Duration, isDone func() bool
 	return isDone()
 }
 
-// lacksEvidenceFor409 reports whether a persistent broadcaster must wait for the expiry of an unresolved
-// range, because no running server knows an assignment of its epoch.
-func (sim *simulation) lacksEvidenceFor409() bool {
+// repeatsInterruptedUpload reports whether a persistent broadcaster must wait for the end of an unresolved range.
+func (sim *simulation) repeatsInterruptedUpload() bool {
 	return sim.broadcasters[0].isPersistent && slices.ContainsFunc(sim.record.Ranges, func(r metadata.EpochRange) bool {
-		isRetried := slices.ContainsFunc(sim.broadcasters, func(b *broadcaster) bool { return b.getBroadcastID() == r.BroadcastID })
-		return r.Unresolved && isRetried && !slices.ContainsFunc(sim.servers, func(s *server) bool {
-			return slices.ContainsFunc(s.assignments, func(assigned observedAssignment) bool { return assigned.Epoch == r.Epoch })
-		})
+		return r.Unresolved && slices.ContainsFunc(sim.broadcasters, func(b *broadcaster) bool { return b.getBroadcastID() == r.BroadcastID })
 	})
 }
 

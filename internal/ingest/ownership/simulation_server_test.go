@@ -40,8 +40,6 @@ type server struct {
 	evidence
 	roster      *cluster.Roster
 	lastContact time.Time
-	// assignments holds what the current process has been told of the assigned numbers.
-	assignments []observedAssignment
 	// lastAssignedNumber is the highest number that the server has started to write.
 	lastAssignedNumber uint64
 	lastPrepared       *ingestpb.Prepared
@@ -82,7 +80,7 @@ func (s *server) startProcess() {
 		entries = append(entries, s.disk[key])
 	}
 	s.member.BootID++
-	s.assignments, s.checkpoint = nil, metadata.Checkpoint{}
+	s.checkpoint = metadata.Checkpoint{}
 	s.draining, s.pausedUntil, s.lastContact, s.roster = false, time.Time{}, time.Time{}, cluster.NewRoster(nil)
 	node, err := ownership.NewNode(sim.now, ownership.Options{
 		Self: metadata.Holder{ID: s.member.ID, BootID: s.member.BootID}, Membership: s, Effects: s,
@@ -164,15 +162,9 @@ func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 	if isCut(s, target) || sim.now.Before(sim.linksCutUntil[[2]*server{s, target}]) || (sim.now.Before(target.receiveCutUntil) && !sim.now.Before(s.receiveCutUntil)) || sim.drawChance(sim.lossProbability) {
 		return
 	}
-	isFromOwner := s.node != nil && s.node.GetRecord(streamName).Epoch == message.GetAssignment().GetSegment().GetEpoch()
 	for isSent := false; !isSent || sim.drawChance(sim.lossProbability); isSent = true {
 		sim.scheduleEvent(sim.drawDelay()+sim.queueDelay, func() {
-			target.scheduleCall(0, func(node *ownership.Node) {
-				if assigned := message.GetAssignment(); assigned != nil {
-					target.assignments = append(target.assignments, observedAssignment{ingestpb.DecodeSegment(assigned.Segment), sim.now, isFromOwner})
-				}
-				node.HandleMessage(sim.now, s.member.ID, message, payload)
-			})
+			target.scheduleCall(0, func(node *ownership.Node) { node.HandleMessage(sim.now, s.member.ID, message, payload) })
 		})
 	}
 }

@@ -43,7 +43,6 @@ type stream struct {
 	requests []*queuedRequest
 	// deferredRequests wait for a confirmation of the epoch.
 	deferredRequests []*queuedRequest
-	stalledUploads   stalledUploads
 	// lastUploadAt is the last time at which a holder had an unanswered upload of the current broadcast.
 	lastUploadAt time.Time
 	// idleSince is the same, plus the time in which this server could not have received an upload.
@@ -251,11 +250,6 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.publishSegment(pending)
 	}
 	s.node.openPeer(s.getPartner().ID).nextPingAt = now
-	if s.role == roleOwner && record.Live && record.Tail.BroadcastID == record.BroadcastID {
-		previousAssignment := record.Tail // Tells the observers that the epoch has assigned nothing yet.
-		previousAssignment.Epoch = record.Epoch
-		s.announceAssignment(previousAssignment)
-	}
 	if early := s.earlyAppend; early != nil {
 		s.earlyAppend = nil
 		s.handleAppend(early.SegmentRecord, early.body)

@@ -79,11 +79,6 @@ const (
 
 	// broadcastTimeout ends a broadcast that has stopped uploading.
 	broadcastTimeout = 90 * time.Second
-	// maxRetryGap is the longest time between two uploads of a publisher that is still retrying.
-	maxRetryGap = 10 * time.Second
-	// interruptionGrace follows jumpDelay. Together they outlast a publisher's backlog limit, and
-	// still let a stream of 6 s segments return within 30 s.
-	interruptionGrace = 10 * time.Second
 	// publisherFailoverTime is how long an upload may wait for a failed owner before its publisher tries another server.
 	publisherFailoverTime = 6 * time.Second
 	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders.

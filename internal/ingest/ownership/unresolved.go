@@ -90,6 +90,10 @@ func (s *stream) handleWitnessReport(from cluster.NodeID, epoch uint64, report *
 	}
 }
 
+func isSameUpload(record metadata.SegmentRecord, request *Request) bool {
+	return record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
+}
+
 // resolveByUpload reports whether request is the upload to which the epoch of an unresolved range
 // has assigned a number. The assignment and the body then equal a witness's tail, and request waits
 // until a new epoch has saved them.
