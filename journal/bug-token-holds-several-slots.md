@@ -1,22 +1,25 @@
-# One token held several slots, and an expired one kept its rank (partly open)
+# One token held several slots, and an expired one kept its rank
 
 **Found by** independent, model-run tests of delivery. The case of a stopped server was already in [token-replay.md](token-replay.md).
 
 | Trigger | Cause | Fix |
 |---|---|---|
 | The token returns to its own server with `hops=3` | The new slot deleted the forward, and nobody told its target | A forward stays until a slot is committed, and its target is told then |
-| The token's server is down | Only that server arbitrated | A second server, chosen by the viewer ID, hears of each resume too |
+| The token's server is down | Only that server arbitrated | Two arbiters, chosen by the viewer ID, hear of each resume |
+| Refusals, lookups or steering manifests keep a copy of an old token valid | Forwards last 30 s, and the former arbiter depended on the token's server | Every slot is registered with the arbiters every 10 s, with its age. They end the older of two |
 | A token of 45 s at a server that has just restarted | Every start counted as an outage of 5 minutes | A server records every 5 s that it runs, and counts the outage from there |
 
 Ending the assumed outage when the roster shows an older node was rejected. Leases outlast a fast restart of the whole cluster, and a viewer that backs off
 may not reach a running directory node within 30 s. A directory node has no disk, so it still assumes 5 minutes.
 
-**Cost.** One more message for each resume, and one small synced write every 5 s on each server. 074a7c2 ignores the new file.
+**Rejected for the copy.** Bounding the renewals would cost real viewers their priority in a long shortage. Refreshing the forwards along the chain of former servers is incomplete: a
+client that lets its newest slot expire still has two valid tokens. The arbiters must follow from the only thing that all tokens share, the viewer ID. Hashing it over the whole fleet would connect
+every server with every other, so 12 bits of a new ID name the region of its join. Any other ID takes the region with the nearest hash. The token's format is unchanged.
 
-**Open.** Refusals renew a copy of an old token without end, while its forward lasts 30 s. The copy can then take one more slot, as a displaced viewer.
-Bounding the renewals would cost real viewers their priority in a long shortage. Refreshing each forward for as long as the slot lives needs a periodic message
-for every viewer that has changed servers, along the whole chain of its former ones. That was not built, because it is incomplete: a client that lets its newest slot expire ends the refreshes,
-and still has two valid tokens. Only one authority for each viewer, with state on the path of every resume, would close that.
+A verdict names the registration that it ends, so a late one does not hit a viewer that has returned. No request waits for an arbiter.
 
-**Tests.** `TestTokenAtHopLimitLeavesOneSlot`, `TestTokenOfAStoppedServerIsOneSlot`, `TestRestartedNodeAcceptsOnlyTokensThatWereValidWhenItStopped`.
-`TestTokenThatRefusalsKeepValidIsOneSlot` is an expected failure.
+**Cost.** Two messages for each resume or move, about 60 bytes for each slot in 10 s, and two records for each viewer. One small synced write every 5 s on each server.
+074a7c2 ignores the new file and messages, so its servers neither register nor arbitrate during an upgrade.
+
+**Tests.** `TestTokenAtHopLimitLeavesOneSlot`, `TestTokenOfAStoppedServerIsOneSlot`, `TestRestartedNodeAcceptsOnlyTokensThatWereValidWhenItStopped`,
+`TestTokenThatRefusalsKeepValidIsOneSlot`, `TestTokensThatNameDifferentServersAreOneSlot`, `TestOlderSlotEndsAfterArbitersHaveLostTheirRecords`.

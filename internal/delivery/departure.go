@@ -65,8 +65,12 @@ func (s *Session) completeMove() error {
 }
 
 // isOutdatedArrival reports whether the viewer has returned from server. After a pause, that server
-// still answers the request that the viewer has given up.
+// still answers the request that the viewer has given up. The slot here then registers again, so that it is the newer one.
 func (s *Service) isOutdatedArrival(viewerID uint64, server cluster.NodeID) (isOutdated bool) {
-	s.slots.updateSlot(viewerID, func(current *slot) { isOutdated = current.departure.takeAbandonedTarget(server) })
+	var kept *slot
+	s.slots.updateSlot(viewerID, func(current *slot) { kept, isOutdated = current, current.departure.takeAbandonedTarget(server) })
+	if isOutdated {
+		s.registerSlot(kept)
+	}
 	return isOutdated
 }

@@ -32,21 +32,6 @@ func (s *Session) followForward() error {
 	return s.redirectToSlot(target, api.RedirectReasonForward)
 }
 
-// selectArbiter returns a second server that learns where the viewer has resumed, or "" for any other request.
-// Every server chooses the same one, so a token has one slot even if the server that it names is down.
-func (s *Session) selectArbiter() cluster.NodeID {
-	if !s.isResume() {
-		return ""
-	}
-	roster := s.service.options.Roster.GetRoster()
-	issuer, _ := roster.GetMember(s.claims.Server)
-	regions := append([]string{issuer.Region}, roster.ListNearestRegions(issuer.Region)...)
-	if arbiters := SelectMembers(roster, cluster.RoleServer, regions, s.claims, 1); len(arbiters) > 0 {
-		return arbiters[0].ID
-	}
-	return ""
-}
-
 // relocateViewer records that the viewer's only slot is on server, or that the viewer has left if server
 // is "". It drops the slot here, and any other one that this server knows of.
 func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {

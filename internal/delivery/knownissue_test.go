@@ -3,15 +3,12 @@ package delivery
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"sync"
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 func TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate(t *testing.T) {
@@ -119,30 +116,4 @@ func TestResetBodyIsRefusedOnlyToItsOwnViewer(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestTokenThatRefusalsKeepValidIsOneSlot(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		// The arbiter of this viewer ID is server c.
-		claims := token.Claims{ViewerID: 5, Stream: testStream, Server: "a", ExpiresAt: time.Now().Add(token.Lifetime)}
-		copied := formatJoinURL("a") + "?after=1&token=" + f.servers["a"].options.Signer.SignToken(claims)
-		link := f.expectStatus(replaceServer(copied, "b"), http.StatusNoContent).next
-		f.servers["c"].copyBps.Store(testCapacityBps)
-		f.servers["c"].GetLoad()
-		for startedAt := time.Now(); time.Since(startedAt) < token.Lifetime+time.Second; {
-			link = f.expectStatus(link, http.StatusNoContent).next
-			renewed, err := url.Parse(f.expectStatus(replaceServer(copied, "c"), http.StatusServiceUnavailable).next)
-			if err != nil || !renewed.Query().Has(api.QueryToken) {
-				t.Fatalf("the refusal's Link is %v, %v, expected a renewed token", renewed, err)
-			}
-			copied = "http://a" + renewed.RequestURI()
-		}
-		f.sendRequest(http.MethodGet, copied)
-		time.Sleep(time.Millisecond)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if slotCount := f.servers["a"].GetLoad().ViewerCount + f.servers["b"].GetLoad().ViewerCount; slotCount != 1 {
-				t.Errorf("the viewer has %d slots, expected 1", slotCount)
-			}
-		})
-	})
 }

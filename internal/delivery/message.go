@@ -43,6 +43,10 @@ func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 		s.slots.updateSlot(message.ViewerId, func(arrived *slot) { arrived.firstServer = cluster.NodeID(kind.FirstServer.Server) })
 	case *deliverypb.SlotMessage_LostBodies:
 		s.recordLostBodies(from, kind.LostBodies.ViewerIds)
+	case *deliverypb.SlotMessage_Registrations:
+		s.recordRegistrations(from, kind.Registrations.Slots)
+	case *deliverypb.SlotMessage_Superseded:
+		s.dropSupersededSlot(message.ViewerId, kind.Superseded.RegistrationId, cluster.NodeID(kind.Superseded.Server))
 	case *deliverypb.SlotMessage_Relocated:
 		if server := cluster.NodeID(kind.Relocated.Server); server != s.options.Self.ID && !s.isOutdatedArrival(message.ViewerId, server) {
 			s.relocateViewer(message.ViewerId, server)

@@ -72,6 +72,7 @@ type Service struct {
 	moveSteps chan func(context.Context)
 	// lostRequests maps a key of lostBodies to the *token.Claims of its slot.
 	lostRequests sync.Map
+	arbiter      arbiter
 	metrics      *metrics
 	// noStoreValue and serverValue are read-only header values that all responses share.
 	noStoreValue, serverValue []string
@@ -110,6 +111,13 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error {
 		for round := uint64(0); timing.WaitForTick(ctx, maintenanceInterval); round++ {
 			s.maintainSlots(time.Now(), round)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for timing.WaitForTick(ctx, registrationInterval) {
+			s.arbiter.expireRecords(time.Now())
+			s.repeatRegistrations()
 		}
 		return nil
 	})

@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"time"
@@ -66,8 +65,7 @@ func (s *Service) newSession(request SessionRequest) Session {
 	if session.claims, err = s.options.Signer.VerifyToken(request.Token, session.receivedAt); err == nil {
 		session.kind = placement.ViewerDisplaced
 	} else if !errors.Is(err, token.ErrExpired) {
-		// The signature protects the ID, so it need not be unpredictable.
-		session.claims.ViewerID, session.Token = rand.Uint64()|1, ""
+		session.claims.ViewerID, session.Token = newViewerID(s.options.Self.Region), ""
 	}
 	return session
 }
@@ -160,11 +158,17 @@ func (s *Session) CommitSlot() {
 	s.slot.mu.Lock()
 	isSettled := s.slot.formerServer == "" && s.slot.lease.GetState(s.receivedAt) != admission.LeaseTentative
 	s.slot.mu.Unlock()
-	if isSettled {
+	// An HLS player keeps its first token. Any other viewer with a token of another server has been there since its slot began.
+	hasReturned := !s.IsPlayer && s.claims.Server != "" && s.claims.Server != s.service.options.Self.ID
+	if isSettled && !hasReturned {
 		return
 	}
 	if otherServers, isCommitted := s.service.slots.commitSlot(s.slot); isCommitted {
-		s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.claims.Server, otherServers[0], otherServers[1], s.selectArbiter())
+		s.service.sendRelocated(s.slot.viewerID, s.service.options.Self.ID, s.claims.Server, otherServers[0], otherServers[1])
+		// A new ID has no other slot, and a switch keeps its registration.
+		if s.claims.Server != "" && (hasReturned || !s.hasSlot || otherServers[0] != "") {
+			s.service.registerSlot(s.slot)
+		}
 	}
 }
 

@@ -110,6 +110,9 @@ func (t *slotTable) commitSlot(committed *slot) (otherServers [2]cluster.NodeID,
 		}
 		committed.lease.CommitState(admission.LeaseActive)
 		t.endArrival(committed)
+		if committed.registration.id == 0 {
+			committed.registration = newRegistration()
+		}
 		otherServers, isCommitted = [...]cluster.NodeID{committed.formerServer, t.forwards[committed.viewerID].target}, true
 		committed.formerServer = ""
 		delete(t.forwards, committed.viewerID)

@@ -32,6 +32,8 @@ type SlotMessage struct {
 	//	*SlotMessage_Relocated
 	//	*SlotMessage_LostBodies
 	//	*SlotMessage_FirstServer
+	//	*SlotMessage_Registrations
+	//	*SlotMessage_Superseded
 	Kind          isSlotMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -126,6 +128,24 @@ func (x *SlotMessage) GetFirstServer() *FirstServer {
 	return nil
 }
 
+func (x *SlotMessage) GetRegistrations() *Registrations {
+	if x != nil {
+		if x, ok := x.Kind.(*SlotMessage_Registrations); ok {
+			return x.Registrations
+		}
+	}
+	return nil
+}
+
+func (x *SlotMessage) GetSuperseded() *Superseded {
+	if x != nil {
+		if x, ok := x.Kind.(*SlotMessage_Superseded); ok {
+			return x.Superseded
+		}
+	}
+	return nil
+}
+
 type isSlotMessage_Kind interface {
 	isSlotMessage_Kind()
 }
@@ -150,6 +170,14 @@ type SlotMessage_FirstServer struct {
 	FirstServer *FirstServer `protobuf:"bytes,6,opt,name=first_server,json=firstServer,proto3,oneof"`
 }
 
+type SlotMessage_Registrations struct {
+	Registrations *Registrations `protobuf:"bytes,7,opt,name=registrations,proto3,oneof"`
+}
+
+type SlotMessage_Superseded struct {
+	Superseded *Superseded `protobuf:"bytes,8,opt,name=superseded,proto3,oneof"`
+}
+
 func (*SlotMessage_Reserve) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Reserved) isSlotMessage_Kind() {}
@@ -159,6 +187,10 @@ func (*SlotMessage_Relocated) isSlotMessage_Kind() {}
 func (*SlotMessage_LostBodies) isSlotMessage_Kind() {}
 
 func (*SlotMessage_FirstServer) isSlotMessage_Kind() {}
+
+func (*SlotMessage_Registrations) isSlotMessage_Kind() {}
+
+func (*SlotMessage_Superseded) isSlotMessage_Kind() {}
 
 // Reserve asks the receiver for a slot ahead of a planned move. A refusal has no reply.
 type Reserve struct {
@@ -414,11 +446,170 @@ func (x *LostBodies) GetViewerIds() map[uint64]uint64 {
 	return nil
 }
 
+// Registrations names slots of the sender whose viewers have the receiver as an arbiter.
+type Registrations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slots         []*Registration        `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Registrations) Reset() {
+	*x = Registrations{}
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Registrations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Registrations) ProtoMessage() {}
+
+func (x *Registrations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Registrations.ProtoReflect.Descriptor instead.
+func (*Registrations) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Registrations) GetSlots() []*Registration {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+type Registration struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ViewerId uint64                 `protobuf:"fixed64,1,opt,name=viewer_id,json=viewerId,proto3" json:"viewer_id,omitempty"`
+	Id       uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// How long ago the sender became the viewer's server.
+	AgeNanoseconds int64 `protobuf:"varint,3,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Registration) Reset() {
+	*x = Registration{}
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Registration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Registration) ProtoMessage() {}
+
+func (x *Registration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Registration.ProtoReflect.Descriptor instead.
+func (*Registration) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Registration) GetViewerId() uint64 {
+	if x != nil {
+		return x.ViewerId
+	}
+	return 0
+}
+
+func (x *Registration) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Registration) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
+// Superseded states that server became the viewer's server after the receiver's registration.
+type Superseded struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RegistrationId uint64                 `protobuf:"fixed64,1,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
+	Server         string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Superseded) Reset() {
+	*x = Superseded{}
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Superseded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Superseded) ProtoMessage() {}
+
+func (x *Superseded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
+func (*Superseded) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Superseded) GetRegistrationId() uint64 {
+	if x != nil {
+		return x.RegistrationId
+	}
+	return 0
+}
+
+func (x *Superseded) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
 var File_internal_delivery_deliverypb_delivery_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xe5\x02\n" +
+	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xee\x03\n" +
 	"\vSlotMessage\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x125\n" +
 	"\areserve\x18\x02 \x01(\v2\x19.bitlark.delivery.ReserveH\x00R\areserve\x128\n" +
@@ -426,7 +617,11 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\trelocated\x18\x04 \x01(\v2\x1b.bitlark.delivery.RelocatedH\x00R\trelocated\x12?\n" +
 	"\vlost_bodies\x18\x05 \x01(\v2\x1c.bitlark.delivery.LostBodiesH\x00R\n" +
 	"lostBodies\x12B\n" +
-	"\ffirst_server\x18\x06 \x01(\v2\x1d.bitlark.delivery.FirstServerH\x00R\vfirstServerB\x06\n" +
+	"\ffirst_server\x18\x06 \x01(\v2\x1d.bitlark.delivery.FirstServerH\x00R\vfirstServer\x12G\n" +
+	"\rregistrations\x18\a \x01(\v2\x1f.bitlark.delivery.RegistrationsH\x00R\rregistrations\x12>\n" +
+	"\n" +
+	"superseded\x18\b \x01(\v2\x1c.bitlark.delivery.SupersededH\x00R\n" +
+	"supersededB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
@@ -445,7 +640,17 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"viewer_ids\x18\x01 \x03(\v2+.bitlark.delivery.LostBodies.ViewerIdsEntryR\tviewerIds\x1a<\n" +
 	"\x0eViewerIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"E\n" +
+	"\rRegistrations\x124\n" +
+	"\x05slots\x18\x01 \x03(\v2\x1e.bitlark.delivery.RegistrationR\x05slots\"d\n" +
+	"\fRegistration\x12\x1b\n" +
+	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12'\n" +
+	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\"M\n" +
+	"\n" +
+	"Superseded\x12'\n" +
+	"\x0fregistration_id\x18\x01 \x01(\x06R\x0eregistrationId\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06serverB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
 
 var (
 	file_internal_delivery_deliverypb_delivery_proto_rawDescOnce sync.Once
@@ -459,15 +664,18 @@ func file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP() []byte {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescData
 }
 
-var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
-	(*SlotMessage)(nil), // 0: bitlark.delivery.SlotMessage
-	(*Reserve)(nil),     // 1: bitlark.delivery.Reserve
-	(*FirstServer)(nil), // 2: bitlark.delivery.FirstServer
-	(*Reserved)(nil),    // 3: bitlark.delivery.Reserved
-	(*Relocated)(nil),   // 4: bitlark.delivery.Relocated
-	(*LostBodies)(nil),  // 5: bitlark.delivery.LostBodies
-	nil,                 // 6: bitlark.delivery.LostBodies.ViewerIdsEntry
+	(*SlotMessage)(nil),   // 0: bitlark.delivery.SlotMessage
+	(*Reserve)(nil),       // 1: bitlark.delivery.Reserve
+	(*FirstServer)(nil),   // 2: bitlark.delivery.FirstServer
+	(*Reserved)(nil),      // 3: bitlark.delivery.Reserved
+	(*Relocated)(nil),     // 4: bitlark.delivery.Relocated
+	(*LostBodies)(nil),    // 5: bitlark.delivery.LostBodies
+	(*Registrations)(nil), // 6: bitlark.delivery.Registrations
+	(*Registration)(nil),  // 7: bitlark.delivery.Registration
+	(*Superseded)(nil),    // 8: bitlark.delivery.Superseded
+	nil,                   // 9: bitlark.delivery.LostBodies.ViewerIdsEntry
 }
 var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
 	1, // 0: bitlark.delivery.SlotMessage.reserve:type_name -> bitlark.delivery.Reserve
@@ -475,12 +683,15 @@ var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
 	4, // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
 	5, // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
 	2, // 4: bitlark.delivery.SlotMessage.first_server:type_name -> bitlark.delivery.FirstServer
-	6, // 5: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 5: bitlark.delivery.SlotMessage.registrations:type_name -> bitlark.delivery.Registrations
+	8, // 6: bitlark.delivery.SlotMessage.superseded:type_name -> bitlark.delivery.Superseded
+	9, // 7: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
+	7, // 8: bitlark.delivery.Registrations.slots:type_name -> bitlark.delivery.Registration
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_deliverypb_delivery_proto_init() }
@@ -494,6 +705,8 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 		(*SlotMessage_Relocated)(nil),
 		(*SlotMessage_LostBodies)(nil),
 		(*SlotMessage_FirstServer)(nil),
+		(*SlotMessage_Registrations)(nil),
+		(*SlotMessage_Superseded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -501,7 +714,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_deliverypb_delivery_proto_rawDesc), len(file_internal_delivery_deliverypb_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,110 @@
+package delivery
+
+import (
+	"net/http"
+	"net/url"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/token"
+)
+
+// formatResumeURL returns a resume at server with a valid token of viewerID that names issuer.
+func (f *fixture) formatResumeURL(server string, viewerID uint64, issuer cluster.NodeID) string {
+	claims := token.Claims{ViewerID: viewerID, Stream: testStream, Server: issuer, ExpiresAt: time.Now().Add(token.Lifetime)}
+	return formatJoinURL(server) + "?after=1&token=" + f.servers["a"].options.Signer.SignToken(claims)
+}
+
+// pollForDuration follows the Link of each 204, and returns the last one.
+func (f *fixture) pollForDuration(link string, duration time.Duration) string {
+	f.t.Helper()
+	for startedAt := time.Now(); time.Since(startedAt) < duration; {
+		link = f.expectStatus(link, http.StatusNoContent).next
+	}
+	return link
+}
+
+func TestTokenThatRefusalsKeepValidIsOneSlot(t *testing.T) {
+	for viewerID := uint64(1); viewerID < 6; viewerID += 2 { // Each pair of servers is the arbiters once.
+		runScenario(t, func(t *testing.T, f *fixture) {
+			copied := f.formatResumeURL("a", viewerID, "a")
+			link := f.expectStatus(replaceServer(copied, "b"), http.StatusNoContent).next
+			f.servers["c"].copyBps.Store(testCapacityBps)
+			f.servers["c"].GetLoad()
+			for startedAt := time.Now(); time.Since(startedAt) < 3*token.Lifetime; {
+				link = f.expectStatus(link, http.StatusNoContent).next
+				renewed, err := url.Parse(f.expectStatus(replaceServer(copied, "c"), http.StatusServiceUnavailable).next)
+				if err != nil || !renewed.Query().Has(api.QueryToken) {
+					t.Fatalf("the refusal's Link is %v, %v, expected a renewed token", renewed, err)
+				}
+				copied = "http://a" + renewed.RequestURI()
+			}
+			f.expectStatus(copied, http.StatusNoContent)
+			time.Sleep(time.Millisecond)
+			f.expectViewerCounts(1, 0, 0)
+		})
+	}
+}
+
+// Content steering gives a player a token for each of its backup servers. A client can also collect them over time.
+func TestTokensThatNameDifferentServersAreOneSlot(t *testing.T) {
+	for viewerID := uint64(1); viewerID < 6; viewerID += 2 {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			for index, server := range []string{"a", "b", "c"} {
+				f.pollForDuration(f.formatResumeURL(server, viewerID, cluster.NodeID(server)), 2*token.Lifetime)
+				expected := make([]int, 3)
+				expected[index] = 1
+				f.expectViewerCounts(expected...)
+			}
+			f.expectStatus(f.formatResumeURL("a", viewerID, "a"), http.StatusNoContent)
+			time.Sleep(time.Millisecond)
+			f.expectViewerCounts(1, 0, 0)
+		})
+	}
+}
+
+func TestOlderSlotEndsAfterArbitersHaveLostTheirRecords(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		older := f.pollForDuration(f.formatResumeURL("a", 1, "a"), time.Second)
+		for _, server := range f.servers {
+			server.arbiter.expireRecords(time.Now().Add(time.Hour))
+		}
+		newer := f.expectStatus(f.formatResumeURL("b", 1, "b"), http.StatusNoContent).next
+		time.Sleep(time.Millisecond)
+		f.expectViewerCounts(1, 1, 0)
+		f.expectStatus(older, http.StatusNoContent)
+		f.pollForDuration(newer, registrationInterval-3*time.Second)
+		f.expectViewerCounts(0, 1, 0)
+	})
+}
+
+func TestLateVerdictOfAnArbiterDoesNotEndTheSlotOfAViewerThatHasReturned(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		server := f.servers["a"]
+		f.expectStatus(f.formatResumeURL("a", 1, "a"), http.StatusNoContent)
+		var earlier registration
+		server.slots.updateSlot(1, func(current *slot) { earlier = current.registration })
+		f.expectStatus(f.formatResumeURL("a", 1, "b"), http.StatusNoContent)
+		server.dropSupersededSlot(1, earlier.id, "b")
+		f.expectViewerCounts(1, 0, 0)
+	})
+}
+
+func TestArbitersAreInTheRegionOfTheJoin(t *testing.T) {
+	var members []cluster.Member
+	regions := []string{"east", "west", "north"}
+	for _, region := range regions {
+		for _, suffix := range []string{"-1", "-2", "-3"} {
+			members = append(members, cluster.Member{ID: cluster.NodeID(region + suffix), Role: cluster.RoleServer, Region: region, Live: true})
+		}
+	}
+	roster := cluster.NewRoster(members)
+	for _, region := range regions {
+		arbiters := selectArbiters(roster, newViewerID(region))
+		if len(arbiters) != arbiterCount || arbiters[0].Region != region || arbiters[1].Region != region {
+			t.Errorf("a viewer of region %s has the arbiters %v, expected %d of that region", region, arbiters, arbiterCount)
+		}
+	}
+}
