@@ -19,6 +19,7 @@ import (
 type EtcdCommand struct {
 	Access config.EtcdAccess `embed:""`
 
+	Init         InitCommand         `cmd:"" help:"Start a new cluster. Its servers and directory nodes wait for this command."`
 	Backup       BackupCommand       `cmd:"" help:"Write the stream key digests to a new file. Nodes may be running."`
 	Restore      RestoreCommand      `cmd:"" help:"Make an empty or rolled-back etcd safe to use."`
 	Members      MembersCommand      `cmd:"" help:"List the etcd members."`
@@ -35,6 +36,27 @@ func (c *EtcdCommand) useEtcd(use func(*metadata.Maintenance) error) error {
 	}
 	defer etcd.Close()
 	return use(etcd)
+}
+
+// InitCommand creates the first generation of etcd's contents.
+type InitCommand struct{}
+
+// Help is shown by --help.
+func (*InitCommand) Help() string {
+	return "Run this command once, when a new cluster's etcd is running. Segment numbers then start at 1. Never run it from a start script, " +
+		"or for a cluster that has run before: that needs `bitlark etcd restore`. It changes nothing if etcd or a node that reaches etcd has a history."
+}
+
+// Run fails for a cluster that has a history.
+func (*InitCommand) Run(ctx context.Context, parent *EtcdCommand) error {
+	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
+		// A node notices the loss of its connection to etcd at its next renewal.
+		err := etcd.InitializeCluster(ctx, metadata.LeaseRenewalInterval+metadata.FencingDelay)
+		if err == nil {
+			fmt.Println("Initialized the cluster. Servers and directory nodes that wait start now.")
+		}
+		return err
+	})
 }
 
 // BackupCommand writes a backup.

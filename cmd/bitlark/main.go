@@ -33,7 +33,7 @@ type commands struct {
 	Server       ServerCommand       `cmd:"" help:"Run a server, which saves and delivers segments."`
 	Directory    DirectoryCommand    `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
 	Metadata     MetadataCommand     `cmd:"" help:"Run an embedded etcd member."`
-	Etcd         EtcdCommand         `cmd:"" help:"Back up and restore etcd, and change its members."`
+	Etcd         EtcdCommand         `cmd:"" help:"Initialize a new cluster, back up and restore etcd, and change its members."`
 	Version      VersionCommand      `cmd:"" help:"Print the version."`
 }
 

@@ -8,11 +8,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/node"
 	"bitlark.example/bitlark/internal/ports"
 	"bitlark.example/bitlark/internal/subprocess"
 )
@@ -58,6 +63,7 @@ func RunCluster(ctx context.Context, executable string, options Options, useClus
 			return err
 		}
 	}
+	isNew := !slices.ContainsFunc(manifest.Nodes, func(member Node) bool { return node.HasJoinedCluster(member.DataDir) })
 	var processes []*subprocess.Process
 	defer func() { subprocess.StopProcesses(stopTimeout, processes...) }()
 	for index, node := range manifest.Nodes {
@@ -77,11 +83,29 @@ func RunCluster(ctx context.Context, executable string, options Options, useClus
 		if err := WaitUntilHealthy(startCtx, node.URL, processes[index]); err != nil {
 			return fmt.Errorf("start node %q (log: %s): %w", node.ID, GetLogPath(options.DataDir, node.ID), err)
 		}
+		if node.Role == cluster.RoleMetadata && isNew { // It precedes the nodes that wait for this.
+			if err := initializeCluster(startCtx, manifest.etcdAccess); err != nil {
+				return fmt.Errorf("initialize the cluster: %w", err)
+			}
+		}
 	}
 	if err := writeManifest(options.DataDir, manifest); err != nil {
 		return err
 	}
 	return useCluster(manifest)
+}
+
+// initializeCluster waits for no fence, because no server has a position.
+func initializeCluster(ctx context.Context, access config.EtcdAccess) error {
+	etcd, err := node.OpenMaintenance(access)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	if err := etcd.InitializeCluster(ctx, 0); !errors.Is(err, metadata.ErrAlreadyInitialized) {
+		return err
+	}
+	return nil
 }
 
 func checkPortIsFree(port int) error {

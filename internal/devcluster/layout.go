@@ -93,6 +93,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 	}
 
 	clientURL, peerURL := "https://"+l.allocateAddress(), "https://"+l.allocateAddress()
+	manifest.etcdAccess = config.EtcdAccess{EtcdEndpoints: []string{clientURL}, SecretFile: secretPath}
 	addNode(cluster.RoleMetadata, "metadata-0", formatRegion(0), l.allocateAddress(),
 		"--client-listen-url="+clientURL, "--client-url="+clientURL, "--peer-listen-url="+peerURL, "--peer-url="+peerURL)
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
 )
 
 const manifestName = "cluster.json"
@@ -20,6 +21,8 @@ type Manifest struct {
 	Nodes         []Node   `json:"nodes"`
 	// CAFile is the PEM authority of the nodes' certificate, or "" without Options.TLS.
 	CAFile string `json:"ca_file,omitempty"`
+
+	etcdAccess config.EtcdAccess
 }
 
 // Node describes one node process.

@@ -73,6 +73,8 @@ type Client struct {
 
 	history     sharedHistory
 	checkNeeded chan struct{} // Makes the node check the history.
+	// See GetInitializationChannels.
+	uninitialized, joined chan struct{}
 
 	self        atomic.Pointer[cluster.Member]
 	selfChanged chan struct{} // Makes the node register again.
@@ -101,20 +103,22 @@ func NewClient(options Options) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{
-		logger:       options.Logger,
-		endpoints:    endpoints,
-		history:      sharedHistory{current: history{position: options.Position}},
-		checkNeeded:  make(chan struct{}, 1),
-		isRunning:    options.IsRunning,
-		dialMember:   options.DialMember,
-		members:      &memberTable{logger: options.Logger, changed: make(chan struct{})},
-		suspensions:  suspension.NewDetector(nil),
-		registration: semaphore.NewWeighted(1),
-		selfChanged:  make(chan struct{}, 1),
-		resigned:     make(chan struct{}),
-		registered:   make(chan struct{}),
-		keyReads:     semaphore.NewWeighted(maxKeyReads),
-		barrier:      newWatchBarrier(),
+		logger:        options.Logger,
+		endpoints:     endpoints,
+		history:       sharedHistory{current: history{position: options.Position}},
+		checkNeeded:   make(chan struct{}, 1),
+		uninitialized: make(chan struct{}),
+		joined:        make(chan struct{}),
+		isRunning:     options.IsRunning,
+		dialMember:    options.DialMember,
+		members:       &memberTable{logger: options.Logger, changed: make(chan struct{})},
+		suspensions:   suspension.NewDetector(nil),
+		registration:  semaphore.NewWeighted(1),
+		selfChanged:   make(chan struct{}, 1),
+		resigned:      make(chan struct{}),
+		registered:    make(chan struct{}),
+		keyReads:      semaphore.NewWeighted(maxKeyReads),
+		barrier:       newWatchBarrier(),
 	}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
 	client.keys = newKeyCache(options.RetainedKeys, client.isKeyRetained)

@@ -23,6 +23,16 @@ func replaceVolume(t *testing.T, etcd *metadatatest.Etcd, dataDirectory string) 
 	return previous
 }
 
+// copyVolume restarts the only member of etcd, and returns a copy of its data directory.
+func copyVolume(t *testing.T, etcd *metadatatest.Etcd) string {
+	t.Helper()
+	image := t.TempDir()
+	etcd.StopMember[0]()
+	requireSuccess(t, os.CopyFS(image, os.DirFS(etcd.Settings[0].DataDir)))
+	requireSuccess(t, etcd.StartMember(t, 0))
+	return image
+}
+
 func waitForFence(t *testing.T, clients ...*metadata.Client) {
 	t.Helper()
 	for _, client := range clients {
@@ -82,11 +92,12 @@ func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
 	}
 	var record metadata.StreamRecord
 	var position metadata.Position
+	wrongVolume := copyVolume(t, etcd)
 	t.Run("before the reboot", func(t *testing.T) {
 		client := etcd.StartClient(t, newMember("witness"))
 		record, position = swapRecord(t, client, metadata.StreamRecord{Stream: "s"}), client.GetPosition()
 	})
-	rightVolume := replaceVolume(t, etcd, t.TempDir())
+	rightVolume := replaceVolume(t, etcd, wrongVolume)
 	early, earlyResult := runClient("before-the-fence", metadata.Position{})
 	witness, witnessResult := runClient("witness", position)
 	_, lateResult := runClient("after-the-fence", metadata.Position{})
@@ -112,12 +123,7 @@ func TestNodeWithoutADiskFencesEachLoss(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	client := etcd.StartClient(t, newMember("a"))
-	images := []string{t.TempDir(), t.TempDir()}
-	etcd.StopMember[0]()
-	for _, image := range images {
-		requireSuccess(t, os.CopyFS(image, os.DirFS(etcd.Settings[0].DataDir)))
-	}
-	requireSuccess(t, etcd.StartMember(t, 0))
+	images := []string{copyVolume(t, etcd), copyVolume(t, etcd)}
 	swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
 	for _, image := range images {
 		previousID := client.GetFenceID()
@@ -133,7 +139,7 @@ func TestNodeWithoutADiskFencesEachLoss(t *testing.T) {
 
 func TestBackupOfALostHistoryFails(t *testing.T) {
 	t.Parallel()
-	etcd := metadatatest.StartEtcd(t, 1)
+	etcd := metadatatest.StartEmptyEtcd(t, 1)
 	checkBackup := func(state string, expected error) {
 		t.Helper()
 		if _, err := openMaintenance(t, etcd).CreateBackup(t.Context(), time.Now()); !errors.Is(err, expected) {
@@ -141,6 +147,7 @@ func TestBackupOfALostHistoryFails(t *testing.T) {
 		}
 	}
 	checkBackup("empty", metadata.ErrHistoryLost)
+	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
 	client := etcd.StartClient(t, newMember("a"))
 	checkBackup("intact", nil)
 	replaceVolume(t, etcd, t.TempDir())

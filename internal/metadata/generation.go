@@ -56,23 +56,32 @@ func (c *Client) joinGeneration(ctx context.Context) bool {
 			err = c.checkHistory(ctx)
 		}
 		if err == nil || errors.Is(err, ErrRestored) { // guardHistory reports the restore.
+			close(c.joined)
 			return true
+		}
+		if errors.Is(err, ErrUninitialized) && !notify.IsClosed(c.uninitialized) {
+			close(c.uninitialized)
+			failureLog = rate.Sometimes{Interval: failureLogInterval}
 		}
 		if !timing.SleepFor(ctx, retryDelay) {
 			return false
 		}
-		failureLog.Do(func() { c.logger.Warn("waiting for etcd; check etcd-endpoints and secret-file", "error", err) })
+		message := "waiting for etcd; check etcd-endpoints and secret-file"
+		if errors.Is(err, ErrUninitialized) {
+			message = "waiting for the cluster's initialization"
+		}
+		failureLog.Do(func() { c.logger.Warn(message, "error", err) })
 	}
 }
 
 // adoptGeneration moves the position to etcd's generation, if the node has none or an earlier one.
 func (c *Client) adoptGeneration(ctx context.Context) error {
 	own := c.GetPosition().Generation
-	current, err := c.updateGeneration(ctx, func(current fence) (next *fence, _ error) {
-		if current.ID == "" && own.ID == "" {
-			next = &fence{Generation: Generation{ID: rand.Text()}}
+	current, err := c.updateGeneration(ctx, func(current fence) (*fence, error) {
+		if current.ID == "" && c.GetPosition() == (Position{}) { // Any other position makes the node fence etcd.
+			return nil, ErrUninitialized
 		}
-		return next, nil
+		return nil, nil
 	})
 	if err != nil || (own.ID != "" && current.NumberFloor <= own.NumberFloor) {
 		return err

@@ -42,9 +42,10 @@ type replayHarness struct {
 }
 
 func newReplayHarness(t *testing.T) *replayHarness {
-	h := &replayHarness{t: t, etcd: metadatatest.StartEtcd(t, 1)}
+	h := &replayHarness{t: t, etcd: metadatatest.StartEmptyEtcd(t, 1)}
 	h.maintenance, h.direct = openMaintenance(t, h.etcd), openMaintenance(t, h.etcd).GetEtcdClient()
 	h.maintenance.WrapKV(h.wrapKV)
+	requireSuccess(t, h.maintenance.InitializeCluster(t.Context(), 0))
 	return h
 }
 

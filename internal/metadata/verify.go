@@ -16,7 +16,7 @@ import (
 )
 
 // FencingDelay is the time that nodes get to fence an etcd that has just started to answer. A node
-// with an empty disk cannot detect a loss itself, so no node uses an earlier result.
+// with an empty disk cannot detect a rollback itself, so no node uses an earlier result.
 const FencingDelay = time.Second
 
 // ErrHistoryLost indicates that etcd lacks changes that some node has seen. Its records could assign

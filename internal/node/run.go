@@ -24,8 +24,11 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 	group.Go(func() error { return m.metadata.Run(groupContext) })
 	group.Go(func() error { return m.metadata.ServeRelay(groupContext, m.network.Listen(metadata.RelayProtocol)) })
 	group.Go(func() error {
-		registrationContext, cancel := m.withStopRequest(groupContext)
+		registrationContext, cancel := withCancelOnClose(groupContext, m.StopRequested)
 		defer cancel()
+		if err := m.waitForInitialization(registrationContext); err != nil {
+			return err
+		}
 		if m.metadata.WaitForRegistration(registrationContext) != nil {
 			return errStopped
 		}
@@ -70,12 +73,12 @@ func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver
 	return group.Wait()
 }
 
-// withStopRequest returns a context that also ends when StopRequested is closed.
-func (m *member) withStopRequest(ctx context.Context) (context.Context, context.CancelFunc) {
+// withCancelOnClose returns a context that also ends when signal is closed.
+func withCancelOnClose(ctx context.Context, signal <-chan struct{}) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		select {
-		case <-m.StopRequested:
+		case <-signal:
 			cancel()
 		case <-ctx.Done():
 		}

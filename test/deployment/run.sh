@@ -72,6 +72,8 @@ restart_block=$(read_block operations 'Restart or upgrade')
 echo "Install three hosts"
 run_on_hosts "a b c" "$install_block" "bitlark server --config /etc/bitlark/server.yaml --check | grep 'window of 10 packets'" \
   "$(read_block deployment '2. Install on each host' 3)"
+run_on_hosts a 'until bitlark status --url http://$HOST:8080 2>&1 | grep "bitlark etcd init"; do sleep 0.5; done' \
+  "$(read_block deployment '2. Install on each host' 4)"
 wait_for_nodes http 6
 run_on_hosts a "$(read_block deployment '3. Check it')" "[ \$(bitlark status --json | grep -c '\"initial_window\": 32') = 3 ]"
 

@@ -26,6 +26,7 @@ const (
 
 // controller sends the lab's own requests, which the link emulator neither delays nor cuts.
 type controller struct {
+	dial      func(ctx context.Context, address string) (net.Conn, error)
 	transport *http.Transport
 	// admins holds one client for each of a few directory nodes, in different regions if possible.
 	admins []*client.Admin
@@ -36,9 +37,10 @@ func newController(p *plan.Plan, options Options, identity *labtls.Identity) (*c
 	if err != nil {
 		return nil, err
 	}
-	c := &controller{transport: wire.NewPooledTransport(func(ctx context.Context, address string) (net.Conn, error) {
+	c := &controller{dial: func(ctx context.Context, address string) (net.Conn, error) {
 		return emulator.DialAs(ctx, linksim.Endpoint{Kind: linksim.KindController}, address)
-	})}
+	}}
+	c.transport = wire.NewPooledTransport(c.dial)
 	c.transport.DialTLSContext, c.transport.TLSClientConfig = nil, identity.ClientConfig
 	c.transport.MaxIdleConnsPerHost = maxIdleConnections
 	directories := p.BuildDirectoryLists()

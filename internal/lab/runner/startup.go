@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/lab/runner/plan"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -40,9 +42,29 @@ func (h *host) startNodes(ctx context.Context) error {
 				return err
 			}
 		}
+		if isMetadata && !h.options.Rejoin && len(nodes) > 0 {
+			if err := h.initializeCluster(ctx); err != nil {
+				return fmt.Errorf("initialize the cluster: %w", err)
+			}
+		}
 	}
 	fmt.Fprintf(h.options.Progress, "%d of %d nodes run on this host and are ready after %.1f s\n",
 		len(h.fleet.nodes), len(h.plan.Nodes), time.Since(startedAt).Seconds())
+	return nil
+}
+
+// initializeCluster also succeeds if another host has done it first.
+func (h *host) initializeCluster(ctx context.Context) error {
+	etcd, err := metadata.NewMaintenance(metadata.Options{
+		Endpoints: h.plan.ListNearestURLs(cluster.RoleMetadata, plan.PortEtcdClient, 0, 0), Dial: h.controller.dial,
+	})
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	if err := etcd.InitializeCluster(ctx, 0); !errors.Is(err, metadata.ErrAlreadyInitialized) {
+		return err
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package metadatatest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/ports"
+	"bitlark.example/bitlark/internal/testwait"
 )
 
 // Etcd is a running etcd cluster with the cluster's TLS identity.
@@ -31,8 +33,26 @@ type Etcd struct {
 	Settings []config.Metadata
 }
 
-// StartEtcd runs memberCount members until the test ends.
+// StartEtcd runs memberCount members of an initialized cluster until the test ends.
 func StartEtcd(t testing.TB, memberCount int) *Etcd {
+	t.Helper()
+	etcd := StartEmptyEtcd(t, memberCount)
+	maintenance, err := metadata.NewMaintenance(etcd.NewOptions(t, cluster.Member{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer maintenance.Close()
+	testwait.WaitUntil(t, time.Minute, func() error { // An election can outlast one request.
+		if err := maintenance.InitializeCluster(t.Context(), 0); !errors.Is(err, metadata.ErrAlreadyInitialized) {
+			return err
+		}
+		return nil
+	})
+	return etcd
+}
+
+// StartEmptyEtcd runs memberCount members until the test ends.
+func StartEmptyEtcd(t testing.TB, memberCount int) *Etcd {
 	t.Helper()
 	var allocator ports.Allocator
 	t.Cleanup(allocator.Close)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,10 @@ func (b *Bitlark) startStack(ctx context.Context, run *run) error {
 			fmt.Sprintf("--capacity-mbps=%d", run.ServerMbps), "--max-slots-per-address=0"); err != nil {
 			return err
 		}
+	}
+	argv := run.front.WrapCommand(b.Executable, "etcd", "init", "--etcd-endpoints="+etcdURL, "--secret-file="+secretPath)
+	if output, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("initialize the cluster: %w: %s", err, output)
 	}
 	if err := run.waitUntilHealthy(ctx, append([]*realnet.Host{run.front}, run.servers...)...); err != nil {
 		return err

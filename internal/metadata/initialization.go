@@ -1,0 +1,54 @@
+package metadata
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// initializationKey exists only while InitializeCluster runs.
+const initializationKey = keyRoot + "initialization"
+
+var (
+	// ErrUninitialized indicates that etcd has no generation. A node without a position cannot tell
+	// whether the cluster is new or has lost its data, so only an operator may create one.
+	ErrUninitialized = errors.New("etcd is empty; run `bitlark etcd init` if this cluster is new, or `bitlark etcd restore` if it has run before")
+	// ErrAlreadyInitialized indicates that InitializeCluster has changed nothing, because the cluster has a history.
+	ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+)
+
+// InitializeCluster creates the first generation, whose numbers start at 1, in an etcd without any key of
+// Bitlark. It first gives nodes that have a position fencingDelay to fence that etcd.
+func (m *Maintenance) InitializeCluster(ctx context.Context, fencingDelay time.Duration) error {
+	// An empty etcd is no condition that stays false, because a loss makes it true again. The lease is one:
+	// etcd chooses its ID, and refuses a transaction that names a lease which it has not granted.
+	lease, err := m.client.endpoints.grantLease(ctx, fencingDelay+requestTimeout)
+	if err != nil {
+		return err
+	}
+	defer m.client.revokeLease(ctx, lease.ID)
+	if !timing.SleepFor(ctx, fencingDelay) {
+		return ctx.Err()
+	}
+	isStored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareRevision(keyRoot, 0).WithPrefix()},
+		encodeValue(Generation{ID: rand.Text()}), clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))
+	if isStored || err != nil {
+		return err
+	}
+	if _, err := m.readIntactGeneration(ctx); errors.Is(err, ErrHistoryLost) {
+		return fmt.Errorf("%w, and %w", ErrAlreadyInitialized, ErrHistoryLost)
+	}
+	return ErrAlreadyInitialized
+}
+
+// GetInitializationChannels returns a channel that is closed once the node has found etcd empty, and one that is
+// closed once it has found a generation or a fence.
+func (c *Client) GetInitializationChannels() (uninitialized, joined <-chan struct{}) {
+	return c.uninitialized, c.joined
+}
