@@ -36,13 +36,22 @@ node that restarted. Nodes now also pass on whatever supersedes a summary in the
 
 ## Cost
 
-- A node that reaches neither etcd nor any node answers 503 after 6 s, also for a public segment on its own disk. That applies once all nodes are upgraded. The first version
-  applied it at once, and a model-run test showed that the first upgraded server then refused everything in an etcd outage (`TestEtcdOutageDuringARollingUpgradeStopsNoPublicStream`).
-- A new setting reaches a node without etcd in up to 3 s plus about 1 s for each hop between such nodes. Nodes that are cut off together keep serving what they already have.
+- A node that reaches neither etcd nor any node answers 503 after 6 s, also for a public segment on its own disk. A model-run test showed that the first upgraded server
+  then refused everything in an etcd outage, because its peers cannot answer. The second version suspended the rule while the roster had such a peer, but a cut-off node's roster never changes. Now the TLS handshake
+  of a peer of 074a7c2 counts as its answer.
+- A new setting reaches a node without etcd in up to 3 s plus about 1 s for each hop between such nodes.
 - While etcd is silent, each node has one more connection, and one small request a second, for each connected peer. Not measured at scale.
 - A change of the patterns or playback secrets makes each node register once more.
 - Deleting `private-streams.json` no longer makes a stream public. The manual has the new procedure.
 
+## Open: nodes that are cut off together
+
+They confirm each other's view, so a stream that becomes private on the other side stays public for them: `TestNodesThatAreCutOffTogetherServeNoStreamThatHasBecomePrivate`.
+They serve only segments that did not pass a node that knows of the change.
+
+No node can fix that. They see the same if etcd and the unreachable nodes have stopped, and then running broadcasts and viewers must continue. A majority does not help, because
+etcd and one restarted node are enough for a declaration. The only safe rule would be 503 for every stream in each etcd outage during which any one node is down.
+
 ## Tests
 
-`TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers`, `TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode`, and `internal/privacy/summary_test.go`.
+`TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers`, `TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode`, and `summary_test.go` and `peers_test.go` in `internal/privacy`.

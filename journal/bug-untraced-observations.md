@@ -29,7 +29,6 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 Only read, not run:
 
 - `PreviousVoters` may never clear while the backup runs 074a7c2 or lacks etcd, and `replaceVoters` ignores etcd's quota alarm.
-- Two nodes that are cut off together confirm each other's view of the private streams.
 - Copies are never refused for capacity, and a full peer queue ends all subscriptions of that peer.
 - With `max_fails=0`, nginx keeps trying an unreachable directory node.
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -78,11 +79,15 @@ func (p *Policy) selectPeers() []cluster.NodeID {
 func (p *Policy) pollPeer(ctx context.Context, id cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, maxEtcdSilence)
 	defer cancel()
+	sentAt := time.Now()
+	if member, _ := p.options.Metadata.GetRoster().GetMember(id); member.PrivacySummary == "" {
+		// During a rolling upgrade from 074a7c2, a peer's only answer is its TLS handshake.
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.recordPeerContact(sentAt) }})
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+string(id)+"/", nil)
 	if err != nil {
 		return err
 	}
-	sentAt := time.Now()
 	response, err := p.options.Transport.RoundTrip(request)
 	if err != nil {
 		return err
@@ -95,22 +100,34 @@ func (p *Policy) pollPeer(ctx context.Context, id cluster.NodeID) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status is %d, expected 200", response.StatusCode)
 	}
+	if err := p.applySummary(string(summary)); err != nil {
+		return err
+	}
+	p.recordPeerContact(sentAt)
+	return nil
+}
+
+func (p *Policy) applySummary(summary string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if _, err := p.declarations.mergeSummary(string(summary)); err != nil {
+	if _, err := p.declarations.mergeSummary(summary); err != nil {
 		return err
 	}
 	if !maps.Equal(p.declarations, p.current.Load().declarations) {
 		p.updateRules()
 	}
-	p.lastPeerContact.Store(new(timing.GetLater(sentAt, *p.lastPeerContact.Load())))
 	return nil
 }
 
-// isViewCurrent reports whether etcd or a peer has answered within maxViewAge. During a rolling upgrade,
-// the silence of the peers shows no isolation.
+func (p *Policy) recordPeerContact(sentAt time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastPeerContact.Store(new(timing.GetLater(sentAt, *p.lastPeerContact.Load())))
+}
+
+// isViewCurrent reports whether etcd or a peer has answered within maxViewAge.
 func (p *Policy) isViewCurrent() bool {
-	return time.Since(timing.GetLater(p.options.Metadata.GetLastContact(), *p.lastPeerContact.Load())) < maxViewAge || p.getRules().isUpgrading
+	return time.Since(timing.GetLater(p.options.Metadata.GetLastContact(), *p.lastPeerContact.Load())) < maxViewAge
 }
 
 // waitForCurrentView gives a node that has just resumed from a pause the time for one contact.

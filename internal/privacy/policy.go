@@ -68,8 +68,6 @@ type rules struct {
 	secrets      credentials.Secrets
 	// summary is the encoded summary of declarations.
 	summary string
-	// isUpgrading is true while a live member runs a release that cannot answer FollowPeers.
-	isUpgrading bool
 	// undeclaredMembers run a release that does not publish its settings.
 	undeclaredMembers []cluster.Member
 }
@@ -125,7 +123,6 @@ func (p *Policy) updateRules() {
 		merged.patterns = append(merged.patterns, strings.Fields(member.Privacy.Patterns)...)
 	}
 	merged.patterns = slices.Compact(slices.Sorted(slices.Values(merged.patterns)))
-	merged.isUpgrading = slices.ContainsFunc(members, func(member cluster.Member) bool { return member.Live && member.PrivacySummary == "" })
 	merged.undeclaredMembers = slices.DeleteFunc(members, func(member cluster.Member) bool { return member.Privacy.DeclaredAt != 0 || !member.Live })
 	merged.declarations, merged.secrets = maps.Clone(p.declarations), p.selectSecrets()
 	correctedIDs := p.declarations.listCorrections(otherSummaries)

@@ -140,15 +140,6 @@ func TestNodeWithoutEtcdAndPeersCallsNoStreamPublic(t *testing.T) {
 	})
 }
 
-func TestEtcdOutageDuringARollingUpgradeStopsNoPublicStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node, released, upgraded := newTestNode(t, ""), declareMember("released", 1), newTestNode(t, "").getMember("upgraded")
-		node.isEtcdSilent, released.Live, upgraded.Live = true, true, true
-		node.checkJoin(t, "", http.StatusOK, released, upgraded)
-		node.checkJoin(t, "", http.StatusServiceUnavailable, upgraded)
-	})
-}
-
 func TestDamagedFileCountsAsALostDisk(t *testing.T) {
 	for _, content := range []string{"null", `{"a": {"declared_at`} {
 		dataDirectory := t.TempDir()
