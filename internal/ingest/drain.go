@@ -64,6 +64,9 @@ func (s *Service) checkHandovers(ctx context.Context, handovers []ownership.Hand
 }
 
 func (s *Service) isHandedOver(ctx context.Context, handover ownership.Handover) bool {
+	if handover.IsUnrecorded {
+		return s.isRetainedElsewhere(ctx, handover)
+	}
 	isStoredBy := func(id string) bool {
 		return handover.IsStoredBy(s.describeStream(ctx, id, &ingestpb.DescribeRequest{Stream: handover.Stream, ListSegments: true}))
 	}

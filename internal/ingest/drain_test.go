@@ -14,8 +14,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timing"
@@ -69,27 +69,65 @@ func (c *testCluster) restoreWithoutRecord(t *testing.T) *testServer {
 	return returned
 }
 
+// listServersWithFirstSegment returns the running servers that serve segment 1.
+func (c *testCluster) listServersWithFirstSegment() []*testServer {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return !s.storesFirstSegment() })
+}
+
 func TestSegmentThatTheRestoredRecordLacksIsRepaired(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 2, 2)
+		c := startCluster(t, 2, 4)
 		c.restoreWithoutRecord(t)
-		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if actual := len(slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return !s.storesFirstSegment() })); actual < 2 {
-				t.Errorf("%d running servers store segment 1 after 60 s, expected 2", actual)
+		for lossCount := range 5 {
+			time.Sleep(30 * time.Second)
+			storing := c.listServersWithFirstSegment()
+			if len(storing) < 2 || len(storing) > 3 {
+				t.Fatalf("%d running servers store segment 1 after %d lost disks, expected 2 or 3", len(storing), lossCount)
 			}
+			lost := storing[lossCount%len(storing)]
+			lost.stop()
+			c.startServer(lost.index, memfs.New()).expectWindow(t, 4)
+		}
+		if time.Sleep(ownership.Retention + time.Second); len(c.listServersWithFirstSegment()) > 0 {
+			t.Error("a server stores segment 1 one retention after the last start, expected it to expire")
+		}
+		for _, server := range c.servers {
+			if server.lifetime.Err() == nil && slices.ContainsFunc(server.options.Log.ListEntries(), func(entry segmentlog.Entry) bool { return entry.Number == 1 }) {
+				t.Errorf("the log of %s has the expired segment 1", server.options.Self.ID)
+			}
+		}
+	})
+}
+
+func TestDamagedSegmentThatTheRestoredRecordLacksIsRepaired(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		returned := c.restoreWithoutRecord(t)
+		damaged := slices.DeleteFunc(c.listServersWithFirstSegment(), func(s *testServer) bool { return s == returned })[0]
+		damaged.useNode(func(node *ownership.Node, now time.Time) {
+			node.HandleDamage(now, segmentlog.Key{Stream: testStream, Epoch: 1, Number: 1})
 		})
+		for _, expected := range []int{4, 5} {
+			if response, _ := (localHolder{damaged.Service}).RetainSegment(t.Context(), &ingestpb.RetainRequest{Stream: testStream}); len(response.Numbers) != expected {
+				t.Fatalf("intact numbers = %v, expected %d", response.Numbers, expected)
+			}
+			time.Sleep(5 * time.Second)
+		}
 	})
 }
 
 func TestDrainWaitsForSegmentsThatTheRestoredRecordLacks(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		returned := startCluster(t, 2, 2).restoreWithoutRecord(t)
+		c := startCluster(t, 2, 2)
+		returned := c.restoreWithoutRecord(t)
+		other := slices.DeleteFunc(c.listServersWithFirstSegment(), func(s *testServer) bool { return s == returned })[0]
+		other.stop()
 		if err := returned.drainWithin(t, 4*time.Minute); err == nil {
-			t.Fatal("the drain ended while no other server had segment 1, expected it to wait")
+			t.Fatal("the drain ended while one other server had segment 1, expected it to wait")
 		}
-		if err := returned.drainWithin(t, ownership.Retention); err != nil {
-			t.Fatalf("the drain outlasted the retention: %v", err)
+		c.startServer(other.index, memfs.New())
+		if err := returned.drainWithin(t, 10*time.Second); err != nil || len(c.listServersWithFirstSegment()) != 3 {
+			t.Fatalf("DrainStreams() = %v with segment 1 on %d servers, expected nil and two other servers", err, len(c.listServersWithFirstSegment()))
 		}
 	})
 }

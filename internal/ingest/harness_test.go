@@ -65,6 +65,8 @@ type fakeMetadata struct {
 	records   map[string]metadata.StreamRecord
 	revision  int64
 	downSince time.Time
+	// windowServers has the callers of PublishWindows, by stream.
+	windowServers map[string][]cluster.NodeID
 }
 
 func (m *fakeMetadata) GetRoster() *cluster.Roster {
@@ -147,7 +149,21 @@ func (*fakeMetadata) RepublishTakedowns(context.Context, map[string]metadata.Tak
 }
 
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
-func (*fakeMetadata) PublishWindows(context.Context, []string, time.Duration) error   { return nil }
+
+// serverMetadata is the view of one server, whose ID its hints need.
+type serverMetadata struct {
+	*fakeMetadata
+	id cluster.NodeID
+}
+
+func (m serverMetadata) PublishWindows(_ context.Context, streams []string, _ time.Duration) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, stream := range streams {
+		m.windowServers[stream] = append(m.windowServers[stream], m.id)
+	}
+	return nil
+}
 
 func (*fakeMetadata) RepublishServers(context.Context, []cluster.NodeID) error { return nil }
 
@@ -155,8 +171,10 @@ func (*fakeMetadata) ReleaseAwaitedServer(context.Context, cluster.NodeID) (bool
 	return false, nil
 }
 
-func (*fakeMetadata) ListWindowServers(context.Context, string) ([]cluster.NodeID, error) {
-	return nil, nil
+func (m *fakeMetadata) ListWindowServers(_ context.Context, stream string) ([]cluster.NodeID, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.windowServers[stream]), nil
 }
 
 func (m *fakeMetadata) getRecord(stream string) metadata.StreamRecord {
@@ -233,7 +251,7 @@ func startCluster(t *testing.T, regionCount, serversPerRegion int) *testCluster 
 	}
 	c := &testCluster{t: t, fabric: peertest.NewFabric(members...), servers: make([]*testServer, len(members))}
 	c.wrapEgress = func(inner Egress) Egress { return inner }
-	c.metadata = &fakeMetadata{members: members, records: make(map[string]metadata.StreamRecord)}
+	c.metadata = &fakeMetadata{members: members, records: make(map[string]metadata.StreamRecord), windowServers: make(map[string][]cluster.NodeID)}
 	for index := range members {
 		c.startServer(index, memfs.New())
 	}
@@ -251,7 +269,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
 	server.Service, err = New(Options{
 		Suspensions: suspension.NewDetector(nil), GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		Self: self, Network: network, Metadata: c.metadata, Locator: c.metadata, Log: log, Origin: server.origin,
+		Self: self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:           c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
 		GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		UploadBudget:     requestbody.NewBudget(testMaxSegmentBytes),

@@ -68,14 +68,22 @@ func (s *Service) restoreRecord(ctx context.Context, held metadata.StreamRecord)
 }
 
 // publishHints tells other nodes what this server holds while the metadata store has no record of
-// it: retainedStreams after a restore, and everything after each loss.
-func (s *Service) publishHints(ctx context.Context, retainedStreams []string) {
-	store, fenceID, pendingWindows := s.options.Metadata, "", retainedStreams
+// it: the retained segments after a restore, and everything after each loss.
+func (s *Service) publishHints(ctx context.Context) {
+	store, fenceID := s.options.Metadata, ""
+	var retainedStreams, pendingWindows []string
 	republished := make(map[string]uint64) // Epochs by stream.
 	var pendingTakedowns map[string]metadata.Takedown
 	var pendingServers []cluster.NodeID
 	servers := knownServers{}
 	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
+		s.useNode(func(node *ownership.Node, _ time.Time) {
+			for stream := range node.ListRetained() {
+				if !slices.Contains(retainedStreams, stream) {
+					retainedStreams, pendingWindows = append(retainedStreams, stream), append(pendingWindows, stream)
+				}
+			}
+		})
 		if current := store.GetFenceID(); current != fenceID {
 			fenceID, pendingTakedowns, pendingServers = current, s.listTakedowns(), servers.listIDs()
 			clear(republished)

@@ -107,6 +107,18 @@ func (h localHolder) ReadSegment(ctx context.Context, request *ingestpb.ReadRequ
 	return h.service.attachBody(ctx, request, h.service.lookUpSegment(request)), nil
 }
 
+func (h localHolder) RetainSegment(_ context.Context, request *ingestpb.RetainRequest, _ ...grpc.CallOption) (*ingestpb.RetainResponse, error) {
+	response := &ingestpb.RetainResponse{}
+	h.service.useNode(func(node *ownership.Node, now time.Time) {
+		if request.Segment == nil {
+			response.IsAccepting, response.Numbers = node.CanRetain(), node.ListRetained()[request.Stream]
+		} else if h.service.mayBeRetained(request.Segment.Number) {
+			node.RetainSegment(now, request.Stream, ingestpb.DecodeSegment(request.Segment), request.Body)
+		}
+	})
+	return response, nil
+}
+
 func (s *Service) lookUpSegment(request *ingestpb.ReadRequest) *ingestpb.ReadResponse {
 	response := &ingestpb.ReadResponse{}
 	s.useNode(func(node *ownership.Node, now time.Time) {
@@ -145,6 +157,10 @@ func (h holderServer) SubmitUpload(ctx context.Context, request *ingestpb.Submit
 
 func (h holderServer) DescribeStream(ctx context.Context, request *ingestpb.DescribeRequest) (*ingestpb.DescribeResponse, error) {
 	return localHolder{h.service}.DescribeStream(ctx, request)
+}
+
+func (h holderServer) RetainSegment(ctx context.Context, request *ingestpb.RetainRequest) (*ingestpb.RetainResponse, error) {
+	return localHolder{h.service}.RetainSegment(ctx, request)
 }
 
 // getGrantDeadline leaves the caller time to receive and forward a segment. An overloaded queue grants

@@ -25,6 +25,7 @@ type holder interface {
 	SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest, options ...grpc.CallOption) (*ingestpb.SubmitResponse, error)
 	DescribeStream(ctx context.Context, request *ingestpb.DescribeRequest, options ...grpc.CallOption) (*ingestpb.DescribeResponse, error)
 	ReadSegment(ctx context.Context, request *ingestpb.ReadRequest, options ...grpc.CallOption) (*ingestpb.ReadResponse, error)
+	RetainSegment(ctx context.Context, request *ingestpb.RetainRequest, options ...grpc.CallOption) (*ingestpb.RetainResponse, error)
 }
 
 func listServerOptions() []grpc.ServerOption {

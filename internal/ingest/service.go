@@ -179,14 +179,15 @@ func New(options Options) (*Service, error) {
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
-	var retainedStreams []string
-	s.useNode(func(node *ownership.Node, _ time.Time) {
-		retainedStreams = node.EnterGeneration(numberFloor)
-	})
+	s.useNode(func(node *ownership.Node, _ time.Time) { node.EnterGeneration(numberFloor) })
 	s.restoreRecords(ctx, numberFloor)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		s.publishHints(ctx, retainedStreams)
+		s.publishHints(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.repairUnrecorded(ctx)
 		return nil
 	})
 	group.Go(func() error {

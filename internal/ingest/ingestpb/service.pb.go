@@ -420,9 +420,11 @@ type DescribeRequest struct {
 	Stream       string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	ListSegments bool                   `protobuf:"varint,2,opt,name=list_segments,json=listSegments,proto3" json:"list_segments,omitempty"`
 	// Asks the server to recover the stream if it has no running holder.
-	Inspect       bool `protobuf:"varint,3,opt,name=inspect,proto3" json:"inspect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inspect bool `protobuf:"varint,3,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	// Unless 0, the epoch whose owner has left an upload of the sender unanswered for longer than it may queue one.
+	UnreachableEpoch uint64 `protobuf:"varint,4,opt,name=unreachable_epoch,json=unreachableEpoch,proto3" json:"unreachable_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeRequest) Reset() {
@@ -474,6 +476,13 @@ func (x *DescribeRequest) GetInspect() bool {
 		return x.Inspect
 	}
 	return false
+}
+
+func (x *DescribeRequest) GetUnreachableEpoch() uint64 {
+	if x != nil {
+		return x.UnreachableEpoch
+	}
+	return 0
 }
 
 type DescribeResponse struct {
@@ -701,6 +710,122 @@ func (x *ReadResponse) GetBody() []byte {
 	return nil
 }
 
+// RetainRequest asks a server to store a saved segment from before a restore, which the stream's record lacks.
+type RetainRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Unset to ask only for the response.
+	Segment       *Segment `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Body          []byte   `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainRequest) Reset() {
+	*x = RetainRequest{}
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainRequest) ProtoMessage() {}
+
+func (x *RetainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
+func (*RetainRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RetainRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *RetainRequest) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *RetainRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+// RetainResponse is empty if the request has a segment.
+type RetainResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsAccepting bool                   `protobuf:"varint,1,opt,name=is_accepting,json=isAccepting,proto3" json:"is_accepting,omitempty"`
+	// The stream's segments from before the restore that are intact on the server.
+	Numbers       []uint64 `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainResponse) Reset() {
+	*x = RetainResponse{}
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainResponse) ProtoMessage() {}
+
+func (x *RetainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainResponse.ProtoReflect.Descriptor instead.
+func (*RetainResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RetainResponse) GetIsAccepting() bool {
+	if x != nil {
+		return x.IsAccepting
+	}
+	return false
+}
+
+func (x *RetainResponse) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 var File_internal_ingest_ingestpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
@@ -738,11 +863,12 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"h\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\x95\x01\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
-	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xf9\x01\n" +
+	"\ainspect\x18\x03 \x01(\bR\ainspect\x12+\n" +
+	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\"\xf9\x01\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
@@ -759,17 +885,25 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.bitlark.ingest.ReadStatusR\x06status\x121\n" +
 	"\asegment\x18\x03 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x04 \x01(\x03R\bageNanos\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body*r\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\"n\n" +
+	"\rRetainRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x121\n" +
+	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"M\n" +
+	"\x0eRetainResponse\x12!\n" +
+	"\fis_accepting\x18\x01 \x01(\bR\visAccepting\x12\x18\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers*r\n" +
 	"\n" +
 	"ReadStatus\x12\x17\n" +
 	"\x13READ_STATUS_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12READ_STATUS_STORED\x10\x01\x12\x17\n" +
 	"\x13READ_STATUS_EXPIRED\x10\x02\x12\x1a\n" +
-	"\x16READ_STATUS_ABOVE_TAIL\x10\x032\xf6\x01\n" +
+	"\x16READ_STATUS_ABOVE_TAIL\x10\x032\xc6\x02\n" +
 	"\x06Holder\x12M\n" +
 	"\fSubmitUpload\x12\x1d.bitlark.ingest.SubmitRequest\x1a\x1e.bitlark.ingest.SubmitResponse\x12S\n" +
 	"\x0eDescribeStream\x12\x1f.bitlark.ingest.DescribeRequest\x1a .bitlark.ingest.DescribeResponse\x12H\n" +
-	"\vReadSegment\x12\x1b.bitlark.ingest.ReadRequest\x1a\x1c.bitlark.ingest.ReadResponseB2Z0bitlark.example/bitlark/internal/ingest/ingestpbb\x06proto3"
+	"\vReadSegment\x12\x1b.bitlark.ingest.ReadRequest\x1a\x1c.bitlark.ingest.ReadResponse\x12N\n" +
+	"\rRetainSegment\x12\x1d.bitlark.ingest.RetainRequest\x1a\x1e.bitlark.ingest.RetainResponseB2Z0bitlark.example/bitlark/internal/ingest/ingestpbb\x06proto3"
 
 var (
 	file_internal_ingest_ingestpb_service_proto_rawDescOnce sync.Once
@@ -784,7 +918,7 @@ func file_internal_ingest_ingestpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
@@ -795,27 +929,32 @@ var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(*DescribeResponse)(nil), // 6: bitlark.ingest.DescribeResponse
 	(*ReadRequest)(nil),      // 7: bitlark.ingest.ReadRequest
 	(*ReadResponse)(nil),     // 8: bitlark.ingest.ReadResponse
-	(*Segment)(nil),          // 9: bitlark.ingest.Segment
+	(*RetainRequest)(nil),    // 9: bitlark.ingest.RetainRequest
+	(*RetainResponse)(nil),   // 10: bitlark.ingest.RetainResponse
+	(*Segment)(nil),          // 11: bitlark.ingest.Segment
 }
 var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
 	3,  // 1: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
 	1,  // 2: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	9,  // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	11, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
 	1,  // 4: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
 	0,  // 5: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	9,  // 6: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	2,  // 7: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	5,  // 8: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	7,  // 9: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	4,  // 10: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	6,  // 11: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	8,  // 12: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 6: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	11, // 7: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 8: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	5,  // 9: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	7,  // 10: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	9,  // 11: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	4,  // 12: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	6,  // 13: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	8,  // 14: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	10, // 15: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_service_proto_init() }
@@ -830,7 +969,7 @@ func file_internal_ingest_ingestpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_service_proto_rawDesc), len(file_internal_ingest_ingestpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Holder_SubmitUpload_FullMethodName   = "/bitlark.ingest.Holder/SubmitUpload"
 	Holder_DescribeStream_FullMethodName = "/bitlark.ingest.Holder/DescribeStream"
 	Holder_ReadSegment_FullMethodName    = "/bitlark.ingest.Holder/ReadSegment"
+	Holder_RetainSegment_FullMethodName  = "/bitlark.ingest.Holder/RetainSegment"
 )
 
 // HolderClient is the client API for Holder service.
@@ -33,6 +34,7 @@ type HolderClient interface {
 	SubmitUpload(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	DescribeStream(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
 	ReadSegment(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	RetainSegment(ctx context.Context, in *RetainRequest, opts ...grpc.CallOption) (*RetainResponse, error)
 }
 
 type holderClient struct {
@@ -73,6 +75,16 @@ func (c *holderClient) ReadSegment(ctx context.Context, in *ReadRequest, opts ..
 	return out, nil
 }
 
+func (c *holderClient) RetainSegment(ctx context.Context, in *RetainRequest, opts ...grpc.CallOption) (*RetainResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetainResponse)
+	err := c.cc.Invoke(ctx, Holder_RetainSegment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // HolderServer is the server API for Holder service.
 // All implementations must embed UnimplementedHolderServer
 // for forward compatibility.
@@ -82,6 +94,7 @@ type HolderServer interface {
 	SubmitUpload(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	DescribeStream(context.Context, *DescribeRequest) (*DescribeResponse, error)
 	ReadSegment(context.Context, *ReadRequest) (*ReadResponse, error)
+	RetainSegment(context.Context, *RetainRequest) (*RetainResponse, error)
 	mustEmbedUnimplementedHolderServer()
 }
 
@@ -100,6 +113,9 @@ func (UnimplementedHolderServer) DescribeStream(context.Context, *DescribeReques
 }
 func (UnimplementedHolderServer) ReadSegment(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSegment not implemented")
+}
+func (UnimplementedHolderServer) RetainSegment(context.Context, *RetainRequest) (*RetainResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetainSegment not implemented")
 }
 func (UnimplementedHolderServer) mustEmbedUnimplementedHolderServer() {}
 func (UnimplementedHolderServer) testEmbeddedByValue()                {}
@@ -176,6 +192,24 @@ func _Holder_ReadSegment_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Holder_RetainSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HolderServer).RetainSegment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Holder_RetainSegment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HolderServer).RetainSegment(ctx, req.(*RetainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Holder_ServiceDesc is the grpc.ServiceDesc for Holder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -194,6 +228,10 @@ var Holder_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadSegment",
 			Handler:    _Holder_ReadSegment_Handler,
+		},
+		{
+			MethodName: "RetainSegment",
+			Handler:    _Holder_RetainSegment_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -137,11 +137,14 @@ func (n *Node) HandleEntryRead(now time.Time, key segmentlog.Key, err error) {
 func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure) {
 	n.beginEvent(now)
 	s := n.streamsByName[key.Stream]
-	if s == nil {
+	if s == nil || !s.window.isDurable(entryKey{key.Epoch, key.Number}) {
+		if retained := n.retainedEntries[streamNumber{key.Stream, key.Number}]; retained != nil && retained.durable && retained.Epoch == key.Epoch {
+			retained.readFailure = failure // Another server then sends its copy.
+		}
 		return
 	}
 	read := s.window.entries[entryKey{key.Epoch, key.Number}]
-	if read == nil || !read.durable || read.readFailure == failure {
+	if read.readFailure == failure {
 		return
 	}
 	if read.readFailure == readFailureNone {

@@ -71,23 +71,17 @@ func (s *stream) restoreHeldStream(held HeldStream) {
 	}
 }
 
-// EnterGeneration must precede all other events. It returns the streams with saved segments of earlier
-// generations. A restored record may be outdated or absent, so those are served for one Retention
-// whatever the record says.
-func (n *Node) EnterGeneration(numberFloor uint64) (streams []string) {
+// EnterGeneration must precede all other events. A restored record may be outdated or absent, so the saved
+// segments of earlier generations are served for one Retention whatever the record says.
+func (n *Node) EnterGeneration(numberFloor uint64) {
 	n.numberFloor = numberFloor
 	for _, s := range n.streams {
-		previousCount := len(n.retainedEntries)
 		for number, e := range s.window.byNumber {
 			if number <= numberFloor && number > s.repair.heldExpiredThrough {
 				n.retainedEntries[streamNumber{s.name, number}] = e
 			}
 		}
-		if len(n.retainedEntries) > previousCount {
-			streams = append(streams, s.name)
-		}
 	}
-	return streams
 }
 
 func (n *Node) expireRetainedEntries() {

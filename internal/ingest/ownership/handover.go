@@ -16,6 +16,8 @@ type Handover struct {
 	Route *ingestpb.Route
 	// Numbers are the saved segments that this server stores.
 	Numbers []uint64
+	// IsUnrecorded is true if Numbers are from ListUnrecorded. Those go to the servers of RankRetainers, and Route is nil.
+	IsUnrecorded bool
 }
 
 // IsStoredBy reports whether holder, which may be nil, describes a holder of h.Route or a later epoch that has each of
@@ -41,19 +43,15 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number
 		case s.dependsOnThisServer():
 			handovers = append(handovers, Handover{Stream: s.name})
 		case len(s.window.entries) > 0 && !s.isVacant():
-			handovers = append(handovers, Handover{s.name, ingestpb.EncodeRoute(s.record), slices.Collect(maps.Keys(s.window.byNumber))})
+			handovers = append(handovers, Handover{Stream: s.name, Route: ingestpb.EncodeRoute(s.record), Numbers: slices.Collect(maps.Keys(s.window.byNumber))})
 		}
 	}
-	// No holder repairs a segment of an earlier generation that the record lacks. It must expire here.
-	unrecorded := make(map[string]bool)
-	for key, retained := range n.retainedEntries {
-		s := n.streamsByName[key.stream]
-		if (s == nil || s.isVacant() || s.window.entries[retained.getKey()] == nil) && !isRemoved(key.stream, key.number) {
-			unrecorded[key.stream] = true
+	for name, records := range n.ListUnrecorded(isRemoved) {
+		handover := Handover{Stream: name, IsUnrecorded: true}
+		for _, record := range records {
+			handover.Numbers = append(handover.Numbers, record.Number)
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(unrecorded)) {
-		handovers = append(handovers, Handover{Stream: name})
+		handovers = append(handovers, handover)
 	}
 	return handovers
 }

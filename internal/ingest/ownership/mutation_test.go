@@ -60,6 +60,7 @@ func listMutations() []mutation {
 		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
 		{"continue a restored record above the floor", "transition.go", "max(next.FirstNumber, floor+1)", "next.FirstNumber", "two contents"},
 		{"restore only a saved tail of an earlier generation", "window.go", " && (e.saved || e.Number > s.node.numberFloor)", "", "two contents"},
+		{"repair the segments that a restored record lacks", "retained.go", "!n.CanRetain() ||", "true ||", "not repaired"},
 		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 	}
 }

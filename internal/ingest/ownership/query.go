@@ -29,7 +29,7 @@ func ClassifyNumber(record metadata.StreamRecord, number uint64) error {
 // LookUpSegment returns what this server knows about a number. The response has no body.
 func (n *Node) LookUpSegment(now time.Time, name string, number uint64) *ingestpb.ReadResponse {
 	n.beginEvent(now)
-	if retained := n.retainedEntries[streamNumber{name, number}]; retained != nil {
+	if retained := n.retainedEntries[streamNumber{name, number}]; retained != nil && retained.durable {
 		return newStoredResponse(now, retained)
 	}
 	s, response := n.streamsByName[name], &ingestpb.ReadResponse{}

@@ -126,6 +126,43 @@ func (sim *simulation) restoreStore() {
 	for _, s := range sim.servers {
 		s.startProcess()
 	}
+	sim.repairUnrecorded()
+}
+
+// repairUnrecorded copies the segments that the restored record lacks every 2 s, as package ingest does.
+func (sim *simulation) repairUnrecorded() {
+	for _, source := range sim.servers {
+		for _, record := range source.node.ListUnrecorded(func(string, uint64) bool { return false })[streamName] {
+			stored, found := source.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.Number}]
+			for _, id := range ownership.RankRetainers(source.roster, streamName)[:2] {
+				if found {
+					sim.findServer(id).scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.RetainSegment(sim.now, streamName, record, stored.Body) })
+				}
+			}
+		}
+	}
+	sim.scheduleEvent(2*time.Second, sim.repairUnrecorded)
+}
+
+// checkEarlierGeneration checks that no segment from before the restore stays on exactly one server.
+func (sim *simulation) checkEarlierGeneration() {
+	hasSingleCopy := func(exposed *exposure) bool {
+		copyCount := 0
+		for _, s := range sim.servers {
+			if response := s.node.LookUpSegment(sim.now, streamName, exposed.number); response.Segment != nil {
+				if body, isReadable := s.readBody(response); isReadable {
+					sim.checkExposure(s, exposed.number, body)
+					copyCount++
+				}
+			}
+		}
+		return exposed.number <= sim.numberFloor && copyCount == 1
+	}
+	for deadline := sim.now.Add(recoveryTime); sim.violation == nil && slices.ContainsFunc(sim.exposures, hasSingleCopy); sim.runFor(time.Second) {
+		if sim.now.After(deadline) {
+			sim.reportViolation("not repaired: number %d from before the restore is on one server", sim.exposures[slices.IndexFunc(sim.exposures, hasSingleCopy)].number)
+		}
+	}
 }
 
 // runRollbackSchedule rolls the metadata store back during other faults, and restores it afterwards.
@@ -147,6 +184,7 @@ func runRollbackSchedule(seed uint64) *simulation {
 		sim.restoreStore()
 	}
 	sim.checkRecovery()
+	sim.checkEarlierGeneration()
 	return sim
 }
 

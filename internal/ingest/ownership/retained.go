@@ -1,0 +1,79 @@
+package ownership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// maxRetainerCandidates lets two of the first candidates refuse or fail.
+const maxRetainerCandidates = 4
+
+// ListUnrecorded returns the intact segments of earlier generations that their stream's record lacks, by stream and
+// newest first. No holder repairs them. isRemoved reports whether a takedown has removed a segment.
+func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool) map[string][]metadata.SegmentRecord {
+	unrecorded := make(map[string][]metadata.SegmentRecord)
+	for key, retained := range n.retainedEntries {
+		s := n.streamsByName[key.stream]
+		if (s == nil || s.isVacant() || s.window.entries[retained.getKey()] == nil) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.number) {
+			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
+		}
+	}
+	for _, records := range unrecorded {
+		slices.SortFunc(records, func(a, b metadata.SegmentRecord) int { return cmp.Compare(b.Number, a.Number) })
+	}
+	return unrecorded
+}
+
+// RankRetainers returns the servers that may store the unrecorded segments of stream. The first two that accept do.
+// All servers compute the same order, so the copies do not spread further.
+func RankRetainers(roster *cluster.Roster, stream string) []cluster.NodeID {
+	var hosts []string
+	var preferred, others []cluster.NodeID
+	for _, member := range cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, cluster.AllRegions)) {
+		switch {
+		case !member.Live || member.Draining || len(preferred) == maxRetainerCandidates:
+		case slices.Contains(hosts, getHost(member)):
+			others = append(others, member.ID)
+		default:
+			preferred, hosts = append(preferred, member.ID), append(hosts, getHost(member))
+		}
+	}
+	ranking := append(preferred, others...)
+	return ranking[:min(len(ranking), maxRetainerCandidates)]
+}
+
+// CanRetain reports whether RetainSegment has an effect. Every server starts after the restore, so after one
+// Retention no segment of an earlier generation is in the window.
+func (n *Node) CanRetain() bool { return n.retainedEntries != nil && n.canHold() }
+
+// ListRetained returns the streams with segments of earlier generations, and the numbers of the intact ones.
+func (n *Node) ListRetained() map[string][]uint64 {
+	numbers := make(map[string][]uint64)
+	for key, retained := range n.retainedEntries {
+		intact := numbers[key.stream]
+		if retained.isIntact() {
+			intact = append(intact, key.number)
+		}
+		numbers[key.stream] = intact
+	}
+	return numbers
+}
+
+// RetainSegment starts to store a segment from ListUnrecorded of another server. The Node keeps body.
+func (n *Node) RetainSegment(now time.Time, name string, record metadata.SegmentRecord, body []byte) {
+	n.beginEvent(now)
+	key := streamNumber{name, record.Number}
+	if !n.CanRetain() || !n.retainedEntries[key].needsBody() {
+		return
+	}
+	s, copied := n.openStream(name), newEntry(now, record, true)
+	copied.savedAt = now.Add(-Retention)
+	s.storeEntry(copied, body)
+	s.window.markSaved(now, copied.getKey())
+	n.retainedEntries[key] = s.window.entries[copied.getKey()]
+	n.endEvent(s)
+}
