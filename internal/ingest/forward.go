@@ -151,7 +151,11 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 		askedAt = time.Now()
 		isBackupInformed := false
 		if !isNewOwner(newest) && newest.GetBackup() != "" {
-			described := s.describeStream(ctx, newest.Backup, &ingestpb.DescribeRequest{Stream: stream})
+			request := &ingestpb.DescribeRequest{Stream: stream}
+			if time.Since(startedAt) > ownerAnswerTime && !s.options.IsSaturated() {
+				request.UnreachableEpoch = newest.Epoch
+			}
+			described := s.describeStream(ctx, newest.Backup, request)
 			isBackupInformed = described.GetRoute().GetEpoch() >= newest.Epoch
 			newest = s.getKnownRoute(stream)
 		}

@@ -23,6 +23,8 @@ const (
 	queueTimeout = 4 * time.Second
 	// forwardTime covers a round trip between regions and the caller's own egress queue.
 	forwardTime = 500 * time.Millisecond
+	// ownerAnswerTime is the time within which an owner answers a request that reaches it.
+	ownerAnswerTime = queueTimeout + forwardTime
 )
 
 var errStopped = errors.New("the server is shutting down")
@@ -97,6 +99,9 @@ func (h localHolder) DescribeStream(_ context.Context, request *ingestpb.Describ
 	h.service.useNode(func(node *ownership.Node, now time.Time) {
 		if request.Inspect {
 			node.InspectStream(now, request.Stream)
+		}
+		if request.UnreachableEpoch != 0 {
+			node.HandleUnreachableOwner(now, request.Stream, request.UnreachableEpoch, ownerAnswerTime)
 		}
 		response = node.DescribeStream(now, request.Stream, request.ListSegments)
 	})

@@ -44,7 +44,7 @@ type StreamRecord struct {
 	Live       bool   `json:"live"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
 	BroadcastID string `json:"broadcast_id,omitempty"`
-	// IdleTime is how long the broadcast had not uploaded when a planned change began Epoch, and otherwise 0.
+	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time of a failure. It is 0 if that is unknown.
 	IdleTime time.Duration `json:"idle_nanos,omitempty"`
 	// EndedBroadcasts holds the hashes of the most recently ended broadcast IDs, oldest first.
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`

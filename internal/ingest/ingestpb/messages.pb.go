@@ -1422,7 +1422,7 @@ func (x *Prepared) GetSentNanos() int64 {
 }
 
 // Activate announces a swapped record. A receiver whose state has another state_id reads the
-// record from the metadata store instead.
+// record from the metadata store instead, unless it is a holder of the record's epoch.
 type Activate struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StateId    uint64                 `protobuf:"fixed64,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -32,12 +31,10 @@ type copyLoss struct {
 
 // getSelfLacksSince returns the time from which the deadline of this holder's repair counts, or zero.
 func (l *copyLoss) getSelfLacksSince() time.Time {
-	return getEarlierNonzero(l.selfLacksSince, l.inheritedSince)
+	return timing.GetEarlierNonzero(l.selfLacksSince, l.inheritedSince)
 }
 
-func getEarlierNonzero(a, b time.Time) time.Time {
-	return timing.GetEarlier(cmp.Or(a, b), cmp.Or(b, a))
-}
+func (l *copyLoss) hasDeadline() bool { return !l.getSelfLacksSince().IsZero() }
 
 // trackPartner dates the loss of a copy when the partner of a holder changes.
 func (s *stream) trackPartner() {
@@ -74,7 +71,7 @@ func (s *stream) describeRepair(status *ingestpb.StreamStatus) {
 	status.IsRepairing = s.repair.countFetchable() > 0
 	since := s.repair.loss.partnerLacksSince
 	if status.IsRepairing {
-		since = getEarlierNonzero(since, s.repair.loss.inheritedSince)
+		since = timing.GetEarlierNonzero(since, s.repair.loss.inheritedSince)
 	}
 	if !since.IsZero() && !s.hasSpareCopy() {
 		status.CopyLossNanos = max(int64(s.node.now.Sub(since)), 1)

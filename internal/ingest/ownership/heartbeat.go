@@ -156,10 +156,8 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		if now.Sub(sentAt) <= confirmationLifetime {
 			s.silentSince = now
 		}
-		s.partnerNeedsSuccessor, s.partnerRevision = status.NeedsSuccessor, max(s.partnerRevision, status.Revision)
-		if status.Revision > s.record.Revision && s.access.swap == nil && !s.access.reading {
-			s.requestRead()
-		}
+		s.partnerNeedsSuccessor = status.NeedsSuccessor
+		s.handlePartnerRevision(status.Revision)
 		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)

@@ -15,12 +15,19 @@ func (s *stream) getTimeoutAt() time.Time {
 	return s.inheritedTimeoutAt
 }
 
-// getIdleTime returns the IdleTime for the successor of the epoch. A failure may have kept uploads from the owner.
+// getIdleTime returns the IdleTime for the successor of the epoch. The time of a failure does not count, because
+// it may have kept uploads from the owner.
 func (s *stream) getIdleTime(reason Reason) time.Duration {
-	if reason != ReasonHandover && reason != ReasonRebalance {
+	if s.role == roleNone || reason == ReasonBroadcast {
 		return 0
 	}
-	return max(s.node.now.Add(broadcastTimeout).Sub(s.getTimeoutAt()), time.Nanosecond)
+	idleUntil := s.node.now
+	if reason == ReasonFailover {
+		if idleUntil = timing.GetEarlier(s.silentSince, timing.GetEarlier(idleUntil, s.getTimeoutAt())); s.role == roleBackup {
+			idleUntil = idleUntil.Add(-publisherFailoverTime)
+		}
+	}
+	return max(idleUntil.Add(broadcastTimeout).Sub(s.getTimeoutAt()), time.Nanosecond)
 }
 
 // restartIdleTimers follows the change from previous to the current record.
@@ -37,7 +44,7 @@ func (s *stream) restartIdleTimers(previous metadata.StreamRecord, previousRole 
 	case record.IdleTime == 0:
 		s.inheritedTimeoutAt = time.Time{}
 	case previousRole == roleOwner && isSameBroadcast:
-		s.inheritedTimeoutAt = timeoutAt
+		s.inheritedTimeoutAt = timing.GetLater(timeoutAt, now.Add(broadcastTimeout-record.IdleTime))
 	default:
 		s.inheritedTimeoutAt = now.Add(broadcastTimeout - record.IdleTime)
 	}

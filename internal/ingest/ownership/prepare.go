@@ -151,12 +151,17 @@ func (s *stream) handlePrepared(from cluster.NodeID, prepared *ingestpb.Prepared
 	c.preparedNanos = prepared.SentNanos
 }
 
-// announceEpoch sends a swapped record to the candidates and to the previous holders.
-func (s *stream) announceEpoch(record metadata.StreamRecord, attempt *swapAttempt) {
+func encodeRecord(record metadata.StreamRecord) []byte {
 	encoded, err := json.Marshal(record)
 	if err != nil {
-		panic(fmt.Sprintf("encode record of stream %q: %v", s.name, err))
+		panic(fmt.Sprintf("encode record of stream %q: %v", record.Stream, err))
 	}
+	return encoded
+}
+
+// announceEpoch sends a swapped record to the candidates and to the previous holders.
+func (s *stream) announceEpoch(record metadata.StreamRecord, attempt *swapAttempt) {
+	encoded := encodeRecord(record)
 	informed := []cluster.NodeID{"", s.node.self.ID}
 	sendActivate := func(id cluster.NodeID, activate *ingestpb.Activate) {
 		if !slices.Contains(informed, id) {
@@ -182,7 +187,8 @@ func (s *stream) handleActivate(activate *ingestpb.Activate) {
 		return
 	}
 	var record metadata.StreamRecord
-	if activate.StateId != s.stateID || json.Unmarshal(activate.RecordJson, &record) != nil {
+	err := json.Unmarshal(activate.RecordJson, &record)
+	if isHeldEpoch := s.role != roleNone && record.Epoch == s.record.Epoch; err != nil || (activate.StateId != s.stateID && !isHeldEpoch) {
 		s.requestRead()
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -44,9 +45,7 @@ func (s *stream) requestRead() { s.access.readNeeded = true }
 
 // scheduleRead requests a read within delay.
 func (s *stream) scheduleRead(delay time.Duration) {
-	if at := s.node.now.Add(delay); s.access.recheckAt.IsZero() || at.Before(s.access.recheckAt) {
-		s.access.recheckAt = at
-	}
+	s.access.recheckAt = timing.GetEarlierNonzero(s.access.recheckAt, s.node.now.Add(delay))
 }
 
 // ensureRecentRecord reports whether the metadata store has answered within recordLifetime, and
@@ -112,6 +111,15 @@ func (s *stream) startSwap(record metadata.StreamRecord, reason Reason, prepared
 	s.node.effects.SwapRecord(record)
 }
 
+// updateRecord swaps record within the epoch, unless the metadata store is full.
+func (s *stream) updateRecord(record metadata.StreamRecord) {
+	if s.record.IsReadOnly {
+		s.ensureRecentRecord()
+	} else {
+		s.startSwap(record, reasonNone, nil)
+	}
+}
+
 func (s *stream) canSwap() bool { return s.access.swap == nil && !s.node.now.Before(s.access.retryAt) }
 
 // HandleSwapResult completes Effects.SwapRecord. An error means that the outcome is unknown.
@@ -159,7 +167,7 @@ func (s *stream) extendCeiling() {
 	if next+count/2 > s.record.Ceiling && s.tail.Epoch == s.record.Epoch {
 		extended := s.record
 		extended.Ceiling = next + count
-		s.startSwap(extended, reasonNone, nil)
+		s.updateRecord(extended)
 	}
 }
 

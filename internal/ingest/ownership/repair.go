@@ -29,7 +29,7 @@ type repair struct {
 	retries []fetch
 	// isStalled is true from the failure of one segment at all sources until a source shows that it has another.
 	isStalled bool
-	// sourceIndex selects the partner or a former holder. It is that of the last segment, and advances when the source fails.
+	// sourceIndex selects the partner or a former holder. It advances when the source fails. Without a deadline, it follows the source that delivers.
 	sourceIndex  int
 	failureCount int // Consecutive failures.
 	startedAt    time.Time
@@ -82,7 +82,7 @@ func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
 // running former holder both have the window, and neither evicts viewers for it. After a loss, the busy source stays: another
 // one may be the lost server, and this one would release its reservation.
 func (s *stream) findSpareSource(busyIndex int) int {
-	if !s.repair.loss.getSelfLacksSince().IsZero() {
+	if s.repair.loss.hasDeadline() {
 		return busyIndex
 	}
 	for index := busyIndex + 1; index <= busyIndex+len(s.record.FormerHolders); index++ {
@@ -272,7 +272,9 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 	case answer.Segment != nil && s.isMissing(key): // A late answer counts too.
 		if index >= 0 {
 			finished := s.removeFetch(index)
-			fetched.savedAt, r.sourceIndex = finished.startedAt.Add(-time.Duration(answer.AgeNanos)), finished.sourceIndex
+			if fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos)); !r.loss.hasDeadline() {
+				r.sourceIndex = finished.sourceIndex
+			}
 		} else {
 			r.queue = slices.DeleteFunc(r.queue, func(queued entryKey) bool { return queued == key })
 		}

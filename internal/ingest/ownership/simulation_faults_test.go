@@ -32,6 +32,8 @@ type faults struct {
 	failsAtNextSwap bool
 	// nextSwapPause pauses a server between its decision to swap and the request.
 	nextSwapPause time.Duration
+	// refusedSwapCount counts the swaps that a full metadata store has refused.
+	refusedSwapCount int
 }
 
 func (sim *simulation) drawDelay() time.Duration {

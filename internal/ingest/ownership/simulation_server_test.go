@@ -48,6 +48,10 @@ type server struct {
 	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
 	rosterFrozenUntil                                             time.Time
 	draining                                                      bool
+	// omitsRevision makes the pongs those of 074a7c2.
+	omitsRevision bool
+	// dropsActivations makes the server learn of records only from the metadata store.
+	dropsActivations bool
 }
 
 func newServer(sim *simulation, index, region int) *server {
@@ -154,8 +158,16 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	sim, target := s.sim, s.sim.findServer(to)
 	s.lastPrepared = cmp.Or(message.GetPrepared(), s.lastPrepared)
+	for _, status := range message.GetPong().GetStreams() {
+		if s.omitsRevision {
+			status.Revision = 0
+		}
+	}
 	if len(payload) > 0 && target != s {
 		sim.sentBodyCount++
+	}
+	if target.dropsActivations && message.GetActivate() != nil {
+		return
 	}
 	// Servers on the cut side of a partition still reach each other.
 	isCut := func(a, b *server) bool { return sim.now.Before(a.sendCutUntil) && !sim.now.Before(b.sendCutUntil) }
@@ -255,6 +267,7 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 		sim.failsAtNextSwap, sim.metadataDownUntil = false, sim.now.Add(time.Hour)
 	}
 	if sim.record.IsReadOnly {
+		sim.refusedSwapCount++
 		s.scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.HandleSwapResult(sim.now, record.Stream, current, false, errInjected) })
 		return
 	}

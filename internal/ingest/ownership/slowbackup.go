@@ -15,7 +15,7 @@ type appendLag struct {
 	backupLag, diskLag time.Duration
 	// writeTime is what the owner's disk has taken since the last of those saves.
 	writeTime time.Duration
-	// replaceUntil ends the attempt to replace the backup, which still works if that is impossible.
+	// replaceUntil ends the attempt to replace the partner, which still works if that is impossible.
 	replaceUntil time.Time
 }
 
@@ -53,4 +53,15 @@ func (s *stream) checkAppendLag() {
 	case isGrowing(state.diskLag, diskLag) && !s.node.lacksCPU(): // The results of the writes may have waited in the queue.
 		s.node.disk.slowUntil, s.nextLagFailoverAt = now.Add(rebalanceTimeout), now.Add(rebalanceDelay)
 	}
+}
+
+// HandleUnreachableOwner reports that the owner of epoch has left a forwarded upload unanswered for waitTime. It may
+// still answer pings, as behind a link that drops large packets. Its backup takes over unless segments keep arriving.
+func (n *Node) HandleUnreachableOwner(now time.Time, name string, epoch uint64, waitTime time.Duration) {
+	n.beginEvent(now)
+	s := n.findHeldStream(name, epoch)
+	if s != nil && s.role == roleBackup && now.Sub(s.idleSince) > s.tail.Duration+waitTime && !now.Before(s.nextLagFailoverAt) {
+		s.appendLag.replaceUntil, s.nextLagFailoverAt = now.Add(rebalanceTimeout), now.Add(rebalanceDelay)
+	}
+	n.endEvent(s)
 }

@@ -47,10 +47,10 @@ type stream struct {
 	lastUploadAt time.Time
 	// idleSince is the same, plus the time in which this server could not have received an upload.
 	idleSince time.Time
-	// inheritedTimeoutAt, unless zero, is when the broadcast ends. It has not uploaded since a planned change of epoch.
+	// inheritedTimeoutAt, unless zero, is when the broadcast ends. It has not uploaded since a change of epoch.
 	inheritedTimeoutAt time.Time
 	rateLimit          rateLimit
-	// nextLagFailoverAt is the earliest replacement of a slow backup.
+	// nextLagFailoverAt is the earliest replacement of a partner that answers pings.
 	nextLagFailoverAt time.Time
 	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
 	startsPaidUntil time.Time

@@ -1,10 +1,12 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
@@ -84,7 +86,7 @@ func (s *stream) replaceVoters() {
 	if next.PreviousJumpQuorum > 0 {
 		if s.partnerRevision >= next.Revision {
 			next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
-			s.startSwap(next, reasonNone, nil)
+			s.updateRecord(next)
 		}
 		return
 	}
@@ -95,7 +97,19 @@ func (s *stream) replaceVoters() {
 		next.PreviousVoters, next.PreviousJumpQuorum = next.Voters, next.JumpQuorum
 		next.Voters, next.JumpQuorum = voters, countJumpQuorum(len(voters))
 		s.votersDueAt = time.Time{}
-		s.startSwap(next, reasonNone, nil)
+		s.updateRecord(next)
+	}
+}
+
+// handlePartnerRevision sends a change of the voters to the backup, which may be unable to read it. A partner
+// that reports no revision counts no votes.
+func (s *stream) handlePartnerRevision(revision int64) {
+	s.partnerRevision = max(s.partnerRevision, cmp.Or(revision, s.record.Revision))
+	switch {
+	case s.role == roleOwner && s.record.PreviousJumpQuorum > 0 && s.partnerRevision < s.record.Revision:
+		s.sendActivate(s.record.Backup.ID, &ingestpb.Activate{Revision: s.record.Revision, RecordJson: encodeRecord(s.record)})
+	case revision > s.record.Revision && s.access.swap == nil && !s.access.reading:
+		s.requestRead()
 	}
 }
 

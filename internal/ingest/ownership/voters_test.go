@@ -54,7 +54,7 @@ func TestBackupWithOutdatedVotersSavesNothingAfterAJump(t *testing.T) {
 	early, late := sim.servers[:4], sim.servers[4:]
 	sim.startBroadcastWithout(late)
 	holders, until := sim.listHolders(), sim.now.Add(time.Hour)
-	holders[1].metadataCutUntil = until
+	holders[1].metadataCutUntil, holders[1].dropsActivations = until, true
 	if sim.runFor(20 * time.Second); len(sim.record.Voters) != 6 || len(holders[1].node.GetRecord(streamName).Voters) != 2 {
 		t.Fatalf("record = %+v, expected six voters that the backup does not know", sim.record)
 	}
