@@ -72,8 +72,8 @@ func (r *labRun) readOutcome() *result.Outcome {
 		r.t.Fatal(err)
 	}
 	for _, reason := range outcome.Report.InvalidReasons {
-		// A late load generator distorts times, which these tests do not assert.
-		if !strings.Contains(reason, "behind its schedule") {
+		// A late load generator distorts times, which these tests do not assert. Overlapping faults prevent a snapshot.
+		if !strings.Contains(reason, "behind its schedule") && !strings.Contains(reason, "its snapshot lacks") {
 			r.t.Errorf("run is invalid: %s", reason)
 		}
 	}

@@ -97,6 +97,7 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 		entryURL := c.DirectoryURLs[0] + "/hls/video/index.m3u8"
 		players, browser := startStockPlayers(t, entryURL), startBrowser(t)
 		players["hls.js"] = openBrowserPlayer(t, browser, serveStockPlayer(t, entryURL))
+		players["Chromium"] = openBrowserPlayer(t, browser, serveStockPlayer(t, entryURL)+"&native")
 		waitForPlayback(t, "after a restore", players, 8*time.Second) // Longer than the first playlist.
 	})
 }

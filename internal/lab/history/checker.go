@@ -36,6 +36,8 @@ type Result struct {
 	ExcusedCounts map[Clause]int `json:"excused_counts"`
 	// ExcusedViolationCount is the sum of ExcusedCounts.
 	ExcusedViolationCount int `json:"excused_violation_count"`
+	// UndecidedCount counts the failures that a fault excuses only if it has touched a stream or a server that the history does not name.
+	UndecidedCount int `json:"undecided_count"`
 	// DroppedViewerCount counts interruptions of admitted viewers that no fault excuses.
 	DroppedViewerCount      int `json:"dropped_viewer_count"`
 	RefusalWithoutHintCount int `json:"refusal_without_hint_count"`
@@ -103,9 +105,13 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 	sampleCounts := make(map[Clause]int)
 	for _, key := range slices.SortedFunc(maps.Keys(checked.Findings), compareFindingKeys) {
 		finding := checked.Findings[key]
-		if options.isExcused(key) {
+		if options.isExcused(key, false) {
 			result.ExcusedCounts[key.Clause] += finding.Count
 			result.ExcusedViolationCount += finding.Count
+			continue
+		}
+		if options.isExcused(key, true) {
+			result.UndecidedCount += finding.Count
 			continue
 		}
 		result.ViolationCount += finding.Count
@@ -121,8 +127,8 @@ func (c *Checker) CheckPromises(options CheckOptions) Result {
 	return result
 }
 
-func (o CheckOptions) isExcused(key findingKey) bool {
+func (o CheckOptions) isExcused(key findingKey, assumesTouched bool) bool {
 	return slices.ContainsFunc(o.Faults, func(fault Fault) bool {
-		return fault.overlapsSecond(key.Second, o.ClockError) && fault.excusesFinding(key)
+		return fault.overlapsSecond(key.Second, o.ClockError) && fault.excusesFinding(key, assumesTouched)
 	})
 }

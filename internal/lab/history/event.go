@@ -69,8 +69,6 @@ type Exchange struct {
 	Status       int             `json:"status"`
 	HasRetryHint bool            `json:"has_retry_hint,omitzero"`
 	Problem      api.ProblemType `json:"problem,omitzero"`
-	// RedirectHost is the host and port in the Location of a 307.
-	RedirectHost string `json:"redirect_host,omitzero"`
 
 	// The fields below describe a 200 response, also one whose body did not complete. The Number of
 	// a playlist is the last that it lists.

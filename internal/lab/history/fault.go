@@ -40,6 +40,8 @@ type Fault struct {
 	// Streams has a key for each touched stream. Its value lists the hosts whose replicas of that
 	// stream did not depend on a failing node. It is empty only if a holder may be failing.
 	Streams map[string][]string `json:"streams,omitzero"`
+	// UnknownStreams may or may not be touched.
+	UnknownStreams map[string]bool `json:"unknown_streams,omitzero"`
 }
 
 // scope names what a failure of a clause depended on.
@@ -63,10 +65,12 @@ func (f *Fault) overlapsSecond(second int64, clockError time.Duration) bool {
 	return second >= f.Start.Add(-clockError).Unix() && second <= f.End.Add(allowance+clockError).Unix()
 }
 
-// excusesFinding reports whether the promises allow the finding, if it is in the time of f.
-func (f *Fault) excusesFinding(key findingKey) bool {
+// excusesFinding reports whether the promises allow the finding, if it is in the time of f. assumesTouched
+// decides for the UnknownStreams, and for a viewer whose server is not recorded.
+func (f *Fault) excusesFinding(key findingKey, assumesTouched bool) bool {
 	isDirect := f.Kind == FaultOutage || slices.Contains(f.Hosts, key.Scope.Server) || slices.Contains(f.Hosts, key.Scope.Peer)
 	independentHosts, isStreamTouched := f.Streams[key.Scope.Stream]
+	isStreamTouched = isStreamTouched || assumesTouched && f.UnknownStreams[key.Scope.Stream]
 	isUpstream := isStreamTouched && !slices.Contains(independentHosts, key.Scope.Server)
 	isHolderTouched := isStreamTouched && len(independentHosts) == 0
 	excusesLateness := f.Kind == FaultOutage || f.Kind == FaultShortage
@@ -80,7 +84,7 @@ func (f *Fault) excusesFinding(key findingKey) bool {
 	case ClauseUploadDropped:
 		return f.Kind != FaultShortage && (isDirect || isHolderTouched)
 	case ClauseLate, ClauseResumeLate, ClauseFetchUnanswered:
-		return excusesLateness && (isDirect || isUpstream && key.Scope.Server == "")
+		return excusesLateness && (isDirect || assumesTouched && isUpstream && key.Scope.Server == "")
 	default:
 		return false
 	}

@@ -15,7 +15,7 @@ func TestFaultExcusesOnlyWhatItTouched(t *testing.T) {
 	newFault := func(kind FaultKind, host string, independentHosts ...string) Fault {
 		return Fault{Kind: kind, Hosts: []string{host}, Streams: map[string][]string{testStream: independentHosts}}
 	}
-	redirect := modifyExchange(newResponse(2.3, http.StatusTemporaryRedirect), func(e *Exchange) { e.RedirectHost = otherServer })
+	redirect := newResponse(2.3, http.StatusTemporaryRedirect)
 	noCapacity := newRefusal(5.2, api.ProblemNoCapacity)
 	upstream, shortage := newFault(FaultStop, otherServer), newFault(FaultShortage, testServer)
 	runScenarios(t, []scenarioTest{
@@ -25,7 +25,7 @@ func TestFaultExcusesOnlyWhatItTouched(t *testing.T) {
 		{"skip at an independent replica", addFault(2, 9, newFault(FaultStop, otherServer, testServer), skipped), expectOne(ClauseSkipped)},
 		{"stale-replica downstream", addFault(2, 9, upstream, refused(api.ProblemStaleReplica)), nil},
 		{"no-capacity downstream", addFault(2, 9, upstream, refused(api.ProblemNoCapacity)), expectOne(ClauseDropped)},
-		{"refusal while the paused target of a move is silent", addFault(2, 9, upstream, newWatchScript(6, first, redirect, noCapacity)), nil},
+		{"refusal while the paused target of a move is silent", addFault(2, 9, upstream, newWatchScript(6, first, redirect, noCapacity)), expectOne(ClauseDropped)},
 		{"the same with a running target", addFault(2, 9, newFault(FaultStop, testDirectory), newWatchScript(6, first, redirect, noCapacity)), expectOne(ClauseDropped)},
 		{"the same after the target has answered", addFault(2, 9, upstream,
 			newWatchScript(6, first, redirect, setHost(otherServer, newResponse(3, http.StatusTemporaryRedirect)), noCapacity)), expectOne(ClauseDropped)},

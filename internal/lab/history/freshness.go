@@ -56,11 +56,11 @@ func (v *Viewer) observeWaiting(at time.Time) {
 	session := &v.session
 	isReleased := !session.releasedAt.IsZero() && at.Sub(session.releasedAt) <= FreshnessBound
 	if session.isServed && !isReleased {
-		v.observeNewest(v.buildWaitKey(), at.Add(-session.idleTime))
+		v.observeNewest(v.buildWaitKey(), session.discountIdleTime(at))
 		if session.unfinishedWait != nil {
 			key := *session.unfinishedWait
 			key.Scope.Peer = key.NextServer
-			v.observeNewest(key, at.Add(-session.idleTime))
+			v.observeNewest(key, session.discountIdleTime(at))
 		}
 	}
 }

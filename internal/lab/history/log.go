@@ -58,7 +58,7 @@ func (l *eventLog) flushEntries() error {
 
 // ReplayLog adds the events in the log of one Recorder. After an error the Checker is incomplete.
 func (c *Checker) ReplayLog(reader io.Reader) error {
-	recorder := &Recorder{state: c.state}
+	recorder := &Recorder{state: c.state, saves: make(map[string]*save)}
 	viewers := make(map[uint64]*Viewer)
 	decoder := json.NewDecoder(reader)
 	decoder.DisallowUnknownFields()

@@ -4,10 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
-	"unique"
 
 	"bitlark.example/bitlark/internal/api"
 )
@@ -50,10 +48,6 @@ func (e *Exchange) parseHeaders(response *http.Response) {
 		e.Server, e.digestHeader = header.Get(api.HeaderServer), header.Get(api.HeaderDigest)
 	case e.Status == http.StatusServiceUnavailable:
 		e.HasRetryHint = hasRetryHint(header)
-	case e.Status == http.StatusTemporaryRedirect:
-		if location, err := url.Parse(header.Get("Location")); err == nil {
-			e.RedirectHost = unique.Make(location.Host).Value()
-		}
 	}
 }
 

@@ -22,13 +22,15 @@ type Recorder struct {
 	readClock func() time.Time
 	log       *eventLog // Nil without Options.Log.
 
-	mu    sync.Mutex // Guards state and every Viewer.
+	mu    sync.Mutex // Guards state, saves and every Viewer.
 	state *state
+	// saves has the newest upload of each stream.
+	saves map[string]*save
 }
 
 // NewRecorder returns an empty Recorder.
 func NewRecorder(options Options) *Recorder {
-	recorder := &Recorder{readClock: options.Now, log: newEventLog(options.Log), state: newState()}
+	recorder := &Recorder{readClock: options.Now, log: newEventLog(options.Log), state: newState(), saves: make(map[string]*save)}
 	if recorder.readClock == nil {
 		recorder.readClock = time.Now
 	}
@@ -40,20 +42,21 @@ func (r *Recorder) RecordUpload(upload Upload) {
 	r.log.writeEntry(logEntry{Upload: &upload})
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	id := uploadID{broadcastHash: uint32(xxh3.HashString(upload.BroadcastID)), index: upload.Index}
 	switch {
 	case upload.Status == http.StatusOK || upload.Status == http.StatusCreated:
 		r.state.Totals.AcknowledgementCount++
-		record := r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{
+		r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{
 			flags:       flagHasContent | flagAcknowledged,
 			content:     upload.Content,
-			upload:      uploadID{broadcastHash: uint32(xxh3.HashString(upload.BroadcastID)), index: upload.Index},
+			upload:      id,
 			availableAt: newInstant(upload.FinishedAt),
 		})
-		r.state.validateSaveTime(upload, record)
 	case upload.Status == http.StatusServiceUnavailable && !upload.HasRetryHint:
 		r.state.reportViolation(Violation{Clause: ClauseMissingRetryHint, At: upload.FinishedAt.UTC(), Stream: upload.Stream},
 			"503 for the upload of index %d has no Retry-After", upload.Index)
 	}
+	r.validateSaveTime(upload, id)
 }
 
 // RecordEncoding notes when the encoder had the segment that was saved as number.

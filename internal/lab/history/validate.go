@@ -155,16 +155,6 @@ func (v streamValidator) isUnmarked(first, last uint64) bool {
 	return true
 }
 
-// validateSaveTime checks that a running broadcast is saved faster than its encoder produces it.
-func (s *state) validateSaveTime(upload Upload, record *segmentRecord) {
-	previous := s.streams[upload.Stream].segments[upload.Number-1]
-	isRunning := previous != nil && previous.flags&flagAcknowledged != 0 && previous.upload.broadcastHash == record.upload.broadcastHash
-	if saveTime := upload.FinishedAt.Sub(upload.SentAt); isRunning && saveTime >= segmentDuration {
-		s.reportViolation(Violation{Clause: ClauseSaveDelayed, At: upload.FinishedAt.UTC(), Stream: upload.Stream, Number: upload.Number},
-			"the upload was acknowledged after %v, expected less than %v", saveTime, segmentDuration)
-	}
-}
-
 // validateOverload checks that no new viewer was admitted in a region while a displaced viewer of
 // that region received only refusals. It ignores the first and the last second of each streak.
 func (a *aggregates) validateOverload() {

@@ -9,6 +9,7 @@ import (
 	"unique"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Viewer follows one viewer across redirects, reconnects and channel switches. Its methods are
@@ -71,8 +72,6 @@ type interruption struct {
 	isDropCounted bool
 	// peer is the host of the last failure or refusal.
 	peer string
-	// silentTarget is the host to which the server has redirected the viewer, until an exchange with it ends.
-	silentTarget string
 	// failedAt is the end of the last exchange if that one failed. The failure counts as a drop
 	// only if the viewer retries, because a viewer that leaves cancels its own request.
 	failedAt time.Time
@@ -123,7 +122,16 @@ func (s *session) measureSilence(until time.Time) {
 	if refusal := s.concurrentRefusal; refusal != nil && refusal.HeadersAt.After(s.lastByteAt) && refusal.HeadersAt.Before(until) {
 		until = refusal.HeadersAt
 	}
-	s.silence = until.Sub(s.lastByteAt) - s.idleTime
+	s.silence = until.Sub(timing.GetLater(s.lastByteAt, s.deliveredAt.Add(s.idleTime)))
+}
+
+// discountIdleTime returns the instant at which a wait until at would have ended without the idle time. A viewer
+// that has asked for over FreshnessBound since then gains nothing: it is late for each segment from before that request too.
+func (s *session) discountIdleTime(at time.Time) time.Time {
+	if at.Sub(s.deliveredAt.Add(s.idleTime)) > FreshnessBound {
+		return at
+	}
+	return at.Add(-s.idleTime)
 }
 
 // RecordExchange checks the next exchange of the viewer.
@@ -187,9 +195,6 @@ func (v *Viewer) newViolation(clause Clause, number uint64, at time.Time) Violat
 func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 	session := &v.session
 	isOwnServer := exchange.Host == session.server
-	if exchange.Host == session.silentTarget {
-		session.silentTarget = ""
-	}
 	hasOutcome := exchange.Status != http.StatusTemporaryRedirect && !exchange.HeadersAt.IsZero()
 	switch {
 	case isOwnServer && session.isRedirected && session.peer == "": // Redirects that only lead back count for nothing.
@@ -223,7 +228,7 @@ func (v *Viewer) recordLiveExchange(exchange *Exchange) {
 		if isOwnServer && session.isServed && !session.isRedirected {
 			v.observeWaiting(exchange.FinishedAt)
 			session.releasedAt, session.lastByteAt = exchange.FinishedAt, exchange.FinishedAt
-			session.hasLeftServer, session.isRedirected, session.peer, session.silentTarget = true, true, "", exchange.RedirectHost
+			session.hasLeftServer, session.isRedirected, session.peer = true, true, ""
 		}
 	case http.StatusServiceUnavailable:
 		if v.info.SlowLink && exchange.HasRetryHint {
@@ -313,7 +318,7 @@ func (v *Viewer) markServed(exchange *Exchange) {
 
 func (v *Viewer) markAdmitted(exchange *Exchange) {
 	if !v.hasBeenAdmitted {
-		v.recorder.state.JoinCounts[regionSecond{v.info.Region, exchange.SentAt.Unix()}]++
+		v.recorder.state.JoinCounts[regionSecond{v.info.Region, exchange.HeadersAt.Unix()}]++
 	}
 	v.hasBeenAdmitted, v.session.isAdmitted = true, true
 }
@@ -407,9 +412,7 @@ func (v *Viewer) reportDrop(cause *Exchange) {
 		return
 	}
 	session.isDropCounted = true
-	dropScope := session.getScope()
-	dropScope.Peer = cmp.Or(session.silentTarget, dropScope.Peer)
-	v.recorder.state.reportFinding(findingKey{Scope: dropScope, IsStaleRefusal: cause.Problem == api.ProblemStaleReplica},
+	v.recorder.state.reportFinding(findingKey{Scope: session.getScope(), IsStaleRefusal: cause.Problem == api.ProblemStaleReplica},
 		v.newViolation(ClauseDropped, session.position, cause.FinishedAt),
 		"admitted viewer of %s received status %d (0 is a closed or silent connection)", session.server, cause.Status)
 }

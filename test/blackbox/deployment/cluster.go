@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -114,6 +115,9 @@ func (c *Cluster) RotateKey(ctx context.Context, stream string) (string, error) 
 	return reply.Key, err
 }
 
+// ErrNotFound is an admin call's status 404.
+var ErrNotFound = errors.New("status 404")
+
 // GetStreamStatus returns the holders and replicas of the stream.
 func (c *Cluster) GetStreamStatus(ctx context.Context, stream string) (history.Placement, error) {
 	var status history.Placement
@@ -137,6 +141,9 @@ func (c *Cluster) callAdmin(ctx context.Context, method, path string, reply any)
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%s %s: %w", method, path, ErrNotFound)
+	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("%s %s: status %d", method, path, response.StatusCode)
 	}

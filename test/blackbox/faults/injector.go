@@ -5,6 +5,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"maps"
@@ -81,11 +82,12 @@ func (i *Injector) recordFault(name string, scope history.Scope, nodes []deploym
 	return nil
 }
 
-// takeSnapshot omits a stream that is unknown to the cluster, which can start on any server.
+// takeSnapshot omits a stream that is unknown to the cluster, which can start on any server. After
+// any other error the stream has an empty placement, for which no fault excuses anything.
 func (i *Injector) takeSnapshot() {
 	i.snapshot = map[string]history.Placement{}
 	for _, stream := range i.load.ListAllStreams() {
-		if placement, err := i.cluster.GetStreamStatus(context.Background(), stream); err == nil {
+		if placement, err := i.cluster.GetStreamStatus(context.Background(), stream); !errors.Is(err, deployment.ErrNotFound) {
 			i.snapshot[stream] = placement
 		}
 	}

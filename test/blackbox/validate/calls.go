@@ -3,6 +3,7 @@ package validate
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
@@ -81,11 +82,18 @@ func (v *validator) validateLossMarkers(calls []*history.Exchange) {
 	}
 }
 
+func (v *validator) hasInterruption(stream string, from, to time.Duration) bool {
+	return slices.ContainsFunc(v.Exchanges, func(e *history.Exchange) bool {
+		return e.Stream == stream && e.Problem == "broadcast-interrupted" && from <= e.FinishedAt && e.FinishedAt <= to
+	})
+}
+
 // validateOffAirTime checks the time for which an encoder had a segment and the stream saved none.
 // It counts from the end of each fault that stops etcd or all servers, because no broadcast can start in one.
+// A stock publisher only repeats broadcast-interrupted, so it also waits for both holders.
 func (v *validator) validateOffAirTime(from time.Duration, last *history.Exchange, calls []*history.Exchange) {
 	for _, fault := range v.listFaults(from, last.FinishedAt, history.ScopeCluster, history.ScopeHolders, history.ScopeTransparent) {
-		if fault.Scope != history.ScopeHolders || len(fault.Nodes) > 2 {
+		if fault.Scope != history.ScopeHolders || len(fault.Nodes) > 2 || !last.UsesGoClient && v.hasInterruption(last.Stream, from, last.FinishedAt) {
 			from = max(from, fault.EndTime.Sub(v.StartTime))
 		}
 	}

@@ -129,8 +129,10 @@ func (v *validator) validatePublishing(attempts []*history.Exchange, saved map[u
 	if last.Canceled || v.hasOutage(first.Stream, first.StartedAt, last.FinishedAt) {
 		return
 	}
-	v.checkCondition(last.Problem != "broadcast-ended", "target/broadcast-ended", last, "number %d of it was saved at %v", previous.number, previous.availableAt)
-	if len(v.listFaults(first.StartedAt, last.FinishedAt, history.ScopePartition)) == 0 {
+	partitions := v.listFaults(first.StartedAt, last.FinishedAt, history.ScopePartition)
+	v.checkExcusable(last.Problem != "broadcast-ended", slices.ContainsFunc(partitions, func(fault history.Fault) bool { return cutsOffHolders(fault, first.Stream) }),
+		"isolation/broadcast-ended", last, "number %d of it was saved at %v", previous.number, previous.availableAt)
+	if len(partitions) == 0 {
 		latency := last.FinishedAt - first.StartedAt
 		v.checkCondition(latency <= failoverTarget, "target/upload-latency", last, "answered after %v, expected at most %v", latency, failoverTarget)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
@@ -34,6 +33,11 @@ func TestFaultExcusesNoMoreThanThePromises(t *testing.T) {
 			f.addFault(history.ScopeShortage, "server-1", 0, 40)
 		}},
 		"slow-link while another server fails": {"overload/false-slow-link", func(f *fixture) { f.addResponse(503, "slow-link", 3); f.addRelayFault("owner") }},
+		"silence of a restarted server that is not healthy yet": {"api/headers-late", func(f *fixture) {
+			f.addExchange(history.KindFetch, "refused", 0, 0, 2.1).Error = "connect: connection refused"
+			f.addServerResponse(204, 5)
+			f.addFault(history.ScopeServer, "server-1", 2, 20)
+		}},
 		"503 long after a takedown": {"takedown/served", func(f *fixture) {
 			f.addTakedown(41)
 			f.addExchange(history.KindFetch, "removed", 503, 3, 48)
@@ -51,16 +55,29 @@ func TestFaultExcusesNoMoreThanThePromises(t *testing.T) {
 	}
 }
 
-func TestBroadcastThatEndsWithoutAFaultFailsTheRun(t *testing.T) {
-	f := newFixture()
-	f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended"
-	report := ValidateHistory(&f.History)
-	if len(report.Findings) == 0 {
-		t.Fatal("the checker has no finding, expected the planted one")
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if report.CountViolations() == 0 {
-			t.Errorf("findings = %+v, expected a violation", report.Findings)
+func TestFailureWithoutAFaultFailsTheRun(t *testing.T) {
+	for name, plantViolation := range map[string]func(*fixture){
+		"ended broadcast": func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" },
+		"refused fetch":   func(f *fixture) { f.addExchange(history.KindFetch, "fetch-3", 503, 3, 6.06) },
+		"refused switch":  func(f *fixture) { f.addExchange(history.KindLive, "switcher", 503, 0, 6.1).HasSwitched = true },
+	} {
+		f := newFixture()
+		plantViolation(f)
+		if report := ValidateHistory(&f.History); report.CountViolations() == 0 {
+			t.Errorf("%s: findings = %+v, expected a violation", name, report.Findings)
 		}
-	})
+	}
+}
+
+// A publisher that only repeats broadcast-interrupted waits for the holders, which return at 90 s.
+func TestInterruptedPublisherIsChargedFromTheReturnOfTheHolders(t *testing.T) {
+	for savedAt, isExpected := range map[float64]bool{119: false, 121: true} {
+		f := newFixture()
+		f.addStalledCall(43, savedAt)
+		f.addUpload("publish-21", 503, 21, savedAt-1).Problem = "broadcast-interrupted"
+		findings := ValidateHistory(&f.History).Findings
+		if actual := slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Check == "api/publisher-stuck" }); actual != isExpected {
+			t.Errorf("save at %g s: api/publisher-stuck = %t, expected %t", savedAt, actual, isExpected)
+		}
+	}
 }

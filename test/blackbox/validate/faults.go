@@ -69,6 +69,11 @@ func (v *validator) hasUpstreamFault(stream, server string, from, to time.Durati
 	return slices.ContainsFunc(v.listServerFaults(from, to), func(fault history.Fault) bool { return isUpstream(fault, stream, server) })
 }
 
+func cutsOffHolders(fault history.Fault, stream string) bool {
+	placement, isKnown := fault.Snapshot[stream]
+	return !isKnown || slices.Contains(fault.Nodes, placement.Owner) && slices.Contains(fault.Nodes, placement.Backup)
+}
+
 func isUpstream(fault history.Fault, stream, server string) bool {
 	placement, isKnown := fault.Snapshot[stream]
 	if !isKnown {
@@ -106,4 +111,16 @@ func (v *validator) findNodeStop(node string, from, to time.Duration) (startedAt
 func (v *validator) isNodeDown(node string, from, to time.Duration) bool {
 	_, found := v.findNodeStop(node, from, to)
 	return found
+}
+
+// followsRestart reports whether the node of e had refused a connection earlier in its kill, and no other fault
+// overlaps e. A node that accepts a connection after that is running, although its fault lasts until all nodes are healthy.
+func (v *validator) followsRestart(e *history.Exchange) bool {
+	stoppedAt, _ := v.findNodeStop(e.Node, e.StartedAt, e.FinishedAt)
+	if nextStop, found := v.findNodeStop(e.Node, e.FinishedAt, e.FinishedAt); found && nextStop != stoppedAt {
+		return false
+	}
+	refusals := v.refusedConnections[e.Node]
+	index, _ := slices.BinarySearch(refusals, stoppedAt)
+	return index < len(refusals) && refusals[index] < e.StartedAt
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
@@ -37,11 +38,13 @@ type validator struct {
 	// viewerCounts holds the number of viewers with a delivery in each interval of countInterval.
 	viewerCounts       []int
 	serverViewerCounts map[serverInterval]int
+	// refusedConnections holds the instants at which each node refused a connection, ascending.
+	refusedConnections map[string][]time.Duration
 }
 
 func newValidator(record *history.History) *validator {
 	v := &validator{
-		History: record, serverViewerCounts: map[serverInterval]int{},
+		History: record, serverViewerCounts: map[serverInterval]int{}, refusedConnections: map[string][]time.Duration{},
 		report: &Report{
 			EvaluationCounts: map[string]ClientCounts{}, ExcusedCounts: map[string]int{},
 			AcknowledgementLags: map[string][]time.Duration{}, DeliveryLags: map[string][]time.Duration{},
@@ -53,6 +56,9 @@ func newValidator(record *history.History) *validator {
 	v.countViewers()
 	isAdmitted := map[string]bool{}
 	for _, e := range v.Exchanges {
+		if strings.Contains(e.Error, "connection refused") {
+			v.refusedConnections[e.Node] = append(v.refusedConnections[e.Node], e.FinishedAt)
+		}
 		if e.Kind == history.KindEntry && e.HasStatus(http.StatusOK) {
 			v.admissions = append(v.admissions, e)
 		}

@@ -23,7 +23,7 @@ func (v *validator) validateLiveResponse(e *history.Exchange) {
 		holdTime := e.HeadersAt - e.StartedAt
 		v.checkCondition(holdTime <= maxHoldTime, "api/hold-time", e, "held for %v, expected at most %v", holdTime, maxHoldTime)
 	}
-	if e.AtServer && e.LinkRatio == 0 && !v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) {
+	if e.AtServer && e.LinkRatio == 0 && (!v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) || v.followsRestart(e)) {
 		silence := e.HeadersAt - e.StartedAt
 		if e.Status == 0 {
 			silence = e.FinishedAt - e.StartedAt

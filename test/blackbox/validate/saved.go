@@ -30,7 +30,7 @@ func (v *validator) validateFetches() {
 			"number %d, %v old: no answer in %d attempts and %v", saved.number, age, len(attempts), last.FinishedAt-first.StartedAt)
 		if !v.hasServerFault(first.StartedAt, last.FinishedAt) {
 			for _, attempt := range attempts {
-				v.checkCondition(!attempt.HasStatus(http.StatusServiceUnavailable), "target/fetch-refused", attempt, "number %d, and no server is failing", saved.number)
+				v.checkCondition(!attempt.HasStatus(http.StatusServiceUnavailable), "saved/fetch-refused", attempt, "number %d, and no server is failing", saved.number)
 			}
 		}
 	}

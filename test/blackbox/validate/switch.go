@@ -14,7 +14,7 @@ func (v *validator) validateSwitch(exchanges []*history.Exchange) {
 			return
 		}
 		if !v.hasServerFault(first.StartedAt, e.FinishedAt) {
-			v.checkCondition(e.Error == "" && e.Status != http.StatusServiceUnavailable, "target/switch-refused", e, "the viewer has a slot of the same bitrate")
+			v.checkCondition(e.Error == "" && e.Status != http.StatusServiceUnavailable, "overload/switch-refused", e, "the viewer has a slot of the same bitrate")
 		}
 		if e.HasStatus(http.StatusOK) {
 			v.checkCondition(e.Discontinuity, "order/missing-discontinuity", e, "number %d is the first after a channel switch", e.Number)

@@ -218,7 +218,7 @@ func listPlantedViolations() []plantedViolation {
 		{"api/busy-stream-replaced", func(f *fixture) { f.uploads[19].SegmentDuration, f.uploads[20].Broadcast = 2*time.Second, "next" }},
 		{"client/unmarked-loss", func(f *fixture) { f.addCall(0, 1, 1.9, 2); f.addCall(2, 2, 3.9, 4) }},
 		{"order/missing-discontinuity", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 200, 3, 6.1).HasSwitched = true }},
-		{"target/switch-refused", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 503, 0, 6.1).HasSwitched = true }},
+		{"overload/switch-refused", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 503, 0, 6.1).HasSwitched = true }},
 		{"client/wrong-number", func(f *fixture) { f.addCall(0, 1, 1.9, 2).Number = 2 }},
 		{"client/wrong-delivery", func(f *fixture) {
 			f.addGoExchange(history.KindLive, 200, 1, 2.1)
@@ -229,8 +229,8 @@ func listPlantedViolations() []plantedViolation {
 			f.addGoExchange(history.KindLive, 200, 2, 4.1)
 		}},
 		{"overload/false-slow-link", func(f *fixture) { f.addResponse(503, "slow-link", 3) }},
-		{"target/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
-		{"target/fetch-refused", func(f *fixture) { f.addExchange(history.KindFetch, "fetch-3", 503, 3, 6.06) }},
+		{"isolation/broadcast-ended", func(f *fixture) { f.addUpload("publish-21", 409, 21, 42).Problem = "broadcast-ended" }},
+		{"saved/fetch-refused", func(f *fixture) { f.addExchange(history.KindFetch, "fetch-3", 503, 3, 6.06) }},
 		{"target/upload-latency", func(f *fixture) { f.uploads[20].FinishedAt = convertSeconds(43.1) }},
 	}
 }

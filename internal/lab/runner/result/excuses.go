@@ -73,7 +73,7 @@ func (m *Merger) buildCheckedFault(kind history.FaultKind, fault Fault, isFailin
 	clock := m.plan.NewClock()
 	checked := history.Fault{
 		Kind: kind, Start: clock.ConvertToTime(fault.Start).Round(0), End: clock.ConvertToTime(fault.End).Round(0),
-		Streams: make(map[string][]string),
+		Streams: make(map[string][]string), UnknownStreams: make(map[string]bool),
 	}
 	serverHosts, failingServers := make(map[string]string), make(map[string]bool)
 	for _, node := range m.plan.Nodes {
@@ -95,7 +95,7 @@ func (m *Merger) buildCheckedFault(kind history.FaultKind, fault Fault, isFailin
 		return checked
 	}
 	for _, name := range m.listUnknownStreams(fault.Snapshot, fault.Start, fault.End) {
-		checked.Streams[name] = nil
+		checked.UnknownStreams[name] = true
 	}
 	for name, placement := range fault.Snapshot {
 		if servers, isTouched := placement.listIndependentServers(failingServers); isTouched {
@@ -109,7 +109,6 @@ func (m *Merger) buildCheckedFault(kind history.FaultKind, fault Fault, isFailin
 }
 
 // listUnknownStreams returns the streams that are live in [start, end] and missing from snapshot.
-// They count as touched by the failure of any server.
 func (m *Merger) listUnknownStreams(snapshot Snapshot, start, end time.Duration) []string {
 	var names []string
 	for _, stream := range m.plan.Scenario.Streams {

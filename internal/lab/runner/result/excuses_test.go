@@ -19,17 +19,19 @@ func TestFaultTouchesOnlyWhatDependsOnItsNodes(t *testing.T) {
 	replicated, unknown := p.Scenario.Streams[0].Name, p.Scenario.Streams[1].Name
 	snapshot[replicated] = Placement{Owner: owner, Backup: backup, Sources: map[string]string{relay: owner, leaf: relay, sibling: backup}}
 	delete(snapshot, unknown)
+	delete(everyStream, unknown)
 	siblingHost := p.ListNodes(func(node plan.Node) bool { return node.ID == sibling })[0].GetAddress(plan.PortPublic)
 
 	for victim, expected := range map[cluster.NodeID]map[string][]string{
 		backup:                everyStream,
-		relay:                 {replicated: {siblingHost}, unknown: nil},
+		relay:                 {replicated: {siblingHost}},
 		"directory-ashburn-0": {},
 	} {
 		merger := NewMerger(p)
 		merger.addFault(Fault{Snapshot: snapshot})
 		merger.addFault(Fault{Nodes: []cluster.NodeID{victim}})
-		if actual := merger.listCheckedFaults(nil)[0]; !reflect.DeepEqual(actual.Streams, expected) || len(actual.Hosts) != 1 {
+		if actual := merger.listCheckedFaults(nil)[0]; !reflect.DeepEqual(actual.Streams, expected) || len(actual.Hosts) != 1 ||
+			actual.UnknownStreams[unknown] != (len(expected) > 0) {
 			t.Errorf("kill of %s = %+v, expected one host and the streams %v", victim, actual, expected)
 		}
 	}

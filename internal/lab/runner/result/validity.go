@@ -39,6 +39,8 @@ func (m *Merger) listInvalidReasons(details Details) []string {
 		"%d of %d initial viewers had no segment when the measured period began",
 		client.LateInitialViewerCount, m.plan.Scenario.Scaling.ViewerCount)
 	addReason(client.MissingEntryListCount > 0, "%d viewers arrived before any node had served an entry list", client.MissingEntryListCount)
+	addReason(details.History.UndecidedCount > 0,
+		"%d failures during a fault are undecided, because its snapshot lacks their streams or the history their servers", details.History.UndecidedCount)
 	return reasons
 }
 
