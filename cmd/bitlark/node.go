@@ -23,7 +23,7 @@ type processFlags struct {
 
 func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
-	return node.Environment{Logger: logger, StopRequested: terminated}
+	return node.Environment{Logger: logger, StopRequested: terminated, Files: new(node.LoadedFiles)}
 }
 
 // runNode calls run again after each restore of etcd, and when the segment log has more entries than the node has found at its start.

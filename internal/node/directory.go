@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery/playback"
@@ -20,15 +19,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	if err != nil {
 		return err
 	}
-	adminToken, err := config.ReadAdminToken(settings.AdminTokenFile)
-	if err != nil {
-		return err
-	}
-	prefixesByRegion, err := settings.ReadRegionMap()
-	if err != nil {
-		return err
-	}
-	addresses, err := clientaddress.NewResolver(settings.TrustedProxies, prefixesByRegion)
+	files, err := m.Files.loadDirectoryFiles(settings)
 	if err != nil {
 		return err
 	}
@@ -37,8 +28,8 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	revoker := admin.Revoker{Client: m.metadata, Transport: adminTransport}
 	service := directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: revoker, Policy: m.Policy(m.self), Signer: m.signer,
-		ResolveRegion: addresses.GetRegion, Uploads: m.uploads,
-		AdminToken: adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
+		ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads,
+		AdminToken: files.adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	mux := newMux(m.Metrics, m.checkPublicCertificate)
 	service.RegisterRoutes(mux)

@@ -29,8 +29,10 @@ type Environment struct {
 	MaxRandomDelay time.Duration
 	// StopRequested is closed to make a node hand over its work, finish its requests and return.
 	StopRequested <-chan struct{}
-	Logger        *slog.Logger
-	Metrics       *prometheus.Registry
+	// Files is shared by all runs of one process.
+	Files   *LoadedFiles
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
 }
 
 func (e Environment) applyDefaults(id string) Environment {
@@ -44,6 +46,9 @@ func (e Environment) applyDefaults(id string) Environment {
 		e.Policy = func(self cluster.Member) placement.Policy {
 			return placement.NewPolicy(self, placement.DefaultSettings())
 		}
+	}
+	if e.Files == nil {
+		e.Files = new(LoadedFiles)
 	}
 	if e.Logger == nil {
 		e.Logger = slog.Default()

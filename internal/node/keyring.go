@@ -11,14 +11,12 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // keyring holds the contents of a node's secret and certificate files.
 type keyring struct {
 	secrets         credentials.Secrets
 	playbackSecrets credentials.Secrets
-	signer          *token.Signer
 	// publicTLS and peerTLS are nil for unencrypted connections.
 	publicTLS, peerTLS, etcdTLS *tls.Config
 	// certificates are the operator's, which the node must keep reloading, by the key of their setting.
@@ -59,9 +57,6 @@ func (k *keyring) loadCredentials(settings config.Node) (err error) {
 		return fmt.Errorf("public-url: %w", err)
 	}
 	if err = k.loadCommonCredentials(settings.Common, publicURL.Hostname()); err != nil {
-		return err
-	}
-	if k.signer, err = token.NewClusterSigner(k.secrets); err != nil {
 		return err
 	}
 	if len(settings.PrivateStreams) > 0 {

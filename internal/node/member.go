@@ -20,12 +20,14 @@ import (
 	"bitlark.example/bitlark/internal/privacy"
 	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/token"
 )
 
 // member is what a server and a directory node have in common.
 type member struct {
 	Environment
 	keyring
+	signer   *token.Signer
 	self     cluster.Member
 	metadata *metadata.Client
 	network  *peer.Network
@@ -70,8 +72,11 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		},
 	}
 	m.uploads = health.NewTracker(m.self.ID, m.Logger)
-	err := m.loadCredentials(settings)
-	if err != nil {
+	var err error
+	if m.keyring, err = m.Files.loadKeyring(settings); err != nil {
+		return nil, err
+	}
+	if m.signer, err = token.NewClusterSigner(m.secrets); err != nil {
 		return nil, err
 	}
 	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
