@@ -14,9 +14,15 @@ took from an etcd that was fenced afterwards. A server that restarts with such a
 A member that was never ready is stopped before it is closed. A backup requires the same intact generation before and after its reads. None of this cost anything.
 
 With three members, the second test also returned the volumes one at a time. In five of five runs that fenced the right volumes or left no healthy member, probably because raft
-appended the wrong log to a right volume. [The comparison of members](bug-diverged-etcd-members.md) holds only clients' requests, and etcd offers no check before its raft traffic. The manual now stops all members first,
-which passed three of three runs.
+appended the wrong log to a right volume. [The comparison of members](bug-diverged-etcd-members.md) holds only clients' requests. So each member now keeps its generation, last writer and revision in `volume-state.json`.
+Before it starts raft, it asks the running members for them. If one has another history and no majority has its own, it waits, unhealthy, and leaves its volume as it is. The reproduction passes.
+That costs up to 2 s at a start at which no majority answers, and one small synced write in each second with a change.
+
+**Open part.** etcd serves no client before its first quorum, and has no hook before raft's traffic. So members on right and wrong volumes that start together, or meet after a partition, can still spoil each other
+(`TestMixedVolumesThatStartWithoutAQuorumElectNoLeader`, an expected failure). The nodes fence the result, and a restore or a replacement follows. A proxy in front of raft could compare them earlier; I did not build it.
+It could not cover a majority on old copies that no node has fenced yet: until they elect a leader, they equal members that lag.
 
 Looking for other such waits, I found that a second metadata node on a running one's `data-dir` hung and ignored SIGTERM, inside etcd's lock of its database. It now takes a lock of its own first, and exits with an error.
+A joining member waits inside etcd for each silent peer in turn, and once ignored SIGTERM for 18 s. The node now exits without waiting for that start.
 
-**Tests.** `TestSecondMemberOnOneDataDirectoryFails`, `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.
+**Tests.** `TestRightVolumesReturnOneAtATime`, `TestJoiningMetadataNodeStopsWhileItsPeerIsSilent`, `TestSecondMemberOnOneDataDirectoryFails`, `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.

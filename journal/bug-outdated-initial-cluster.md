@@ -2,15 +2,22 @@
 
 **Found by** an independent, model-run test of the operator's tools, at 074a7c2.
 
-**How it showed.** After the deployment guide's growth from three members to five, the two original members lost their disks and elected a leader, which the nodes fenced.
-When all five were emptied for a restore, only those two came up.
+**How it showed.** After the deployment guide's growth from three members to five, the two original members lost their disks and elected a leader. The nodes took
+that empty etcd for a loss, and fenced the real one too. When all five were emptied for a restore, only those two came up.
 
 **Cause.** `initial-cluster` applies to every empty `data-dir`. The guide left the list of three on the original members, where two are a majority.
 
-**Fix.** The guide and the restore procedure set the current list on every member, and `add-member` and `remove-member` print it.
-An empty member has nothing but its settings, so no code can tell that they are outdated. An operator who skips the step gets a fence;
-[the comparison of members](bug-diverged-etcd-members.md) keeps the two histories from serving as one.
+**Fix.** The guide and the restore procedure set the current list on every member, and `add-member` and `remove-member` print it. That first fix relied on the operator, because an empty member has nothing but its settings.
 
-**Test.** `test/deployment/run.sh` runs the guide's commands. The reproduction's control, which has the new step, passes.
-`TestEmptyMinorityWithAnOutdatedListStartsNoCluster` is the expected failure without that step. An empty etcd could wait for all of its listed members, which I did not try:
-it would also keep nodes from fencing an etcd with one member down.
+Its clients know more. Each request now states how many endpoints its client has, and an empty etcd refuses it if the other endpoints are a majority. Its `/healthz` then names `initial-cluster`.
+That is safe only since [no node trusts an empty etcd](bug-late-fence.md), which therefore needs no fence. The rule of that fix alone did not suffice: nodes with a position still fenced.
+
+| Option, compared by reasoning | Why it lost |
+|---|---|
+| An empty etcd waits for all of its listed members | Nodes could not fence, and so not restart, after a loss with one member down |
+| Nodes refuse another cluster ID | The ID also changes when all members are emptied after a change of members |
+
+**Cost.** One header in each request. If `etcd-endpoints` has more than twice as many entries as members run, an empty etcd refuses those nodes until the list is corrected or the members start.
+
+**Tests.** `TestEmptyMinorityWithAnOutdatedListServesNoNode`. It replaces a test which required that such members elect no leader even without a client; they cannot be told from a new cluster then.
+The reproduction passes without the guide's new step.

@@ -1,31 +1,165 @@
 package metadata_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/etcdserver"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/testwait"
 )
 
-func TestEmptyMinorityWithAnOutdatedListStartsNoCluster(t *testing.T) {
+func TestEmptyMinorityWithAnOutdatedListServesNoNode(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 5)
-	waitForServingMembers(t, etcd.Members...)
-	for _, stop := range etcd.StopMember {
-		stop()
-	}
+	client := etcd.StartClient(t, newMember("a"))
+	record := swapRecord(t, client, metadata.StreamRecord{Stream: "s"})
+	waitForVolumeStates(t, etcd)
+	stopMembers(etcd)
 	for index := range 2 { // They have the list from before the cluster grew.
 		settings := &etcd.Settings[index]
 		settings.DataDir, settings.InitialCluster = t.TempDir(), strings.Join(strings.Split(settings.InitialCluster, ",")[:3], ",")
 		requireSuccess(t, etcd.StartMember(t, index))
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-			if etcd.Members[0].CheckHistory() == nil {
-				t.Fatal("two of five members serve a cluster of their own")
+	for _, member := range etcd.Members[:2] {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if err := member.CheckHistory(); !client.IsHistoryLost() && !strings.Contains(fmt.Sprint(err), "initial-cluster") {
+				return fmt.Errorf("health = %v, expected an error that names initial-cluster", err) //nolint:errorlint // It may be nil.
 			}
-		}
+			return nil
+		})
+	}
+	if client.IsHistoryLost() {
+		t.Fatal("the node takes two of five members for the cluster")
+	}
+	for index := 2; index < 5; index++ {
+		requireSuccess(t, etcd.StartMember(t, index))
+	}
+	testwait.WaitUntil(t, time.Minute, func() error {
+		_, err := client.GetStream(t.Context(), "s")
+		return err
 	})
+	swapRecord(t, client, record)
+}
+
+func stopMembers(etcd *metadatatest.Etcd) {
+	for _, stop := range etcd.StopMember {
+		stop()
+	}
+}
+
+// waitForVolumeStates returns once each member has described its current state to its next process.
+func waitForVolumeStates(t *testing.T, etcd *metadatatest.Etcd) {
+	t.Helper()
+	waitForServingMembers(t, etcd.Members...)
+	response, err := openMaintenance(t, etcd).GetEtcdClient().Get(t.Context(), "/")
+	requireSuccess(t, err)
+	for _, settings := range etcd.Settings {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			content, err := os.ReadFile(filepath.Join(settings.DataDir, "etcd", "volume-state.json"))
+			var clusterID uint64
+			var revision int64
+			_, _ = fmt.Sscanf(string(content), `{"state":{"cluster_id":%d,"revision":%d`, &clusterID, &revision) // A failure leaves 0.
+			if err == nil && (revision < response.Header.Revision || strings.Count(string(content), "https") < len(etcd.Members)-1) {
+				return fmt.Errorf("state = %s, expected all peers and revision %d", content, response.Header.Revision)
+			}
+			return err
+		})
+	}
+}
+
+func TestRightVolumesReturnOneAtATime(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"from empty volumes": true, "from old copies": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd := metadatatest.StartEtcd(t, 3)
+			stopMembers(etcd)
+			var rightVolumes, wrongVolumes [3]string
+			for index, settings := range etcd.Settings {
+				if rightVolumes[index], wrongVolumes[index] = settings.DataDir, t.TempDir(); !isEmpty {
+					requireSuccess(t, os.CopyFS(wrongVolumes[index], os.DirFS(settings.DataDir)))
+				}
+				requireSuccess(t, etcd.StartMember(t, index))
+			}
+			position := useNumbers(t, etcd)
+			waitForVolumeStates(t, etcd)
+			stopMembers(etcd)
+			startOnVolume := func(index int, volume string) error {
+				etcd.StopMember[index]()
+				etcd.Settings[index].DataDir = volume
+				return etcd.StartMember(t, index)
+			}
+			checkWaits := func(index int) {
+				t.Helper()
+				if err := startOnVolume(index, rightVolumes[index]); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+					t.Fatalf("start of right volume %d beside a wrong one = %v, expected ErrOtherHistoryRuns", index, err)
+				}
+			}
+			requireSuccess(t, errors.Join(startOnVolume(0, wrongVolumes[0]), startOnVolume(1, wrongVolumes[1])))
+			options := etcd.NewOptions(t, newMember("witness"))
+			options.Position = position
+			t.Run("fence", func(t *testing.T) { waitForFence(t, metadatatest.StartClient(t, options)) })
+
+			checkWaits(2) // The wrong members have a quorum.
+			checkWaits(0) // One remains.
+			for _, index := range []int{1, 0, 2} {
+				requireSuccess(t, startOnVolume(index, rightVolumes[index]))
+			}
+			waitForServingMembers(t, etcd.Members...)
+			if record, err := metadatatest.StartClient(t, options).GetStream(t.Context(), "s"); err != nil || record.Ceiling != usedCeiling {
+				t.Errorf("record = %+v, %v; expected the ceiling %d", record, err, usedCeiling)
+			}
+		})
+	}
+}
+
+// Its members run in a child process, because raft may panic.
+func TestMixedVolumesThatStartWithoutAQuorumElectNoLeader(t *testing.T) {
+	t.Parallel()
+	const childVariable, preparedMarker = "BITLARK_TEST_MIXED_VOLUMES", "the volumes have different histories"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+		output, err := child.CombinedOutput()
+		if !strings.Contains(string(output), preparedMarker) {
+			t.Fatalf("set-up: %v\n%s", err, output)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if err != nil {
+				t.Errorf("a right and a wrong volume have exchanged raft messages: %v", err)
+			}
+		})
+		return
+	}
+	etcd := metadatatest.StartEtcd(t, 3)
+	waitForVolumeStates(t, etcd)
+	stopMembers(etcd)
+	rightVolume := etcd.Settings[0].DataDir
+	for index := range etcd.Settings {
+		etcd.Settings[index].DataDir = t.TempDir()
+		requireSuccess(t, etcd.StartMember(t, index))
+	}
+	waitForServingMembers(t, etcd.Members...)
+	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
+	waitForVolumeStates(t, etcd)
+	stopMembers(etcd)
+	etcd.Settings[0].DataDir = rightVolume
+	requireSuccess(t, etcd.StartMember(t, 0))
+	fmt.Println(preparedMarker)
+	if etcd.StartMember(t, 1) != nil {
+		return
+	}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if etcd.Members[0].Server.Leader() != 0 {
+			t.Fatal("the members have elected a leader")
+		}
+	}
 }

@@ -8,12 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	grpcmetadata "google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 )
 
 // ComparisonHeader marks the gRPC requests of CompareHistories. A member must answer them while it holds all others.
@@ -50,32 +48,79 @@ func CompareHistories(ctx context.Context, first, second clientv3.KV) error {
 
 // checkHistoryContained requires the state that source has applied in a later linearizable read of target.
 func checkHistoryContained(ctx context.Context, source, target clientv3.KV) error {
-	expected, revision, err := readFingerprint(ctx, source, clientv3.WithSerializable())
+	state, err := ReadMemberState(ctx, source)
 	if err != nil {
 		return err
 	}
-	actual, _, err := readFingerprint(ctx, target, clientv3.WithRev(revision))
-	isEqual := slices.EqualFunc(actual, expected, func(a, b *mvccpb.KeyValue) bool { return proto.Equal(a, b) })
-	if errors.Is(err, rpctypes.ErrFutureRev) || (err == nil && !isEqual) {
-		return fmt.Errorf("%w at revision %d", ErrDiverged, revision)
+	return state.checkContained(ctx, target)
+}
+
+// MemberState identifies the history of one etcd member up to Revision.
+type MemberState struct {
+	ClusterID uint64 `json:"cluster_id"`
+	Revision  int64  `json:"revision"`
+	// Generation and LastWriter are those keys. The second has the writer, revision and count of all transactions.
+	Generation keyState `json:"generation"`
+	LastWriter keyState `json:"last_writer"`
+}
+
+// keyState is zero for an absent key.
+type keyState struct {
+	Value          string `json:"value"`
+	CreateRevision int64  `json:"create_revision"`
+	ModRevision    int64  `json:"mod_revision"`
+	Version        int64  `json:"version"`
+}
+
+// IsEmpty reports whether the member has neither a generation nor a fence.
+func (s MemberState) IsEmpty() bool { return s.Generation == keyState{} }
+
+// ReadMemberState returns what member has applied. It needs no quorum.
+func ReadMemberState(ctx context.Context, member clientv3.KV) (MemberState, error) {
+	return readMemberState(ctx, member, clientv3.WithSerializable())
+}
+
+// CheckContinued returns nil if the running member has s, and ErrDiverged if it is of the same cluster and has another
+// history. Any other error leaves that unknown. It does not wait for an election.
+func (s MemberState) CheckContinued(ctx context.Context, member clientv3.KV) error {
+	ctx = grpcmetadata.AppendToOutgoingContext(ctx, ComparisonHeader, "1")
+	other, err := ReadMemberState(ctx, member)
+	switch {
+	case err != nil:
+		return err
+	case other.ClusterID != s.ClusterID: // etcd refuses its raft messages.
+		return fmt.Errorf("the member belongs to cluster %x, expected %x", other.ClusterID, s.ClusterID)
+	case other.Generation.ModRevision <= s.Revision && other.Generation != s.Generation:
+		return fmt.Errorf("%w at revision %d", ErrDiverged, other.Generation.ModRevision)
+	}
+	return s.checkContained(clientv3.WithRequireLeader(ctx), member)
+}
+
+// checkContained requires s in a linearizable read of target.
+func (s MemberState) checkContained(ctx context.Context, target clientv3.KV) error {
+	actual, err := readMemberState(ctx, target, clientv3.WithRev(s.Revision))
+	if errors.Is(err, rpctypes.ErrFutureRev) || (err == nil && (actual.Generation != s.Generation || actual.LastWriter != s.LastWriter)) {
+		return fmt.Errorf("%w at revision %d", ErrDiverged, s.Revision)
 	}
 	return err
 }
 
-// readFingerprint reads the keys that identify a history: its generation, and the writer, revision and count of its transactions.
-func readFingerprint(ctx context.Context, member clientv3.KV, option clientv3.OpOption) (entries []*mvccpb.KeyValue, revision int64, err error) {
+func readMemberState(ctx context.Context, member clientv3.KV, option clientv3.OpOption) (MemberState, error) {
 	for {
 		response, err := member.Txn(ctx).Then(clientv3.OpGet(generationKey, option), clientv3.OpGet(lastWriterKey, option)).Commit()
 		if errors.Is(err, rpctypes.ErrLeaderChanged) {
 			continue
 		}
 		if err != nil {
-			return nil, 0, err
+			return MemberState{}, err
 		}
-		for _, read := range response.Responses {
-			entries = append(entries, read.GetResponseRange().Kvs...)
+		var keys [2]keyState
+		for index, read := range response.Responses {
+			for _, entry := range read.GetResponseRange().Kvs {
+				keys[index] = keyState{string(entry.Value), entry.CreateRevision, entry.ModRevision, entry.Version}
+			}
 		}
-		return entries, response.Header.Revision, nil
+		return MemberState{ClusterID: response.Header.ClusterId, Revision: response.Header.Revision, Generation: keys[0], LastWriter: keys[1]}, nil
 	}
 }
 

@@ -45,7 +45,7 @@ func newEndpointSet(options Options) (*endpointSet, error) {
 		return nil, errors.New("no etcd endpoint is configured")
 	}
 	set := &endpointSet{connections: make(map[*clientv3.Client]*connection), hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
-	var dialOptions []grpc.DialOption
+	dialOptions := []grpc.DialOption{grpc.WithPerRPCCredentials(endpointCountCredentials(len(options.Endpoints)))}
 	if options.TLS != nil && options.TLS.ServerName != "" {
 		// gRPC verifies the certificate against the authority, not against TLS.ServerName.
 		dialOptions = append(dialOptions, grpc.WithAuthority(options.TLS.ServerName))

@@ -27,6 +27,8 @@ type agreement struct {
 	memberCount int
 	// results has the latest result of metadata.CompareHistories with each other member.
 	results map[peerMember]error
+	// agreeingCount includes this member.
+	agreeingCount int
 	// confirmed is closed while a majority agrees, and replaced when that ends.
 	confirmed chan struct{}
 }
@@ -48,6 +50,7 @@ func (a *agreement) updateState(update func()) {
 			differingCount++
 		}
 	}
+	a.agreeingCount = agreeingCount
 	isMajority := func(count int) bool { return a.memberCount > 0 && 2*count > a.memberCount }
 	if isMajority(differingCount) && !notify.IsClosed(a.diverged) {
 		close(a.diverged)
@@ -60,9 +63,21 @@ func (a *agreement) updateState(update func()) {
 	}
 }
 
+func (a *agreement) countAgreeing() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.agreeingCount
+}
+
 // CheckHistory returns nil while the member serves clients.
 func (m *Member) CheckHistory() error {
-	a := m.agreement
+	if err := m.agreement.checkConfirmed(); err != nil {
+		return err
+	}
+	return m.checkEmptyMinority(context.Background(), int(m.refusedEndpointCount.Load()))
+}
+
+func (a *agreement) checkConfirmed() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if notify.IsClosed(a.confirmed) {
@@ -89,6 +104,14 @@ func (a *agreement) waitForMajority(ctx context.Context) error {
 	}
 }
 
+// waitUntilServing returns a gRPC error if ctx ends first, or if the member must not serve the caller of ctx.
+func (m *Member) waitUntilServing(ctx context.Context) error {
+	if err := m.agreement.waitForMajority(ctx); err != nil {
+		return err
+	}
+	return m.admitCaller(ctx)
+}
+
 // isExempt is true for comparisons, and for the calls by which an operator replaces a member.
 func isExempt(ctx context.Context, method string) bool {
 	return strings.HasPrefix(method, "/"+etcdserverpb.Cluster_ServiceDesc.ServiceName+"/") ||
@@ -96,32 +119,32 @@ func isExempt(ctx context.Context, method string) bool {
 }
 
 // holdRequest is a gRPC interceptor. It also holds the response, because a request can outlast the history in which it arrived.
-func (a *agreement) holdRequest(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (m *Member) holdRequest(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if isExempt(ctx, info.FullMethod) {
 		return handler(ctx, request)
 	}
-	if err := a.waitForMajority(ctx); err != nil {
+	if err := m.waitUntilServing(ctx); err != nil {
 		return nil, err
 	}
 	response, err := handler(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return response, a.waitForMajority(ctx)
+	return response, m.agreement.waitForMajority(ctx)
 }
 
 // holdStream is the gRPC interceptor of watches and lease renewals.
-func (a *agreement) holdStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	return handler(server, heldStream{stream, a})
+func (m *Member) holdStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	return handler(server, heldStream{stream, m})
 }
 
 type heldStream struct {
 	grpc.ServerStream
-	agreement *agreement
+	member *Member
 }
 
 func (s heldStream) SendMsg(message any) error {
-	if err := s.agreement.waitForMajority(s.Context()); err != nil {
+	if err := s.member.waitUntilServing(s.Context()); err != nil {
 		return err
 	}
 	return s.ServerStream.SendMsg(message)

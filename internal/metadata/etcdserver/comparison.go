@@ -68,6 +68,21 @@ func checkNotDiverged(etcdDirectory string) error {
 // GetDivergence returns a channel that receives ErrMinorityHistory once that applies. The caller must then close m.
 func (m *Member) GetDivergence() <-chan error { return m.divergence }
 
+// listPeers returns the other members that have ever started, ascending by ID.
+func (m *Member) listPeers() (peers []peerMember) {
+	for _, member := range m.Server.Cluster().Members() {
+		if member.ID != m.Server.MemberID() && len(member.ClientURLs) > 0 {
+			peers = append(peers, peerMember{member.ID, member.ClientURLs[0]})
+		}
+	}
+	return peers
+}
+
+// newLocalKV returns a client of this member whose requests are never held.
+func (m *Member) newLocalKV() clientv3.KV {
+	return clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewKVServer(m.Server)), nil)
+}
+
 // comparePeers keeps m.agreement current until the member stops or has diverged.
 func (m *Member) comparePeers(identity *tls.Config, dial DialFunc) {
 	var comparisons sync.WaitGroup
@@ -76,13 +91,7 @@ func (m *Member) comparePeers(identity *tls.Config, dial DialFunc) {
 	defer cancel()
 	stopComparison := make(map[peerMember]context.CancelFunc)
 	for {
-		members := m.Server.Cluster().Members()
-		var peers []peerMember
-		for _, member := range members {
-			if member.ID != m.Server.MemberID() && len(member.ClientURLs) > 0 {
-				peers = append(peers, peerMember{member.ID, member.ClientURLs[0]})
-			}
-		}
+		members, peers := m.Server.Cluster().Members(), m.listPeers()
 		for _, peer := range peers {
 			if stopComparison[peer] == nil {
 				peerContext, stop := context.WithCancel(ctx)
@@ -122,13 +131,13 @@ func (m *Member) comparePeer(ctx context.Context, peer peerMember, identity *tls
 			}
 		})
 	}
-	connection, err := connectPeer(peer, identity, dial)
+	connection, err := connectPeer(peer.clientURL, identity, dial)
 	if err != nil {
 		recordResult(err)
 		return
 	}
 	defer connection.Close()
-	local := clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewKVServer(m.Server)), nil)
+	local := m.newLocalKV()
 	remote := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), nil)
 	for ok := true; ok; ok = timing.SleepFor(ctx, pollInterval) {
 		comparisonContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
@@ -144,8 +153,8 @@ func (m *Member) comparePeer(ctx context.Context, peer peerMember, identity *tls
 	}
 }
 
-func connectPeer(peer peerMember, identity *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
-	address, err := url.Parse(peer.clientURL)
+func connectPeer(clientURL string, identity *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
+	address, err := url.Parse(clientURL)
 	if err != nil {
 		return nil, err
 	}

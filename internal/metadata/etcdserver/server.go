@@ -43,6 +43,8 @@ type Member struct {
 	directoryLock *fileutil.LockedFile
 	agreement     *agreement
 	divergence    chan error
+	// refusedEndpointCount is that of the last caller that admitCaller has refused.
+	refusedEndpointCount atomic.Int64
 }
 
 // Close stops the member. It closes the client connections first, because etcd would wait 6 s for
@@ -59,6 +61,7 @@ func (m *Member) Close() {
 }
 
 // StartMember starts the member that settings describe. It serves while a quorum has its history.
+// After ErrOtherHistoryRuns the data-dir is unchanged, and a later call may succeed.
 func StartMember(settings config.Metadata, secrets credentials.Secrets, dial DialFunc) (*Member, error) {
 	if err := os.MkdirAll(settings.DataDir, 0o700); err != nil {
 		return nil, fmt.Errorf("data-dir: %w", err)
@@ -88,6 +91,9 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	options.Name = settings.ID
 	options.Dir = filepath.Join(settings.DataDir, "etcd")
 	if err := checkNotDiverged(options.Dir); err != nil {
+		return nil, err
+	}
+	if err := checkRunningMembers(options.Dir, clusterTLS, dial); err != nil {
 		return nil, err
 	}
 	options.ListenClientUrls = types.MustNewURLs([]string{settings.ClientListenURL})
@@ -132,7 +138,7 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	member.writes = batching.NewQueue(batching.Limits{Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight}, member.commitGroup)
 	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.ChainUnaryInterceptor(member.agreement.holdRequest, member.interceptRequest), grpc.ChainStreamInterceptor(member.agreement.holdStream),
+		grpc.ChainUnaryInterceptor(member.holdRequest, member.interceptRequest), grpc.ChainStreamInterceptor(member.holdStream),
 	}
 	options.ServiceRegister = member.clientServer.Store
 	if member.Etcd, err = embed.StartEtcd(options); err != nil {
@@ -144,5 +150,6 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 		return nil, fmt.Errorf("set the timeout of etcd's peer connections: %w", err)
 	}
 	member.Server.GoAttach(func() { member.comparePeers(clusterTLS, dial) }) // etcd waits for it before it closes its store.
+	member.Server.GoAttach(member.recordVolumeState)
 	return member, nil
 }
