@@ -61,7 +61,7 @@ func (c *Client) updateSelf(update func(self *cluster.Member)) {
 }
 
 // RemoveMember deletes the registration of a node that has left the cluster for good. It returns
-// ErrMemberLive while the node holds its lease. It obeys the api.Command of ctx.
+// ErrMemberLive while the node holds its lease or answers. It obeys the api.Command of ctx.
 func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
 	if err := c.deleteRegistration(ctx, id); err != nil {
 		return fmt.Errorf("remove member %q: %w", id, err)
@@ -88,6 +88,9 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 		}
 		if err := api.GetCommand(ctx).CheckVersion(FormatMemberVersion(member)); err != nil {
 			return err
+		}
+		if c.isRunning != nil && c.isRunning(ctx, member) { // A process that cannot reach etcd has no lease, but saves.
+			return ErrMemberLive
 		}
 		writes := []clientv3.Op{clientv3.OpDelete(memberKey), clientv3.OpPut(removalPrefix+string(id), "")}
 		result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), writes, nil))
