@@ -11,7 +11,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -177,11 +176,9 @@ func TestJoinGetsTheNewestAcknowledgedSegment(t *testing.T) {
 		})
 		time.Sleep(time.Millisecond)
 		joined := f.expectStatus(formatJoinURL("c"), http.StatusOK)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if joined.number != 2 {
-				t.Errorf("the join got segment %d, expected 2", joined.number)
-			}
-		})
+		if joined.number != 2 {
+			t.Errorf("the join got segment %d, expected 2", joined.number)
+		}
 		time.Sleep(time.Second)
 	})
 }

@@ -66,7 +66,8 @@ type testServer struct {
 	// isCutOff stops segments and proofs.
 	isCutOff    atomic.Bool
 	isSaturated atomic.Bool
-	clockOffset atomic.Int64
+	// clockOffset is the jump of the wall clock, and suspendedTime the part of it that the kernel reports as a suspension.
+	clockOffset, suspendedTime atomic.Int64
 }
 
 type testBroadcast struct {
@@ -97,7 +98,8 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,
 			ResumeWaiters: scheduler.ResumeWaiters,
-			Suspensions:   suspension.NewDetector(func() time.Duration { return time.Duration(server.clockOffset.Load()) }),
+			Suspensions: suspension.NewConfirmingDetector(
+				func() time.Duration { return time.Duration(server.clockOffset.Load()) }, func() time.Duration { return time.Duration(server.suspendedTime.Load()) }),
 		})
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,

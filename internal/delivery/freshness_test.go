@@ -354,12 +354,12 @@ func runHostileViewer(ctx context.Context, transport *http.Transport, behavior i
 	}
 }
 
-func TestClockStepDropsViewersOnlyIfNoProofFollows(t *testing.T) {
+func TestSuspensionDropsViewersOnlyIfNoProofFollows(t *testing.T) {
 	for isCutOff, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.joinViewers("a", 1)[0]
 			f.servers["a"].isCutOff.Store(isCutOff)
-			f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+			f.servers["a"].resumeMachine(7 * time.Minute)
 			if elapsed := f.expectStatus(link, expected).elapsed; isCutOff && elapsed > time.Second {
 				t.Errorf("the refusal took %v, expected at most 1s", elapsed)
 			}
@@ -367,7 +367,7 @@ func TestClockStepDropsViewersOnlyIfNoProofFollows(t *testing.T) {
 	}
 }
 
-func TestHoldThatEndsJustAfterAClockStepWaitsForTheProof(t *testing.T) {
+func TestHoldThatEndsJustAfterASuspensionWaitsForTheProof(t *testing.T) {
 	for isCutOff, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.joinViewers("a", 1)[0]
@@ -375,7 +375,7 @@ func TestHoldThatEndsJustAfterAClockStepWaitsForTheProof(t *testing.T) {
 			time.Sleep(timeouts.ProofInterval / 2) // The hold ends 150 ms before a proof.
 			time.AfterFunc(timeouts.HoldTime-time.Millisecond, func() {
 				f.servers["a"].isCutOff.Store(isCutOff)
-				f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+				f.servers["a"].resumeMachine(7 * time.Minute)
 			})
 			if elapsed := f.expectStatus(link, expected).elapsed; elapsed > timeouts.HeaderDeadline {
 				t.Errorf("status %d after %v, expected at most %v", expected, elapsed, timeouts.HeaderDeadline)
@@ -384,18 +384,18 @@ func TestHoldThatEndsJustAfterAClockStepWaitsForTheProof(t *testing.T) {
 	}
 }
 
-func TestSegmentFromJustBeforeAClockStepIsNotSkipped(t *testing.T) {
+func TestSegmentFromJustBeforeASuspensionIsNotSkipped(t *testing.T) {
 	for earlierCount, expectedGap := range map[int]string{1: "", 2: "2-3"} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.joinViewers("a", 1)[0]
 			for range earlierCount {
 				f.saveSegment(testStream, testBitrateBps)
 			}
-			f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
+			f.servers["a"].resumeMachine(7 * time.Minute)
 			time.Sleep(time.Second)
 			f.saveSegment(testStream, testBitrateBps)
 			if actual := f.expectStatus(link, http.StatusOK).Header().Get(api.HeaderGap); actual != expectedGap {
-				t.Errorf("gap after %d segments before the step = %q, expected %q", earlierCount, actual, expectedGap)
+				t.Errorf("gap after %d segments before the suspension = %q, expected %q", earlierCount, actual, expectedGap)
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/knownissue"
-	"bitlark.example/bitlark/internal/timeouts"
 )
 
 func TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate(t *testing.T) {
@@ -49,39 +48,6 @@ func TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestClockStepSkipsNoSegment(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		link := f.joinViewers("a", 1)[0]
-		for range 2 {
-			f.saveSegment(testStream, testBitrateBps)
-		}
-		f.servers["a"].clockOffset.Store(int64(7 * time.Minute))
-		time.Sleep(time.Second)
-		response := f.expectStatus(link, http.StatusOK)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if response.number != 2 {
-				t.Errorf("segment %d follows segment 1, expected the owed segment 2", response.number)
-			}
-		})
-	})
-}
-
-func TestClockStepDropsNoViewerWhoseProofIsLate(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		server, link := f.servers["a"], f.joinViewers("a", 1)[0]
-		server.isCutOff.Store(true) // For far less than timeouts.MaxProofAge.
-		time.AfterFunc(timeouts.ProofRenewalTime+100*time.Millisecond, func() { server.isCutOff.Store(false) })
-		server.clockOffset.Store(int64(7 * time.Minute))
-		response := f.sendRequest(http.MethodGet, link)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if response.Code != http.StatusNoContent {
-				t.Errorf("status = %d, expected 204", response.Code)
-			}
-		})
-		time.Sleep(time.Second)
-	})
 }
 
 func TestResetBodyIsRefusedOnlyToItsOwnViewer(t *testing.T) {

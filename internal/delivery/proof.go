@@ -26,7 +26,7 @@ func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, erro
 	for {
 		proven, err := s.waitForProof(ctx, !s.hasSlot)
 		if err == nil && proven.IsEndUnconfirmed(s.receivedAt) {
-			if err = s.waitForReplica(ctx, proven.Snapshot, s.getHoldDeadline()); err == nil {
+			if err = s.waitForChange(ctx, proven.Changed, s.getHoldDeadline()); err == nil {
 				continue
 			}
 		}
@@ -42,21 +42,52 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		if proven.expiresAt = releaseAt; isFirstBody {
 			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
 		}
+		changed := s.checkNewestSegment(proven, isFirstBody)
 		if time.Until(proven.expiresAt) > 0 && (len(proven.Segments) > 0 || proven.Ended) {
-			return proven, nil
+			if changed == nil {
+				return proven, nil
+			}
+			if err := s.waitForChange(ctx, changed, s.getReplicaDeadline()); err != nil {
+				return provenSnapshot{}, err
+			}
+			continue
 		}
 		deadline := s.getReplicaDeadline()
-		// After a clock step, the wait for the renewed proof may use the time of the lookup.
+		// After a suspension, the wait for the renewed proof may use the time of the lookup.
 		renewalDeadline := timing.GetEarlier(s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime), deadline.Add(timeouts.PathAllowance))
 		s.hasSpentLookupTime = renewalDeadline.After(deadline)
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
 		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
 			deadline = timing.GetEarlier(deadline, releaseAt)
 		}
-		if err := s.waitForReplica(ctx, proven.Snapshot, timing.GetLater(deadline, renewalDeadline)); err != nil {
+		if err := s.waitForChange(ctx, proven.Changed, timing.GetLater(deadline, renewalDeadline)); err != nil {
 			return provenSnapshot{}, err
 		}
 	}
+}
+
+// checkNewestSegment returns a channel to wait for, if the response needs a segment that proven may lack. A first body
+// of api.RouteLive needs every one that was acknowledged before the request. A step of the wall clock may follow a
+// pause of the machine, so any other request needs those from before the step that precedes it.
+func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (changed <-chan struct{}) {
+	if proven.Ended { // IsEndUnconfirmed decides.
+		return nil
+	}
+	if s.requiredNumber == 0 {
+		since := s.receivedAt
+		if !isFirstBody || s.IsPlayer || s.isReservation {
+			if since = s.steppedAt; !proven.currentAt.Before(since) {
+				return nil
+			}
+		}
+		if s.requiredNumber, changed = s.slot.audience.replica.QueryNewestNumber(since); changed != nil {
+			return changed
+		}
+	}
+	if newest := proven.GetNewest(); newest == nil || newest.Number < s.requiredNumber {
+		return proven.Changed
+	}
+	return nil
 }
 
 // getReplicaDeadline returns when the wait for a current replica ends. A viewer whose server has failed may
@@ -73,12 +104,12 @@ func (s *Session) getReplicaDeadline() time.Time {
 	return s.getHoldDeadline()
 }
 
-// waitForReplica waits for the successor of snapshot until deadline. Called after deadline, it returns causeStale.
-func (s *Session) waitForReplica(ctx context.Context, snapshot *replica.Snapshot, deadline time.Time) error {
+// waitForChange waits for a channel of the replica until deadline. Called after deadline, it returns causeStale.
+func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, deadline time.Time) error {
 	if time.Until(deadline) <= 0 {
 		return causeStale
 	}
-	_, err := s.service.options.Scheduler.WaitForChange(ctx, egress.Wait{Changed: snapshot.Changed, Deadline: deadline})
+	_, err := s.service.options.Scheduler.WaitForChange(ctx, egress.Wait{Changed: changed, Deadline: deadline})
 	return err
 }
 

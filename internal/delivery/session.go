@@ -21,6 +21,8 @@ type Session struct {
 	SessionRequest
 	service    *Service
 	receivedAt time.Time
+	// steppedAt is the latest step of the wall clock before the request, or zero.
+	steppedAt time.Time
 	// claims has only ViewerID if the viewer has no authentic token.
 	claims token.Claims
 	kind   placement.ViewerKind
@@ -34,6 +36,9 @@ type Session struct {
 	hasSlot bool
 	// hasSpentLookupTime is true if the wait for a proof leaves no time for a redirect.
 	hasSpentLookupTime bool
+
+	// requiredNumber is the answer to the request's query for the newest number, or 0.
+	requiredNumber uint64
 
 	slot *slot
 	// moveTarget and isOnlyRequest are the state of the slot's lease at the start of the request.
@@ -60,7 +65,7 @@ func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest)
 }
 
 func (s *Service) newSession(request SessionRequest) Session {
-	session := Session{SessionRequest: request, service: s, receivedAt: time.Now(), kind: placement.ViewerNew}
+	session := Session{SessionRequest: request, service: s, receivedAt: time.Now(), steppedAt: s.options.Hub.GetStepTime(), kind: placement.ViewerNew}
 	var err error
 	if session.claims, err = s.options.Signer.VerifyToken(request.Token, session.receivedAt); err == nil {
 		session.kind = placement.ViewerDisplaced

@@ -39,6 +39,7 @@ type testCluster struct {
 
 	chargedBytes    atomic.Int64
 	clockOffset     atomic.Int64 // Of suspendedServer.
+	isClockStepped  atomic.Bool  // The kernel reports no suspension for clockOffset.
 	saturatedServer atomic.Value // A cluster.NodeID.
 	areAllSaturated atomic.Bool
 	locateCount     atomic.Int64
@@ -97,13 +98,19 @@ func runRegionalClusterTest(t *testing.T, regions map[cluster.NodeID]string, tes
 
 func (c *testCluster) startServer(id cluster.NodeID) {
 	network := peer.NewNetwork(c.fabric.NewOptions(id))
+	readClockOffset := func() time.Duration {
+		if id != suspendedServer {
+			return 0
+		}
+		return time.Duration(c.clockOffset.Load())
+	}
 	hub := New(Options{
 		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c,
-		Suspensions: suspension.NewDetector(func() time.Duration {
-			if id != suspendedServer {
+		Suspensions: suspension.NewConfirmingDetector(readClockOffset, func() time.Duration {
+			if c.isClockStepped.Load() {
 				return 0
 			}
-			return time.Duration(c.clockOffset.Load())
+			return readClockOffset()
 		}),
 		IsSaturated:  func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
 		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },

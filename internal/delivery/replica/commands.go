@@ -20,6 +20,10 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 	r, now := h.lockReplica(location.Stream), time.Now()
 	defer r.mu.Unlock()
 	r.becomeOrigin(location, now)
+	// After a step of the wall clock, the publisher backdates a save by that step. A proof without the segment bounds its age.
+	if provenAt := r.getProofTime(); r.proof.NewestNumber < saved.Number && saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
+		saved = &segment.Segment{Info: saved.Info, SavedAt: provenAt, Body: saved.Body}
+	}
 	r.addSegment(saved, now)
 	h.warmer.sample.Store(saved)
 }
@@ -32,6 +36,7 @@ func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof)
 	r.becomeOrigin(location, now)
 	proof.ValidAt = h.clock.convertToHubTime(proof.ValidAt)
 	r.addProof(proof, now)
+	r.recordAnswer(h.clock.convertToLocalTime(proof.ValidAt), proof.NewestNumber)
 }
 
 // WithdrawOrigin states that this server is no longer the owner or the backup of stream. A

@@ -19,6 +19,8 @@ type status struct {
 	ancestors []cluster.NodeID
 
 	isSenderSaturated bool
+	// isProofEarly is true if the proof was dated after its arrival, so this machine's clock has stopped.
+	isProofEarly bool
 }
 
 func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
@@ -76,7 +78,9 @@ func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocatio
 func (h *Hub) decodeStatus(stream string, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
 	decoded := status{isSenderSaturated: batch.Saturated}
 	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
-		decoded.hasProof = true
+		if decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now); decoded.isProofEarly {
+			h.clock.suspensions.ConfirmStep()
+		}
 		decoded.proof = segment.Proof{
 			NewestNumber: proof.NewestNumber,
 			Ended:        proof.Ended,

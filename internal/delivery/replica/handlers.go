@@ -55,6 +55,12 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		r.handleStatus(from, h.decodeStatus(stream, kind.Status, batch, now), now)
 	case *replicapb.Control_Probe:
 		h.handleProbe(from, stream, control.Relay != nil)
+	case *replicapb.Control_NewestQuery:
+		h.updateReplica(stream, func(r *Replica) { r.handleQuery(from, kind.NewestQuery, now) })
+	case *replicapb.Control_NewestAnswer:
+		if answer := kind.NewestAnswer; batch.ReceiverClockId == h.clock.id {
+			h.updateReplica(stream, func(r *Replica) { r.recordAnswer(h.clock.startedAt.Add(time.Duration(answer.Id)), answer.Number) })
+		}
 	case *replicapb.Control_Prefetch:
 		h.updateReplica(stream, func(r *Replica) { r.handlePrefetch(from) })
 	case *replicapb.Control_ProbeReply:
@@ -74,6 +80,7 @@ func (h controlHandler) HandleDisconnect(peer cluster.NodeID) {
 	if h.lifetime.Err() != nil {
 		return
 	}
+	h.clock.suspensions.ConfirmStep() // A long pause ends every session, and with it the evidence of decodeStatus.
 	h.links.Delete(peer)
 	now := time.Now()
 	h.visitReplicas(func(r *Replica) {

@@ -59,8 +59,7 @@ type Options struct {
 	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)
 	// IsSaturated reports whether this server lacks CPU time. Nil means never.
 	IsSaturated func() bool
-	// Suspensions must be the Detector of the publisher of proofs, so that a proof which follows a
-	// detection there is not backdated here. Nil selects a new one.
+	// Suspensions is from suspension.NewConfirmingDetector. Nil selects the clocks of the machine.
 	Suspensions *suspension.Detector
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
@@ -97,7 +96,7 @@ func New(options Options) *Hub {
 	h := &Hub{
 		options: options,
 		metrics: newMetrics(options.Metrics),
-		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewDetector(nil))},
+		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewConfirmingDetector(nil, nil))},
 	}
 	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
@@ -141,11 +140,14 @@ func (h *Hub) runTicks(ctx context.Context) {
 	}
 }
 
-// GetResumeTime returns when a suspension or a clock step last aged all proofs, or the zero Time.
+// GetResumeTime returns when a suspension last aged all proofs, or the zero Time.
 func (h *Hub) GetResumeTime() time.Time { return h.clock.suspensions.GetHistory().GetResumeTime() }
 
+// GetStepTime returns when the wall clock last jumped forward without a sign of a suspension, or the zero Time.
+func (h *Hub) GetStepTime() time.Time { return h.clock.suspensions.GetHistory().GetStepTime() }
+
 func (h *Hub) handleResume(duration time.Duration) {
-	h.options.Logger.Warn("the machine was suspended or its clock was stepped; earlier proofs count as older", "duration", duration.String())
+	h.options.Logger.Warn("the machine was suspended; earlier proofs count as older", "duration", duration.String())
 	for _, value := range h.links.Range {
 		value.(*link).sendClockReading()
 	}

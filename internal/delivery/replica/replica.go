@@ -81,6 +81,7 @@ type Replica struct {
 	// reportedLiveAt is when a directory called the stream live although proof says Ended.
 	reportedLiveAt time.Time
 
+	query        newestQuery
 	upstream     upstream
 	locateCall   *locateCall
 	locatedAt    time.Time
@@ -198,6 +199,7 @@ func (r *Replica) handleTick(now time.Time) {
 	if r.expireSegments(now) {
 		r.publishSnapshot(false)
 	}
+	r.expireQueries(now)
 	r.sendHeartbeat(now)
 	r.checkUpstream(now)
 }

@@ -76,8 +76,8 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 	r.publishSnapshot(true)
 }
 
-// wasNewestAtResume reports whether the successor of r.segments[index] was saved after the latest suspension
-// or clock step. That event has then not made the segment outdated, so no viewer need skip it.
+// wasNewestAtResume reports whether the successor of r.segments[index] was saved after the latest suspension.
+// That event has then not made the segment outdated, so no viewer need skip it.
 func (r *Replica) wasNewestAtResume(index int) bool {
 	return index+1 < len(r.segments) && r.segments[index+1].Number == r.segments[index].Number+1 &&
 		r.segments[index+1].SavedAt.After(r.hub.GetResumeTime())

@@ -115,6 +115,7 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 		link.openSegmentConnection()
 		r.sendPrefetch()
 		r.repeatFetches()
+		r.sendQuery(now)
 		if len(r.segments) == 0 {
 			r.scheduleCheck(u.answerTimeout)
 		}
@@ -173,6 +174,9 @@ func (r *Replica) handleStatus(from cluster.NodeID, received status, now time.Ti
 	}
 	if received.hasProof && r.isStarted() {
 		r.addProof(received.proof, now)
+		if !received.isProofEarly {
+			r.recordAnswer(r.hub.clock.convertToLocalTime(received.proof.ValidAt), received.proof.NewestNumber)
+		}
 	}
 }
 

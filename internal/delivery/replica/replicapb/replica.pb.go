@@ -115,6 +115,8 @@ type Control struct {
 	//	*Control_FetchNumber
 	//	*Control_FetchFailedNumber
 	//	*Control_Prefetch
+	//	*Control_NewestQuery
+	//	*Control_NewestAnswer
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// With subscribe_after or probe: the receiver is asked as a gateway.
 	Relay         *Relay `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
@@ -247,6 +249,24 @@ func (x *Control) GetPrefetch() bool {
 	return false
 }
 
+func (x *Control) GetNewestQuery() *NewestQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_NewestQuery); ok {
+			return x.NewestQuery
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetNewestAnswer() *NewestAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_NewestAnswer); ok {
+			return x.NewestAnswer
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetRelay() *Relay {
 	if x != nil {
 		return x.Relay
@@ -300,6 +320,15 @@ type Control_Prefetch struct {
 	Prefetch bool `protobuf:"varint,10,opt,name=prefetch,proto3,oneof"`
 }
 
+type Control_NewestQuery struct {
+	// Subscriber to source, or origin to origin. It may stay unanswered.
+	NewestQuery *NewestQuery `protobuf:"bytes,12,opt,name=newest_query,json=newestQuery,proto3,oneof"`
+}
+
+type Control_NewestAnswer struct {
+	NewestAnswer *NewestAnswer `protobuf:"bytes,13,opt,name=newest_answer,json=newestAnswer,proto3,oneof"`
+}
+
 func (*Control_SubscribeAfter) isControl_Kind() {}
 
 func (*Control_Unsubscribe) isControl_Kind() {}
@@ -318,6 +347,117 @@ func (*Control_FetchFailedNumber) isControl_Kind() {}
 
 func (*Control_Prefetch) isControl_Kind() {}
 
+func (*Control_NewestQuery) isControl_Kind() {}
+
+func (*Control_NewestAnswer) isControl_Kind() {}
+
+type NewestQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the query in the sender's process, without suspensions.
+	Id int64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The epoch in which the sender is an origin, or 0.
+	OriginEpoch   uint64 `protobuf:"varint,2,opt,name=origin_epoch,json=originEpoch,proto3" json:"origin_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewestQuery) Reset() {
+	*x = NewestQuery{}
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewestQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewestQuery) ProtoMessage() {}
+
+func (x *NewestQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewestQuery.ProtoReflect.Descriptor instead.
+func (*NewestQuery) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NewestQuery) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NewestQuery) GetOriginEpoch() uint64 {
+	if x != nil {
+		return x.OriginEpoch
+	}
+	return 0
+}
+
+// NewestAnswer states that no segment above number had been acknowledged when the query id was sent.
+type NewestAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewestAnswer) Reset() {
+	*x = NewestAnswer{}
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewestAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewestAnswer) ProtoMessage() {}
+
+func (x *NewestAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewestAnswer.ProtoReflect.Descriptor instead.
+func (*NewestAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NewestAnswer) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NewestAnswer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Relay lets a gateway copy a stream of which it has no replica.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +472,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +484,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +497,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relay) GetRoute() *Route {
@@ -393,7 +533,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +545,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +558,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetProof() *Proof {
@@ -447,7 +587,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +599,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +612,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proof) GetNewestNumber() uint64 {
@@ -511,7 +651,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +663,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +676,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -603,7 +743,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +755,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +768,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Segment) GetStream() string {
@@ -711,7 +851,7 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
 	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\x12\x1c\n" +
-	"\tsaturated\x18\x05 \x01(\bR\tsaturated\"\xc2\x03\n" +
+	"\tsaturated\x18\x05 \x01(\bR\tsaturated\"\xcb\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -724,9 +864,17 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\ffetch_number\x18\b \x01(\x04H\x00R\vfetchNumber\x120\n" +
 	"\x13fetch_failed_number\x18\t \x01(\x04H\x00R\x11fetchFailedNumber\x12\x1c\n" +
 	"\bprefetch\x18\n" +
-	" \x01(\bH\x00R\bprefetch\x12,\n" +
+	" \x01(\bH\x00R\bprefetch\x12A\n" +
+	"\fnewest_query\x18\f \x01(\v2\x1c.bitlark.replica.NewestQueryH\x00R\vnewestQuery\x12D\n" +
+	"\rnewest_answer\x18\r \x01(\v2\x1d.bitlark.replica.NewestAnswerH\x00R\fnewestAnswer\x12,\n" +
 	"\x05relay\x18\v \x01(\v2\x16.bitlark.replica.RelayR\x05relayB\x06\n" +
-	"\x04kindJ\x04\b\x14\x10\x18\"r\n" +
+	"\x04kindJ\x04\b\x14\x10\x18\"@\n" +
+	"\vNewestQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12!\n" +
+	"\forigin_epoch\x18\x02 \x01(\x04R\voriginEpoch\"6\n" +
+	"\fNewestAnswer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"r\n" +
 	"\x05Relay\x12,\n" +
 	"\x05route\x18\x01 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12#\n" +
@@ -771,29 +919,33 @@ func file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP() []byte
 	return file_internal_delivery_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_delivery_replica_replicapb_replica_proto_goTypes = []any{
-	(*Batch)(nil),   // 0: bitlark.replica.Batch
-	(*Control)(nil), // 1: bitlark.replica.Control
-	(*Relay)(nil),   // 2: bitlark.replica.Relay
-	(*Status)(nil),  // 3: bitlark.replica.Status
-	(*Proof)(nil),   // 4: bitlark.replica.Proof
-	(*Route)(nil),   // 5: bitlark.replica.Route
-	(*Segment)(nil), // 6: bitlark.replica.Segment
+	(*Batch)(nil),        // 0: bitlark.replica.Batch
+	(*Control)(nil),      // 1: bitlark.replica.Control
+	(*NewestQuery)(nil),  // 2: bitlark.replica.NewestQuery
+	(*NewestAnswer)(nil), // 3: bitlark.replica.NewestAnswer
+	(*Relay)(nil),        // 4: bitlark.replica.Relay
+	(*Status)(nil),       // 5: bitlark.replica.Status
+	(*Proof)(nil),        // 6: bitlark.replica.Proof
+	(*Route)(nil),        // 7: bitlark.replica.Route
+	(*Segment)(nil),      // 8: bitlark.replica.Segment
 }
 var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
 	1, // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
-	3, // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
-	3, // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
-	2, // 3: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
-	5, // 4: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
-	4, // 5: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
-	5, // 6: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
+	5, // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
+	2, // 3: bitlark.replica.Control.newest_query:type_name -> bitlark.replica.NewestQuery
+	3, // 4: bitlark.replica.Control.newest_answer:type_name -> bitlark.replica.NewestAnswer
+	4, // 5: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
+	7, // 6: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
+	6, // 7: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
+	7, // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_replica_replicapb_replica_proto_init() }
@@ -811,6 +963,8 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 		(*Control_FetchNumber)(nil),
 		(*Control_FetchFailedNumber)(nil),
 		(*Control_Prefetch)(nil),
+		(*Control_NewestQuery)(nil),
+		(*Control_NewestAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -818,7 +972,7 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_replica_replicapb_replica_proto_rawDesc), len(file_internal_delivery_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
