@@ -9,10 +9,14 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 )
 
+// connectionAttemptDelay is the wait for one address before the next is dialed too, as in Happy Eyeballs.
+const connectionAttemptDelay = 250 * time.Millisecond
+
 // addressRotation opens each connection to a host name at the address after that of the previous one. A
-// net.Dialer always starts at the first, and the kernel of a paused node there accepts every connection.
+// net.Dialer always starts at the first, where the kernel of a paused node accepts every connection, and a lost host costs seconds.
 type addressRotation struct {
 	dial       dialFunc
 	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -37,48 +41,91 @@ func newRotatingTransport(base *http.Transport) rotatingTransport {
 	return rotatingTransport{transport, rotation}
 }
 
+// dialNextAddress starts a dial to one more address after each failure and each connectionAttemptDelay, and returns the first connection.
 func (r *addressRotation) dialNextAddress(ctx context.Context, network, address string) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // The dial reports a malformed address.
-	if addresses := r.listAddresses(ctx, host); len(addresses) > 1 {
-		r.mu.Lock()
-		next := addresses[(slices.Index(addresses, r.lastAddresses[host])+1)%len(addresses)]
-		r.lastAddresses[host] = next
-		r.mu.Unlock()
-		if connection, err := r.dial(ctx, network, net.JoinHostPort(next.String(), port)); err == nil || ctx.Err() != nil {
-			return connection, err
-		}
+	preferred, others := r.listAddresses(ctx, host)
+	if len(preferred) == 0 {
+		return r.dial(ctx, network, address)
 	}
-	connection, err := r.dial(ctx, network, address)
-	if _, parseErr := netip.ParseAddr(host); err == nil && parseErr != nil {
-		if remote, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			if _, isKnown := r.lastAddresses[host]; !isKnown {
-				r.lastAddresses[host] = remote.AddrPort().Addr().Unmap()
+	addresses := slices.Concat(preferred, others)
+	r.setLastAddress(host, addresses[0])
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		address    netip.Addr
+		connection net.Conn
+		err        error
+	}
+	results, hasReturned := make(chan result), make(chan struct{})
+	defer close(hasReturned)
+	var failures []error
+	for startedCount := 0; len(failures) < len(addresses); {
+		var nextStart <-chan time.Time
+		if startedCount < len(addresses) {
+			go func(dialed netip.Addr) {
+				connection, err := r.dial(ctx, network, net.JoinHostPort(dialed.String(), port))
+				select {
+				case results <- result{dialed, connection, err}:
+				case <-hasReturned:
+					if err == nil {
+						connection.Close()
+					}
+				}
+			}(addresses[startedCount])
+			startedCount, nextStart = startedCount+1, time.After(connectionAttemptDelay)
+		}
+		select {
+		case <-nextStart:
+		case dialed := <-results:
+			if dialed.err == nil {
+				r.setLastAddress(host, dialed.address)
+				return dialed.connection, nil
+			}
+			if failures = append(failures, dialed.err); ctx.Err() != nil {
+				return nil, dialed.err
 			}
 		}
 	}
-	return connection, err
+	return nil, failures[0]
 }
 
-// listAddresses returns the sorted addresses of host in the family of its first connection, which is known to
-// work. It returns none before that connection.
-func (r *addressRotation) listAddresses(ctx context.Context, host string) []netip.Addr {
+func (r *addressRotation) setLastAddress(host string, address netip.Addr) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastAddresses[host] = address
+}
+
+// listAddresses returns the addresses of host in the family of its last connection, from the one after that
+// connection's, and those of the other family. Before any connection it starts with the resolver's first.
+func (r *addressRotation) listAddresses(ctx context.Context, host string) (preferred, others []netip.Addr) {
+	resolved, _ := r.lookUpHost(ctx, "ip", host) // The dial of the name reports a failure.
+	if len(resolved) == 0 {
+		return nil, nil
+	}
 	r.mu.Lock()
 	last, isKnown := r.lastAddresses[host]
 	r.mu.Unlock()
 	if !isKnown {
-		return nil
+		last = resolved[0].Unmap()
 	}
-	resolved, _ := r.lookUpHost(ctx, "ip", host) // The dial of the name reports a failure.
-	var addresses []netip.Addr
 	for _, address := range resolved {
 		if address = address.Unmap(); address.Is4() == last.Is4() {
-			addresses = append(addresses, address)
+			preferred = append(preferred, address)
+		} else {
+			others = append(others, address)
 		}
 	}
-	slices.SortFunc(addresses, netip.Addr.Compare)
-	return slices.Compact(addresses)
+	if len(preferred) == 0 {
+		preferred, others = others, nil
+	}
+	slices.SortFunc(preferred, netip.Addr.Compare)
+	preferred = slices.Compact(preferred)
+	index, isFound := slices.BinarySearchFunc(preferred, last, netip.Addr.Compare)
+	if isFound && isKnown {
+		index++
+	}
+	return slices.Concat(preferred[index:], preferred[:index]), others
 }
 
 // listNodeURLs yields each of baseURLs once for each node that transport reaches by its host name.
@@ -90,7 +137,8 @@ func listNodeURLs(ctx context.Context, transport http.RoundTripper, baseURLs []s
 				return
 			}
 			if parsed, err := url.Parse(baseURL); err == nil && isRotating {
-				for range len(rotating.rotation.listAddresses(ctx, parsed.Hostname())) - 1 {
+				addresses, _ := rotating.rotation.listAddresses(ctx, parsed.Hostname())
+				for range len(addresses) - 1 {
 					if !yield(baseURL) {
 						return
 					}
