@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,9 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 
 func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
 	stream := control.Stream
+	if takedown := cmp.Or(control.GetStatus(), control.GetProbeReply()).GetTakedown(); takedown != nil {
+		h.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
+	}
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
 		r := h.lockReplica(stream)

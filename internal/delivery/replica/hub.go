@@ -75,7 +75,7 @@ type Hub struct {
 
 	replicas  sync.Map // Stream name to *Replica.
 	links     sync.Map // cluster.NodeID to *link.
-	takedowns sync.Map // Stream name to the argument lastNumber of ApplyTakedown.
+	takedowns sync.Map // Stream name to *replicapb.Takedown.
 	copyBps   atomic.Int64
 	warmer    gatewayWarmer
 

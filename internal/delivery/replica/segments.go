@@ -95,7 +95,8 @@ func (r *Replica) expireSegments(now time.Time) bool {
 
 // addProof accepts a proof from any server or epoch, because a proof stays true.
 func (r *Replica) addProof(proof segment.Proof, now time.Time) {
-	if r.isTakenDown(proof.NewestNumber) {
+	// An end without a number follows a takedown, so it does not show that segments are current.
+	if r.isTakenDown(proof.NewestNumber) || proof.Ended && proof.NewestNumber == 0 && len(r.segments) > 0 {
 		return
 	}
 	if proof.NewestNumber > r.getNewestNumber() {

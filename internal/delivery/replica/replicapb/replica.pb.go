@@ -526,7 +526,9 @@ type Status struct {
 	// Absent before the first proof. The sender holds the segment that it names.
 	Proof *Proof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Absent if unchanged.
-	Route         *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	Route *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	// The stream's latest one, if the sender knows any.
+	Takedown      *Takedown `protobuf:"bytes,3,opt,name=takedown,proto3" json:"takedown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,65 @@ func (x *Status) GetRoute() *Route {
 	return nil
 }
 
+func (x *Status) GetTakedown() *Takedown {
+	if x != nil {
+		return x.Takedown
+	}
+	return nil
+}
+
+type Takedown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LastNumber    uint64                 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takedown) Reset() {
+	*x = Takedown{}
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takedown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takedown) ProtoMessage() {}
+
+func (x *Takedown) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takedown.ProtoReflect.Descriptor instead.
+func (*Takedown) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Takedown) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Takedown) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
 type Proof struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	NewestNumber uint64                 `protobuf:"varint,1,opt,name=newest_number,json=newestNumber,proto3" json:"newest_number,omitempty"`
@@ -587,7 +648,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +660,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +673,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Proof) GetNewestNumber() uint64 {
@@ -651,7 +712,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +724,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +737,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -743,7 +804,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +816,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +829,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Segment) GetStream() string {
@@ -878,10 +939,15 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Relay\x12,\n" +
 	"\x05route\x18\x01 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12#\n" +
-	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"d\n" +
+	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"\x9b\x01\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
-	"\x05route\x18\x02 \x01(\v2\x16.bitlark.replica.RouteR\x05route\"]\n" +
+	"\x05route\x18\x02 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x125\n" +
+	"\btakedown\x18\x03 \x01(\v2\x19.bitlark.replica.TakedownR\btakedown\"A\n" +
+	"\bTakedown\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vlast_number\x18\x02 \x01(\x04R\n" +
+	"lastNumber\"]\n" +
 	"\x05Proof\x12#\n" +
 	"\rnewest_number\x18\x01 \x01(\x04R\fnewestNumber\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x19\n" +
@@ -919,7 +985,7 @@ func file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP() []byte
 	return file_internal_delivery_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_delivery_replica_replicapb_replica_proto_goTypes = []any{
 	(*Batch)(nil),        // 0: bitlark.replica.Batch
 	(*Control)(nil),      // 1: bitlark.replica.Control
@@ -927,25 +993,27 @@ var file_internal_delivery_replica_replicapb_replica_proto_goTypes = []any{
 	(*NewestAnswer)(nil), // 3: bitlark.replica.NewestAnswer
 	(*Relay)(nil),        // 4: bitlark.replica.Relay
 	(*Status)(nil),       // 5: bitlark.replica.Status
-	(*Proof)(nil),        // 6: bitlark.replica.Proof
-	(*Route)(nil),        // 7: bitlark.replica.Route
-	(*Segment)(nil),      // 8: bitlark.replica.Segment
+	(*Takedown)(nil),     // 6: bitlark.replica.Takedown
+	(*Proof)(nil),        // 7: bitlark.replica.Proof
+	(*Route)(nil),        // 8: bitlark.replica.Route
+	(*Segment)(nil),      // 9: bitlark.replica.Segment
 }
 var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
-	1, // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
-	5, // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
-	5, // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
-	2, // 3: bitlark.replica.Control.newest_query:type_name -> bitlark.replica.NewestQuery
-	3, // 4: bitlark.replica.Control.newest_answer:type_name -> bitlark.replica.NewestAnswer
-	4, // 5: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
-	7, // 6: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
-	6, // 7: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
-	7, // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
+	5,  // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
+	5,  // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
+	2,  // 3: bitlark.replica.Control.newest_query:type_name -> bitlark.replica.NewestQuery
+	3,  // 4: bitlark.replica.Control.newest_answer:type_name -> bitlark.replica.NewestAnswer
+	4,  // 5: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
+	8,  // 6: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
+	7,  // 7: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
+	8,  // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
+	6,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_replica_replicapb_replica_proto_init() }
@@ -972,7 +1040,7 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_replica_replicapb_replica_proto_rawDesc), len(file_internal_delivery_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
