@@ -89,6 +89,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
 		IsSaturated:        s.cpuMonitor.IsSaturated,
+		IsCongested:        s.cpuMonitor.IsCongested,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	suspensions := suspension.NewDetector(nil)

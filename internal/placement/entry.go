@@ -85,7 +85,7 @@ func (p *regionPolicy) ListEntryServers(wallTime time.Time, region string) []Ent
 
 func selectEntryServers(servers []*serverState, isEligible func(*serverState) bool) (entries []EntryServer) {
 	for _, server := range servers {
-		if isEligible(server) && server.displacedFreeBps.Load() > 0 {
+		if isEligible(server) && (server.load.AcceptsConnections || server.displacedFreeBps.Load() > 0) {
 			entries = append(entries, NewEntryServer(server.id, server.newViewerFreeBps.Load(), server.capacityBps.Load()))
 		}
 	}

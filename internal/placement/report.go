@@ -27,6 +27,10 @@ type ServerLoad struct {
 	AdmittedCount uint64
 	RefusedCount  uint64
 	Draining      bool
+	// AcceptsConnections tells a full server, which still redirects viewers, from one that they cannot reach.
+	AcceptsConnections bool
+	// IsCongested is true while viewers may be waiting for the server's CPU time.
+	IsCongested bool
 }
 
 // ReplicaReport is the state of one stream on one server.

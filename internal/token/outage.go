@@ -15,7 +15,7 @@ type outage struct{ startedAt, endedAt time.Time }
 func (o *outage) isRecent(now time.Time) bool { return now.Sub(o.endedAt) < Lifetime }
 
 // RecordOutage notes that viewers may be waiting for this node at now. A token that was valid at the start
-// of the outage stays valid until Lifetime after its end. Calls must not overlap.
+// of the outage stays valid until Lifetime after its end. Of calls that overlap, any one takes effect.
 func (s *Signer) RecordOutage(now time.Time) {
 	extended := &outage{startedAt: now, endedAt: now}
 	if last := s.outage.Load(); last.isRecent(now) {

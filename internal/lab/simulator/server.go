@@ -77,6 +77,7 @@ func (s *server) listReplicas() []*replica {
 func (s *server) sendReportIfDue(at time.Duration) {
 	s.budget.UpdateDisplacedDemand(convertTime(s.region.now))
 	load := s.budget.GetLoad()
+	load.AcceptsConnections = true
 	isDue := at-s.reportedAt >= placement.ReportInterval || s.hasRunCommand || load.RefusedCount > s.reportedLoad.RefusedCount ||
 		load.AdmittedCount-s.reportedLoad.AdmittedCount >= earlyReportAdmissionCount
 	if !isDue || s.state != nodeRunning {

@@ -135,6 +135,7 @@ type fakeServer struct {
 	freeBps             int64
 	refusedCount        uint64
 	isAtConnectionLimit atomic.Bool
+	isCongested         atomic.Bool
 	// openPaths has the paths of the requests whose bodies are being read.
 	openPaths sync.Map
 	resumed   chan struct{} // Nil unless the server is paused.
@@ -278,6 +279,7 @@ func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 	server.Agent = agent.New(agent.Options{
 		Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry(),
 		AcceptsConnections: func() bool { return !server.isAtConnectionLimit.Load() },
+		IsCongested:        server.isCongested.Load,
 	})
 	listener := network.Listen(directory.HTTPProtocol)
 	peertest.StartService(f.t, func(ctx context.Context) error {

@@ -104,6 +104,9 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	for _, replica := range report.Replicas {
 		current.replicas[replica.Stream] = replica
 	}
+	if report.Load.IsCongested { // The viewers in its queue cannot renew their tokens, and may come here next.
+		s.options.Signer.RecordOutage(now)
+	}
 	s.options.Policy.ApplyReport(now, report)
 	s.metrics.reportCount.Inc()
 	return true

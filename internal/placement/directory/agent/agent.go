@@ -50,6 +50,8 @@ type Options struct {
 	AcceptsConnections func() bool
 	// IsSaturated, unless nil, reports whether the server lacks CPU time.
 	IsSaturated func() bool
+	// IsCongested, unless nil, is also true while only handshakes wait for CPU time.
+	IsCongested func() bool
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
 }

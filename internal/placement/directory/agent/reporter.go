@@ -110,7 +110,8 @@ func (r *reporter) sampleServer(ctx context.Context) {
 
 func (r *reporter) getLoad() placement.ServerLoad {
 	load := r.delivery.GetLoad()
-	if r.options.AcceptsConnections != nil && !r.options.AcceptsConnections() {
+	load.IsCongested = r.options.IsCongested != nil && r.options.IsCongested()
+	if load.AcceptsConnections = r.options.AcceptsConnections == nil || r.options.AcceptsConnections(); !load.AcceptsConnections {
 		load.NewViewerFreeBps, load.DisplacedFreeBps = 0, 0
 	}
 	return load

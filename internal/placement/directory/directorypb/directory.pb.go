@@ -98,17 +98,19 @@ func (x *ServerReport) GetRemovedStreams() []string {
 }
 
 type ServerLoad struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ViewerCount      int64                  `protobuf:"varint,1,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
-	ViewerBps        int64                  `protobuf:"varint,2,opt,name=viewer_bps,json=viewerBps,proto3" json:"viewer_bps,omitempty"`
-	CopyBps          int64                  `protobuf:"varint,3,opt,name=copy_bps,json=copyBps,proto3" json:"copy_bps,omitempty"`
-	NewViewerFreeBps int64                  `protobuf:"varint,4,opt,name=new_viewer_free_bps,json=newViewerFreeBps,proto3" json:"new_viewer_free_bps,omitempty"`
-	DisplacedFreeBps int64                  `protobuf:"varint,5,opt,name=displaced_free_bps,json=displacedFreeBps,proto3" json:"displaced_free_bps,omitempty"`
-	AdmittedCount    uint64                 `protobuf:"varint,6,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
-	RefusedCount     uint64                 `protobuf:"varint,7,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
-	Draining         bool                   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ViewerCount        int64                  `protobuf:"varint,1,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	ViewerBps          int64                  `protobuf:"varint,2,opt,name=viewer_bps,json=viewerBps,proto3" json:"viewer_bps,omitempty"`
+	CopyBps            int64                  `protobuf:"varint,3,opt,name=copy_bps,json=copyBps,proto3" json:"copy_bps,omitempty"`
+	NewViewerFreeBps   int64                  `protobuf:"varint,4,opt,name=new_viewer_free_bps,json=newViewerFreeBps,proto3" json:"new_viewer_free_bps,omitempty"`
+	DisplacedFreeBps   int64                  `protobuf:"varint,5,opt,name=displaced_free_bps,json=displacedFreeBps,proto3" json:"displaced_free_bps,omitempty"`
+	AdmittedCount      uint64                 `protobuf:"varint,6,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	RefusedCount       uint64                 `protobuf:"varint,7,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	Draining           bool                   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	AcceptsConnections bool                   `protobuf:"varint,9,opt,name=accepts_connections,json=acceptsConnections,proto3" json:"accepts_connections,omitempty"`
+	Congested          bool                   `protobuf:"varint,10,opt,name=congested,proto3" json:"congested,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ServerLoad) Reset() {
@@ -193,6 +195,20 @@ func (x *ServerLoad) GetRefusedCount() uint64 {
 func (x *ServerLoad) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *ServerLoad) GetAcceptsConnections() bool {
+	if x != nil {
+		return x.AcceptsConnections
+	}
+	return false
+}
+
+func (x *ServerLoad) GetCongested() bool {
+	if x != nil {
+		return x.Congested
 	}
 	return false
 }
@@ -1270,7 +1286,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04load\x18\x02 \x01(\v2\x1d.bitlark.directory.ServerLoadR\x04load\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12<\n" +
 	"\breplicas\x18\x04 \x03(\v2 .bitlark.directory.ReplicaReportR\breplicas\x12'\n" +
-	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\xae\x02\n" +
+	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\xfd\x02\n" +
 	"\n" +
 	"ServerLoad\x12!\n" +
 	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1281,7 +1297,10 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x12displaced_free_bps\x18\x05 \x01(\x03R\x10displacedFreeBps\x12%\n" +
 	"\x0eadmitted_count\x18\x06 \x01(\x04R\radmittedCount\x12#\n" +
 	"\rrefused_count\x18\a \x01(\x04R\frefusedCount\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"\x80\x02\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12/\n" +
+	"\x13accepts_connections\x18\t \x01(\bR\x12acceptsConnections\x12\x1c\n" +
+	"\tcongested\x18\n" +
+	" \x01(\bR\tcongested\"\x80\x02\n" +
 	"\rReplicaReport\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12%\n" +
