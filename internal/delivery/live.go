@@ -16,7 +16,6 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -46,6 +45,8 @@ type poll struct {
 	choice selection.Choice
 	// isOversized is true if body exceeds slot.getMaxLiveBytes.
 	isOversized bool
+	// refuseAt is the result of computeRefusalTime, if the viewer lacks a segment.
+	refuseAt time.Time
 	// linkValue and timeoutValue save the allocation of two header values.
 	linkValue, timeoutValue [1]string
 }
@@ -151,7 +152,11 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 			writer.WriteHeader(http.StatusNoContent)
 			return wait, nil
 		}
-		if !errors.Is(p.sendBody(ctx, writer), egress.ErrExpired) {
+		err = p.sendBody(ctx, writer)
+		if errors.Is(err, egress.ErrNoProcessor) {
+			clear(header)
+			return wait, p.shedViewer()
+		} else if !errors.Is(err, egress.ErrExpired) {
 			return wait, nil // The response has begun.
 		}
 		clear(header)
@@ -165,12 +170,11 @@ func (s *Service) setLiveHeaders(header http.Header) {
 
 func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	header := writer.Header()
-	transfer := egress.Transfer{Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHoldDeadline()}
+	transfer := egress.Transfer{
+		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHoldDeadline(), ExpiresAt: p.choice.Deadline, RefuseAt: p.refuseAt,
+	}
 	if p.hasFirstPriority() {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)
-	}
-	if !p.service.options.IsSaturated() { // In a shortage, a second choice would be as late.
-		transfer.ExpiresAt = p.choice.Deadline
 	}
 	hasGap := p.after > 0 && p.body.Number > p.after+1
 	if hasGap {
@@ -217,9 +221,6 @@ func (p *poll) commitResponse(header http.Header) {
 func (p *poll) startDeadline(ctx context.Context, header http.Header, startAt time.Time) {
 	// A reset for this server's own delay would only add a handshake to its load.
 	deadline := p.choice.Deadline.Add(max(startAt.Sub(p.choice.LatestStart), 0))
-	if p.service.options.IsSaturated() {
-		deadline = startAt.Add(timeouts.BodyDeadline)
-	}
 	now := time.Now()
 	p.timeoutValue[0] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
 	header[api.HeaderBodyTimeout] = p.timeoutValue[:]

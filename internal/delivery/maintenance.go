@@ -17,11 +17,12 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	load, table, lost := s.GetLoad(), s.slots, lostBodies{}
 	defer s.announceLostBodies(lost)
 	hasAdmissionHold, repairBps := s.options.Router.HasWaitingViewers(s.options.Self.Region), s.options.GetRepairBps()
-	repair := s.sampleRepair()
+	repair, cpuBacklog := s.sampleRepair(), s.options.Scheduler.GetCPUBacklog()
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	table.budget.UpdateDisplacedDemand(now)
 	table.budget.ObserveRepair(now, repair)
+	table.budget.ObserveCPUBacklog(cpuBacklog)
 	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)

@@ -16,6 +16,7 @@ type metrics struct {
 	gaps             prometheus.Counter
 	expiredSlots     prometheus.Counter
 	evictedSlots     prometheus.Counter
+	shedSlots        prometheus.Counter
 	droppedMessages  prometheus.Counter
 	segmentAge       prometheus.Histogram
 }
@@ -45,6 +46,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 		failedDeliveries: newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
 		gaps:             newCounter("gaps_total", "Responses with a gap marker."),
 		evictedSlots:     newCounter("evicted_slots_total", "Slots removed because a repair was late."),
+		shedSlots:        newCounter("shed_slots_total", "Slots removed because their segment had no CPU time by its deadline."),
 		expiredSlots:     newCounter("expired_slots_total", "Slots removed because they were idle."),
 		droppedMessages:  newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
 		segmentAge: factory.NewHistogram(prometheus.HistogramOpts{

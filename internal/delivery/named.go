@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -63,7 +64,12 @@ func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, 
 	}
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
 	transfer.Deadline = timing.GetLater(requested.SavedAt.Add(timeouts.BodyDeadline-timeouts.PathAllowance), time.Now().Add(timeouts.HoldTime))
-	return s.sendSegment(ctx, writer, requested, transfer)
+	transfer.RefuseAt = transfer.Deadline.Add(timeouts.PathAllowance)
+	err := s.sendSegment(ctx, writer, requested, transfer)
+	if errors.Is(err, egress.ErrNoProcessor) {
+		return fmt.Errorf("%w: %w", s.redirectOrRefuse(ctx, s.shedViewer()), egress.ErrLinkBusy)
+	}
+	return err
 }
 
 // waitForCapacity reports whether size bytes may be sent now: at the viewer's reserved rateBps, on spare

@@ -36,13 +36,19 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		wait = egress.Wait{GrantFrom: p.allowance.GetReadyTime(), MaxGrantBytes: p.getMaxLiveBytes()}
 		wait.NeedsGrant = p.canWaitForGrant() && (!hasNext || len(findOldestAbove(proven.Snapshot, after).Body) <= wait.MaxGrantBytes)
 		wait.CanDefer = wait.NeedsGrant && p.acceptsProcessing && !proven.Ended
+		if hasNext {
+			p.refuseAt = p.computeRefusalTime(proven.Snapshot, after)
+		}
 		switch p.body = nil; {
+		case hasNext && p.grantedBytes == 0 && time.Until(p.refuseAt) <= 0 && p.service.options.Scheduler.IsOverloaded():
+			return wait, p.shedViewer()
 		case wait.CanDefer && p.grantedBytes == 0 && p.deferResponse(writer, holdDeadline):
 			if p.service.options.IsSaturated() { // As in waitForProof, the proof has the whole hold.
 				wakeAt = p.deferredUntil
 			}
 			if holdDeadline = p.deferredUntil; hasNext {
 				wait.Pending, wait.GrantFrom = findOldestAbove(proven.Snapshot, after), time.Time{}
+				wakeAt = timing.GetEarlier(wakeAt, timing.GetLater(p.refuseAt, time.Now().Add(egress.MaxTimeoutDelay)))
 			}
 		case hasNext:
 			p.chooseBody(ctx, proven, after, switchAt)

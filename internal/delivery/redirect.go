@@ -95,7 +95,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 		return s.newRedirect(target, string(reason))
 	}
 	if request.Kind != placement.ViewerNew {
-		return s.newRefusal(reason).WithRetryAfter(timeouts.ResumeAllowance)
+		return s.newRefusal(reason).WithRetryAfter(service.slots.scheduleRetry())
 	}
 	retryAt := time.Now().Add(cmp.Or(retryAfter, rand.N(maxRetryJitter)))
 	if isSaturated { // A held request costs nothing, and slows a client that ignores the hint.

@@ -11,7 +11,6 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -41,11 +40,9 @@ func TestServerWithoutIdleProcessorAnswersEachViewerInTime(t *testing.T) {
 				lateCount++
 			}
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if lateCount > 0 {
-				t.Errorf("%d of %d viewers had no segment, redirect or refusal %v after the save", lateCount, viewerCount, timeouts.FreshnessBound)
-			}
-		})
+		if lateCount > 0 {
+			t.Errorf("%d of %d viewers had no segment, redirect or refusal %v after the save", lateCount, viewerCount, timeouts.FreshnessBound)
+		}
 	})
 }
 
@@ -60,10 +57,8 @@ func TestSaturatedServerGivesNoBodyADeadlineBeyondTheFreshnessBound(t *testing.T
 		if err != nil {
 			t.Fatal(err)
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if deadline := age + time.Duration(timeoutMilliseconds)*time.Millisecond; deadline > timeouts.FreshnessBound {
-				t.Errorf("the body may end %v after its save, expected at most %v", deadline, timeouts.FreshnessBound)
-			}
-		})
+		if deadline := age + time.Duration(timeoutMilliseconds)*time.Millisecond; deadline > timeouts.FreshnessBound {
+			t.Errorf("the body may end %v after its save, expected at most %v", deadline, timeouts.FreshnessBound)
+		}
 	})
 }

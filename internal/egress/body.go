@@ -35,6 +35,9 @@ type Transfer struct {
 	// ExpiresAt, unless zero, is the last instant at which the headers may be sent. It is later than
 	// Deadline, so only a process that was paused misses it.
 	ExpiresAt time.Time
+	// RefuseAt, unless zero, is when a transfer without headers fails with ErrNoProcessor while IsOverloaded.
+	// Any other then ends its wait at Deadline, without an idle processor.
+	RefuseAt time.Time
 	// GrantedBytes is how much of the body AcquireGrant or WaitForChange has granted already.
 	GrantedBytes int
 	// PrepareHeaders, unless nil, is called once, just before the headers are sent, with the
@@ -49,7 +52,7 @@ func computeChunkSize(capacityBps int64) int {
 }
 
 // WriteBody sets Content-Length and sends body, which must never change, as a 200 response.
-// After ErrLinkBusy nothing has been sent, and the caller may send an error response. After any
+// After ErrLinkBusy or ErrNoProcessor nothing has been sent, and the caller may send an error response. After any
 // other error it must not write.
 func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, class Class, body []byte, deadline time.Time) error {
 	return s.WriteTransfer(ctx, writer, Transfer{Class: class, Deadline: deadline}, body)
@@ -81,7 +84,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		chunk = body
 	}
 	if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
-		if errors.Is(err, ErrLinkBusy) {
+		if errors.Is(err, ErrLinkBusy) || errors.Is(err, ErrNoProcessor) {
 			writer.Header().Del("Content-Length")
 		}
 		return err
@@ -108,7 +111,7 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		}
 		transfer.GrantedBytes -= len(chunk)
 		chunk = s.cutChunk(body)
-		transfer.FlushAt = time.Now()
+		transfer.FlushAt, transfer.RefuseAt = time.Now(), time.Time{}
 		if err := s.waitForGrant(ctx, transfer, len(chunk), flush); err != nil {
 			// The response has begun, so the error must not match ErrLinkBusy.
 			return fmt.Errorf("wait to send the last %d body bytes: %s", len(body), err.Error())

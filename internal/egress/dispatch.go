@@ -19,15 +19,17 @@ const (
 // dispatchWaiters wakes one batch, and schedules the next. Like the functions that it calls, it requires s.mu.
 func (s *Scheduler) dispatchWaiters(now time.Duration) {
 	defer s.armTimer(now)
-	for len(s.deferrable) > 0 && now-s.deferrable[0].deadline >= MaxTimeoutDelay {
-		s.wakeWaiter(s.deferrable[0].Value, errNoGrant)
-	}
+	s.expireWaiters(now)
 	for wokenCount := 1; !s.isWaitingForCPU() && (s.wakeTimedOut(now) || s.grantNext(now)); wokenCount++ {
 		if wokenCount == batchSize && s.cpuQueue != nil {
 			s.cpuQueue.SubmitTask(idle.ClassDelivery, s.continueDispatch)
-			return
+			break
 		}
 	}
+	if !s.hasCPUBacklog {
+		s.cpuBacklogSince = now
+	}
+	s.hasCPUBacklog = s.isWaitingForCPU()
 }
 
 func (s *Scheduler) isWaitingForCPU() bool {
@@ -52,20 +54,23 @@ func (s *Scheduler) continueDispatch() {
 	s.dispatchWaiters(time.Since(s.origin))
 }
 
-// wakeTimedOut wakes the waiter with the earliest timeout, and reports whether that is due. Its transfer
-// passes the queue if the link is free: headers alone would cost nearly as much CPU time.
+// wakeTimedOut wakes the waiter with the earliest timeout, and reports whether that is due.
 func (s *Scheduler) wakeTimedOut(now time.Duration) bool {
 	timeout := s.getNextTimeout()
 	if timeout == nil || timeout.Deadline > now {
 		return false
 	}
-	w := timeout.Value
+	s.grantOrWake(now, timeout.Value)
+	return true
+}
+
+// grantOrWake lets the transfer of w pass the queue if the link is free: headers alone would cost nearly as much CPU time.
+func (s *Scheduler) grantOrWake(now time.Duration, w *Waiter) {
 	if grant, isGranted := s.queue.PopItem(now, &w.transfer); isGranted {
 		s.deliverGrant(now, grant)
 	} else {
 		s.wakeWaiter(w, errNoGrant)
 	}
-	return true
 }
 
 // grantNext wakes the next transfer, and reports whether one starts or expires at now.

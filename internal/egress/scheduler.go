@@ -55,6 +55,9 @@ type Scheduler struct {
 	waitlists map[<-chan struct{}]*itemHeap[*Waiter]
 	// deferrable has the timeouts of waits with CanDefer, and timeouts has the others.
 	deferrable, timeouts itemHeap[*Waiter]
+	expiries             itemHeap[*Waiter] // Has each waiter of timeouts.
+	hasCPUBacklog        bool
+	cpuBacklogSince      time.Duration
 	waiterCount          uint64 // Since New.
 	windowRate           decayingRate
 	repairBytes          int64 // Granted since New.
@@ -134,6 +137,7 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	err := s.waitForLink(ctx, transfer, bytes, transfer.FlushAt)
 	if errors.Is(err, errNoGrant) {
 		flush()
+		transfer.RefuseAt = time.Time{}
 		transfer.isContinuation, transfer.Deadline = transfer.Class != ClassFirst, timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence))
 		return s.waitForLink(ctx, transfer, bytes, transfer.Deadline)
 	}

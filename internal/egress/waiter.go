@@ -35,6 +35,7 @@ type Wait struct {
 	MaxGrantBytes int
 	// CanDefer is true if the request has a much cheaper response than its segment. Once its timeout is
 	// MaxTimeoutDelay late, it wakes without a grant, and does not wait for an idle processor.
+	// Any other wait does so at its Deadline only while IsOverloaded.
 	CanDefer bool
 }
 
@@ -45,7 +46,10 @@ var errNoGrant = errors.New("the wait ended without a grant")
 type Waiter struct {
 	// transfer is in the waitlist of changed, unless that is nil, and otherwise in the Queue while its
 	// Count is 1. timeout is in timeouts while its Count is 1.
-	transfer, timeout     Item[*Waiter]
+	transfer, timeout Item[*Waiter]
+	// At expiry an overload ends the wait with expiryOutcome, or like a timeout if that is nil.
+	expiry                Item[*Waiter]
+	expiryOutcome         error
 	changed               <-chan struct{}
 	grantFrom, enqueuedAt time.Duration
 	maxGrantBytes         int
@@ -92,6 +96,7 @@ func (s *Scheduler) StartWait(w *Waiter, resumer httpserver.Resumer, wait Wait) 
 	now := time.Since(s.origin)
 	w.resumer, w.grantFrom, w.timeout.Deadline = resumer, math.MaxInt64, wait.Deadline.Sub(s.origin)
 	w.maxGrantBytes = cmp.Or(wait.MaxGrantBytes, math.MaxInt)
+	w.expiry.Deadline, w.expiryOutcome = w.timeout.Deadline, errNoGrant
 	if s.addTimeout(w, wait.CanDefer); wait.NeedsGrant && (!s.fairShare || wait.Pending != nil) {
 		w.grantFrom = wait.GrantFrom.Sub(s.origin)
 	}
@@ -171,6 +176,9 @@ func (s *Scheduler) enqueueWaiter(w *Waiter, transfer Transfer, bytes int, timeo
 	if timeoutAt.Before(transfer.Deadline) {
 		w.timeout.Deadline = timeoutAt.Sub(s.origin)
 	}
+	if w.expiry.Deadline, w.expiryOutcome = w.transfer.Deadline, nil; !transfer.RefuseAt.IsZero() {
+		w.expiry.Deadline, w.expiryOutcome = transfer.RefuseAt.Sub(s.origin), ErrNoProcessor
+	}
 	s.addTimeout(w, false)
 	if transfer.Class == ClassFirst {
 		s.grantNext(now) // Its goroutine has a processor already.
@@ -191,8 +199,9 @@ func (s *Scheduler) pushTransfer(now time.Duration, w *Waiter, transfer Transfer
 
 // addTimeout requires s.mu.
 func (s *Scheduler) addTimeout(w *Waiter, canDefer bool) {
-	if w.timeouts = &s.timeouts; canDefer {
-		w.timeouts = &s.deferrable
+	if w.timeouts = &s.deferrable; !canDefer {
+		w.timeouts, w.expiry.Value = &s.timeouts, w
+		heap.Push(&s.expiries, &w.expiry)
 	}
 	s.waiterCount++
 	w.timeout.Value, w.timeout.Count, w.timeout.sequence = w, 1, s.waiterCount
@@ -211,7 +220,9 @@ func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error 
 
 // removeWaiter requires s.mu.
 func (s *Scheduler) removeWaiter(w *Waiter) {
-	heap.Remove(w.timeouts, w.timeout.heapIndex)
+	if heap.Remove(w.timeouts, w.timeout.heapIndex); w.timeouts == &s.timeouts {
+		heap.Remove(&s.expiries, w.expiry.heapIndex)
+	}
 	if w.timeout.Count = 0; w.transfer.Count > 0 {
 		s.queue.RemoveItem(&w.transfer)
 	} else if w.changed != nil {

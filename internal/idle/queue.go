@@ -86,11 +86,12 @@ func (q *Queue) Run(ctx context.Context) error {
 			return fmt.Errorf("wait for an idle processor: %w", err)
 		}
 		q.RecordDelay(time.Since(busySince))
-		q.runTurn()
+		q.RunTurn()
 	}
 }
 
-func (q *Queue) runTurn() {
+// RunTurn is what Run does whenever a processor is idle. A test calls it instead, to model a CPU in virtual time.
+func (q *Queue) RunTurn() {
 	q.runTask(ClassDelivery)
 	if q.HasTask(ClassHandshake) && q.handshakeTurnCount.Add(-1) >= 0 {
 		q.runTask(ClassHandshake)

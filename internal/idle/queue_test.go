@@ -12,7 +12,7 @@ func TestLimitAppliesOnlyToHandshakes(t *testing.T) {
 			for class := range classCount {
 				queue.SubmitTask(class, func() {})
 			}
-			queue.runTurn()
+			queue.RunTurn()
 			for class := range classCount {
 				if !queue.HasTask(class) {
 					actual[class]++
@@ -30,7 +30,7 @@ func TestNewLimitResumesAWaitingHandshake(t *testing.T) {
 	queue.LimitHandshakes(0)
 	queue.SubmitTask(ClassHandshake, func() {})
 	<-queue.submitted
-	queue.runTurn()
+	queue.RunTurn()
 	if !queue.LimitHandshakes(1) || len(queue.submitted) == 0 {
 		t.Error("the delayed handshake is not reported, or no turn is scheduled for it")
 	}

@@ -18,15 +18,12 @@ const (
 	maxBackgroundPercent = 70
 )
 
-// minSaturatedViewerCount viewers are too few to saturate a core, so a refusal would free no CPU time.
-const minSaturatedViewerCount = 200
-
 // Budget is the egress reservations of one server. It is not safe for concurrent use.
 type Budget struct {
 	capacityBps   int64
 	load          placement.ServerLoad // GetLoad computes the free rates.
 	displaced     displacedDemand
-	isSaturated   bool
+	cpu           cpuLimit
 	backgroundBps int64
 	lateRepair    lateRepair
 }
@@ -55,17 +52,13 @@ func (b *Budget) getReservedBps() int64 {
 	return b.load.ViewerBps + b.load.CopyBps + b.getBackgroundBps()
 }
 
-// SetSaturated makes the Budget accept only displaced viewers while the server lacks CPU time.
-func (b *Budget) SetSaturated(isSaturated bool) { b.isSaturated = isSaturated }
-
 // SetDraining makes the Budget refuse every further reservation while draining is true.
 func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
 
 // GetFreeBps returns what viewers of kind can still reserve. A placement.ViewerMoving has a
 // working slot elsewhere, so it does not use the reserve for displaced viewers.
 func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
-	lacksCPU := b.isSaturated && b.load.ViewerCount >= minSaturatedViewerCount
-	if b.load.Draining || (lacksCPU || b.displaced.isExclusive()) && kind != placement.ViewerDisplaced {
+	if b.load.Draining || b.lacksCPU(kind) || b.displaced.isExclusive() && kind != placement.ViewerDisplaced {
 		return 0
 	}
 	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.getBackgroundBps()
@@ -125,6 +118,8 @@ func (b *Budget) GetLoad() placement.ServerLoad {
 	load := b.load
 	load.CopyBps += b.getBackgroundBps()
 	load.NewViewerFreeBps = b.GetFreeBps(placement.ViewerNew)
-	load.DisplacedFreeBps = b.GetFreeBps(placement.ViewerDisplaced)
+	if !b.cpu.limitsDisplaced { // Otherwise its little room is for viewers that need no handshake.
+		load.DisplacedFreeBps = b.GetFreeBps(placement.ViewerDisplaced)
+	}
 	return load
 }

@@ -1,0 +1,62 @@
+package admission
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// journal/bug-cpu-shortage.md explains the rules in this file.
+const (
+	// minSaturatedViewerCount viewers are too few to saturate a core, so a refusal would free no CPU time.
+	minSaturatedViewerCount = 200
+	// Each call of ObserveCPUBacklog without a backlog makes room for one in growthDivisor viewers.
+	growthDivisor = 100
+	// The viewers that wait for CPU time ask, together, as often as all admitted ones would with this interval.
+	// It is also the longest hint, and below timeouts.SlotLease, after which a viewer has left.
+	retryInterval = 4 * timeouts.SegmentDuration
+)
+
+// cpuLimit bounds the viewers of a server that lacks CPU time. It lasts only as long as the saturation.
+type cpuLimit struct {
+	isSaturated bool
+	// limitsDisplaced is true once deliveries alone have needed more CPU time than exists.
+	limitsDisplaced bool
+	maxViewerCount  int
+	nextRetryAt     time.Time
+}
+
+// SetSaturated records whether the server lacks CPU time. It then accepts only displaced viewers.
+func (b *Budget) SetSaturated(isSaturated bool) {
+	if b.cpu.isSaturated = isSaturated; !isSaturated {
+		b.cpu = cpuLimit{}
+	}
+}
+
+// ObserveCPUBacklog must be called twice a second, with the time for which deliveries have waited for a
+// processor without a break. If that is a whole period of the load, a further viewer would make others late.
+// Displaced viewers are then refused too, and afterwards return only as fast as the backlog would show an excess.
+func (b *Budget) ObserveCPUBacklog(backlog time.Duration) {
+	if backlog >= timeouts.SegmentDuration {
+		b.cpu.limitsDisplaced, b.cpu.maxViewerCount = b.cpu.isSaturated, 0
+	} else {
+		b.cpu.maxViewerCount = b.load.ViewerCount + b.load.ViewerCount/growthDivisor
+	}
+}
+
+func (b *Budget) lacksCPU(kind placement.ViewerKind) bool {
+	return b.cpu.isSaturated && b.load.ViewerCount >= minSaturatedViewerCount &&
+		(kind != placement.ViewerDisplaced || b.cpu.limitsDisplaced && b.load.ViewerCount >= b.cpu.maxViewerCount)
+}
+
+// ScheduleRetry returns the hint for the refusal of a displaced viewer. A refusal can cost as much CPU
+// time as a delivery, so the hint grows with the number of viewers that wait for CPU time.
+func (b *Budget) ScheduleRetry(now time.Time) time.Duration {
+	if !b.cpu.limitsDisplaced {
+		return timeouts.ResumeAllowance
+	}
+	delay := min(max(b.cpu.nextRetryAt.Sub(now), timeouts.ResumeAllowance), retryInterval)
+	b.cpu.nextRetryAt = now.Add(delay + retryInterval/time.Duration(max(b.load.ViewerCount, minSaturatedViewerCount)))
+	return delay
+}
