@@ -23,6 +23,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	table.budget.UpdateDisplacedDemand(now)
 	table.budget.ObserveRepair(now, repair)
 	table.budget.ObserveCPUBacklog(cpuBacklog)
+	table.budget.ObserveCongestion(s.options.IsCongested())
 	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)

@@ -24,6 +24,7 @@ type Budget struct {
 	load          placement.ServerLoad // GetLoad computes the free rates.
 	displaced     displacedDemand
 	cpu           cpuLimit
+	moves         moveLimit
 	backgroundBps int64
 	lateRepair    lateRepair
 }
@@ -58,7 +59,7 @@ func (b *Budget) SetDraining(draining bool) { b.load.Draining = draining }
 // GetFreeBps returns what viewers of kind can still reserve. A placement.ViewerMoving has a
 // working slot elsewhere, so it does not use the reserve for displaced viewers.
 func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
-	if b.load.Draining || b.lacksCPU(kind) || b.displaced.isExclusive() && kind != placement.ViewerDisplaced {
+	if b.load.Draining || b.lacksCPU(kind) || b.moves.excludes(kind) || b.displaced.isExclusive() && kind != placement.ViewerDisplaced {
 		return 0
 	}
 	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.getBackgroundBps()
@@ -78,6 +79,9 @@ func (b *Budget) GetExcessBps() int64 {
 
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.
 func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
+	if b.moves.excludes(kind) { // A counted refusal would tell directory nodes that the capacity is scarce.
+		return false
+	}
 	isAdmitted := max(bitrateBps, 1) <= b.GetFreeBps(kind)
 	if kind == placement.ViewerDisplaced {
 		b.displaced.recordRequest(bitrateBps, isAdmitted)
@@ -85,6 +89,9 @@ func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
 	if !isAdmitted {
 		b.load.RefusedCount++
 		return false
+	}
+	if kind == placement.ViewerMoving {
+		b.moves.admittedCount++
 	}
 	b.load.ViewerCount++
 	b.load.ViewerBps += bitrateBps

@@ -60,3 +60,22 @@ func (b *Budget) ScheduleRetry(now time.Time) time.Duration {
 	b.cpu.nextRetryAt = now.Add(delay + retryInterval/time.Duration(max(b.load.ViewerCount, minSaturatedViewerCount)))
 	return delay
 }
+
+// moveLimit bounds the planned moves to a server that has lacked the CPU time for its handshakes. A moved viewer needs
+// one only seconds after its reservation, so congestion shows an excess too late. The limit therefore rises linearly.
+type moveLimit struct {
+	wasCongested bool
+	// admittedCount and maxCount apply to the time since the last ObserveCongestion.
+	admittedCount, maxCount int
+}
+
+// ObserveCongestion must be called twice a second. isCongested is true if handshakes have had to wait for CPU time.
+func (b *Budget) ObserveCongestion(isCongested bool) {
+	if b.moves.admittedCount, b.moves.maxCount = 0, b.moves.maxCount+1; isCongested {
+		b.moves = moveLimit{wasCongested: true}
+	}
+}
+
+func (l *moveLimit) excludes(kind placement.ViewerKind) bool {
+	return kind == placement.ViewerMoving && l.wasCongested && l.admittedCount >= l.maxCount
+}
