@@ -97,14 +97,12 @@ func (p *regionPolicy) applyReplicaReport(now instant, server *serverState, repo
 	}
 
 	stream.demand.viewerCount += report.ViewerCount - replica.viewerCount
-	admittedCount := max(report.ViewerCount-replica.viewerCount, 0)
 	if !complete {
 		stream.demand.growthSum += float32(report.ViewerCount - replica.viewerCount)
-		admittedCount = int(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))
+		admittedCount := int(report.AdmittedCount - min(replica.admittedCount, report.AdmittedCount))
 		stream.demand.admittedSum += float32(admittedCount)
 		stream.demand.surge.recordReport(report.ViewerCount-replica.viewerCount, admittedCount)
 	}
-	stream.trend.recordChange(now, p.settings.ShrinkDelay, stream.demand.viewerCount, admittedCount)
 	if replica.viewerCount == 0 && report.ViewerCount > 0 {
 		p.addPrefetchCredits(firstViewerCredits)
 	}

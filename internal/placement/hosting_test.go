@@ -92,10 +92,10 @@ func TestViewerOfASmallStreamIsServedAtItsEntryAndThenMoved(t *testing.T) {
 			continue
 		}
 		f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
-		if replica := entry.replica; replica == nil || replica.ViewerCount != 1 || !replica.Draining || f.findServer(replica.Source) == nil {
-			t.Fatalf("replica on %s = %+v, expected a draining one with one viewer and a source in the region", entry.id, replica)
+		if replica := entry.replica; replica == nil || replica.ViewerCount != 1 || replica.Draining || f.findServer(replica.Source) == nil {
+			t.Fatalf("replica on %s = %+v, expected one with one viewer and a source in the region", entry.id, replica)
 		}
-		f.advanceTime(holdDuration + time.Second)
+		f.advanceTime(DefaultSettings().ShrinkDelay + holdDuration + time.Second)
 		f.checkReplicaCount(1, 1)
 		f.advanceTime(time.Minute)
 	}
@@ -105,13 +105,11 @@ func TestSlowlyGrowingAudienceLosesNoReplica(t *testing.T) {
 	f := newFixture(t, 60, DefaultSettings())
 	f.joinViewers(1, 1)
 	peakCount := 0
-	for index, entry := range f.servers {
+	for _, entry := range f.servers {
 		f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
 		f.advanceTime(time.Second)
-		if index >= 10 {
-			f.checkReplicaCount(peakCount, len(f.servers))
-			peakCount = len(f.listReplicas())
-		}
+		f.checkReplicaCount(peakCount, len(f.servers))
+		peakCount = len(f.listReplicas())
 	}
 	f.checkReplicaCount(50, 60)
 	f.advanceTime(2 * time.Minute)
@@ -123,14 +121,14 @@ func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {
 	f.joinViewers(1, 1)
 	entry := f.findServerWithoutReplica()
 	servedCount := 0
-	for range 30 {
+	for range 8 {
 		if f.lookUp(RouteRequest{EntryServer: entry.id, CanMove: true}).Target == entry.id {
 			servedCount++
 		}
-		f.advanceTime(time.Second)
+		f.advanceTime(holdDuration + time.Second) // A replica that nobody uses ends.
 	}
 	if servedCount != 1 {
-		t.Fatalf("the entry server served %d of 30 viewers, expected 1", servedCount)
+		t.Fatalf("the entry server served %d of 8 viewers, expected 1", servedCount)
 	}
 	f.advanceTime(2 * time.Minute)
 	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
@@ -145,6 +143,10 @@ func TestReplicaThatRestartsBeforeItsEndIsReportedHasASourceInTheRegion(t *testi
 	f.joinViewers(1, 1)
 	entry := f.findServerWithoutReplica()
 	f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
+	entry.replica.Draining = true
+	for _, policy := range f.policies {
+		policy.ApplyReport(f.now, f.buildReport(entry))
+	}
 	request := RouteRequest{EntryServer: entry.id, Kind: ViewerDisplaced, ViewerID: 1}
 	if sources := f.lookUp(request).Commands[0].Sources; len(sources) == 0 || f.findServer(sources[0]) == nil {
 		t.Fatalf("sources = %q, expected a server of the region first", sources)

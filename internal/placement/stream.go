@@ -28,7 +28,6 @@ type streamState struct {
 	// to add a replica.
 	mutex    sync.Mutex
 	replicas []*replicaState
-	trend    trend
 	surplus  *surplus // Nil unless the stream has more replicas than it needs.
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/lab/baseline"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
@@ -29,9 +28,7 @@ func TestSmallRaidRemovesNoReplicaWhileItGrows(t *testing.T) {
 			reversalCounts[seed] = result.RaidReplicaReversalCount
 		}
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if len(reversalCounts) > 0 {
-			t.Errorf("reversals of the replica count by seed = %v, expected none", reversalCounts)
-		}
-	})
+	if len(reversalCounts) > 0 {
+		t.Errorf("reversals of the replica count by seed = %v, expected none", reversalCounts)
+	}
 }
