@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -114,8 +113,7 @@ func TestServerServesAsManyReturningViewersAsItsCPUAllows(t *testing.T) {
 	const viewerCapacity = 400
 	for _, loadPercent := range []int{70, 90, 130, 200} {
 		t.Run(strconv.Itoa(loadPercent), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
 				m, viewerCount := newCPUModel(t, viewerCapacity), viewerCapacity*loadPercent/100
 				m.servers["a"].isSaturated.Store(true)
 				m.startViewers(m.joinViewers("b", viewerCount), 4*time.Second)
@@ -138,7 +136,7 @@ func TestServerServesAsManyReturningViewersAsItsCPUAllows(t *testing.T) {
 }
 
 func TestPlayerWhoseSegmentGetsNoProcessorIsRedirectedInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		cpuQueue := idle.NewQueue()
 		f := newFixtureWithCPUQueues(t, 1e9, 1, map[cluster.NodeID]*idle.Queue{"a": cpuQueue})
 		f.setRouteTarget("b")

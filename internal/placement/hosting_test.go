@@ -130,7 +130,7 @@ func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {
 	if servedCount != 1 {
 		t.Fatalf("the entry server served %d of 8 viewers, expected 1", servedCount)
 	}
-	f.advanceTime(2 * time.Minute)
+	f.advanceTime(11 * time.Minute) // The server earns the replica's 8 credits.
 	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
 }
 

@@ -10,8 +10,10 @@ import (
 func TestMovesResumeGraduallyAfterCongestion(t *testing.T) {
 	budget := NewBudget(1000 * capacityBps)
 	budget.ObserveCongestion(false)
-	if !budget.AdmitViewer(placement.ViewerMoving, 1) || !budget.AdmitViewer(placement.ViewerMoving, 1) {
-		t.Error("a server that was never congested has refused a move")
+	for range 10 {
+		if !budget.AdmitViewer(placement.ViewerMoving, 1) {
+			t.Fatal("a server that was never congested has refused a move")
+		}
 	}
 	for range 2 {
 		for expected := range 5 {
