@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"io"
 	"iter"
 	"net"
 	"net/http"
@@ -23,6 +26,8 @@ type addressRotation struct {
 
 	mu            sync.Mutex // Guards lastAddresses.
 	lastAddresses map[string]netip.Addr
+	// sharedNames has each host name that had several addresses of one family at its last dial.
+	sharedNames sync.Map
 }
 
 // rotatingTransport is the default transport of a client.
@@ -41,12 +46,35 @@ func newRotatingTransport(base *http.Transport) rotatingTransport {
 	return rotatingTransport{transport, rotation}
 }
 
+// RoundTrip closes the idle connections after a 5xx from a name with several addresses, so that the retry reaches another
+// node. Every node would repeat a refusal for capacity or for a slow link, so those cost no handshake.
+func (t rotatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil || response.StatusCode < http.StatusInternalServerError {
+		return response, err
+	}
+	if _, isShared := t.rotation.sharedNames.Load(request.URL.Hostname()); !isShared {
+		return response, nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes)) // The status is valid without a document.
+	response.Body.Close()
+	var problem Problem
+	if json.Unmarshal(body, &problem) != nil || !isGeneralRefusal(&problem) {
+		t.CloseIdleConnections()
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
 // dialNextAddress starts a dial to one more address after each failure and each connectionAttemptDelay, and returns the first connection.
 func (r *addressRotation) dialNextAddress(ctx context.Context, network, address string) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // The dial reports a malformed address.
 	preferred, others := r.listAddresses(ctx, host)
 	if len(preferred) == 0 {
 		return r.dial(ctx, network, address)
+	}
+	if r.sharedNames.Delete(host); len(preferred) > 1 {
+		r.sharedNames.Store(host, nil)
 	}
 	addresses := slices.Concat(preferred, others)
 	r.setLastAddress(host, addresses[0])

@@ -153,12 +153,12 @@ func (v *Viewer) exchangeRequest(current *attempt) (location *url.URL, isMove bo
 // handleFailure returns err if the Viewer retries it, and otherwise ends the round.
 func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) error {
 	problem, isProblem := errors.AsType[*Problem](err)
-	isGeneralRefusal := isProblem && (problem.Type == api.ProblemNoCapacity || problem.Type == api.ProblemSlowLink)
+	isGeneral := isProblem && isGeneralRefusal(problem)
 	isRefusal := isProblem && (problem.Status == http.StatusServiceUnavailable || problem.Status == http.StatusTooManyRequests)
 	if isProblem && problem.Type == api.ProblemSlowLink {
 		v.lastTransfer = api.TransferReport{} // The next body measures the throughput again.
 	}
-	switch isRejected := isGeneralRefusal || !isTransient(err); {
+	switch isRejected := isGeneral || !isTransient(err); {
 	case v.raid.followed.target != "" && isRejected:
 		v.revertRaid(true)
 		v.returnToServer(now, 0)
@@ -171,7 +171,7 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 	case errors.Is(err, ErrDigestMismatch):
 		v.policy.RecordInvalidResponse(now, failed.id)
 	case isRefusal:
-		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, isGeneralRefusal)
+		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, isGeneral)
 	case isTransient(err):
 		v.policy.RecordFailure(now, failed.id)
 	case isEndStatus(problem.Status) && v.raid.target != "": // The raid starts early.
@@ -188,6 +188,11 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 		return v.endSession(now, err)
 	}
 	return err
+}
+
+// isGeneralRefusal reports whether every node would give the same refusal.
+func isGeneralRefusal(problem *Problem) bool {
+	return problem.Type == api.ProblemNoCapacity || problem.Type == api.ProblemSlowLink
 }
 
 func isEndStatus(status int) bool { return status == http.StatusNotFound || status == http.StatusGone }

@@ -34,6 +34,7 @@ func startServedViewer(t *testing.T) (*Viewer, *fakeTransport) {
 		"d": newRedirectingNode("a"), "a": addHeaders(serveNextSegment, api.HeaderStandby, "http://b"), "b": serveNextSegment,
 	}, "d")
 	expectDelivery(t, viewer, "a", 10)
+	t.Cleanup(func() { viewer.Close(t.Context()) })
 	return viewer, transport
 }
 

@@ -51,6 +51,9 @@ func (v *Viewer) handleTimer() {
 // runDueAttempts applies timeouts and runs attempts until none is due, or the round has ended.
 func (v *Viewer) runDueAttempts() {
 	for v.round.ctx != nil && v.round.ctx.Err() == nil {
+		if len(v.round.attempts) == 0 && v.stopDetachedCall() {
+			break
+		}
 		now := v.readClock()
 		switch step := v.policy.Advance(now); {
 		case step.Attempt != 0:
@@ -64,6 +67,7 @@ func (v *Viewer) runDueAttempts() {
 		}
 	}
 	if v.round.ctx != nil { // Its context has ended.
+		v.hasShortCalls = v.hasShortCalls || len(v.round.attempts) > 0
 		v.policy.RecordUnansweredTime(v.readClock(), true)
 	}
 	v.interruptRound()
@@ -105,7 +109,7 @@ func (v *Viewer) reportRetry(cause error) {
 		return
 	}
 	now := v.readClock()
-	if v.applyPolicy(now); v.options.OnRetry != nil {
+	if v.applyPolicy(now); !v.stopDetachedCall() && v.options.OnRetry != nil {
 		delay := max(v.policy.GetWakeTime(), now) - now
 		v.runUnlocked(func() {
 			v.onRetryMu.Lock()

@@ -23,13 +23,21 @@ type session struct {
 	// source is the position that the viewer's slot serves until a switch has its 200 or 204, or after the end
 	// of its broadcast. Otherwise it is zero.
 	source position
+	continuity
+	// previousContinuity and previousNumber are continuity and lastNumber from before the latest delivery.
+	previousContinuity continuity
+	previousNumber     uint64
+	lastTransfer       api.TransferReport
+	raid               raidState
+}
+
+// continuity decides whether the next delivery is a discontinuity.
+type continuity struct {
 	// deliveredStream and deliveredNumber identify the latest delivery.
 	deliveredStream string
 	deliveredNumber uint64
 	// hasReturned is true from the application's switch back to source until the next delivery.
-	hasReturned  bool
-	lastTransfer api.TransferReport
-	raid         raidState
+	hasReturned bool
 }
 
 // announcement identifies a raid. The zero value is none.
@@ -95,9 +103,13 @@ func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
 	if s.deliveredStream != "" && (s.hasReturned || s.deliveredStream != s.stream || delivery.Number != s.deliveredNumber+1) {
 		delivery.Discontinuity = true
 	}
+	s.previousContinuity, s.previousNumber = s.continuity, s.lastNumber
 	delivery.Stream, s.lastNumber = s.stream, delivery.Number
 	s.deliveredStream, s.deliveredNumber, s.hasReturned = s.stream, delivery.Number, false
 }
+
+// undoDelivery forgets the latest delivery, which the application will not get because of a switch.
+func (s *session) undoDelivery() { s.continuity, s.lastNumber = s.previousContinuity, s.previousNumber }
 
 // recordRaid applies the notice of a response of s.stream. Without a target, a raid is canceled.
 func (s *session) recordRaid(notice raidNotice) {

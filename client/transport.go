@@ -11,7 +11,11 @@ import (
 type requestContextKey struct{}
 
 // viewerTransport passes each request's context to the dialers of its http.Transport.
-type viewerTransport struct{ *http.Transport }
+type viewerTransport struct {
+	*http.Transport
+	// next is Transport, or a rotatingTransport of it.
+	next http.RoundTripper
+}
 
 // NewViewerTransport returns a clone of base on which a canceled request also ends its handshake.
 // An http.Transport completes that handshake for later use, which adds load to a slow node.
@@ -39,7 +43,7 @@ func NewViewerTransport(base *http.Transport) http.RoundTripper {
 		}
 	}
 	transport.DialContext, transport.DialTLSContext = bindToRequest(dial), bindToRequest(dialTLS)
-	return viewerTransport{transport}
+	return viewerTransport{transport, transport}
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -52,5 +56,5 @@ func bindToRequest(dial dialFunc) dialFunc {
 
 func (t viewerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
-	return t.Transport.RoundTrip(request.WithContext(context.WithValue(ctx, requestContextKey{}, ctx)))
+	return t.next.RoundTrip(request.WithContext(context.WithValue(ctx, requestContextKey{}, ctx)))
 }

@@ -60,7 +60,7 @@ type ViewerOptions struct {
 }
 
 // Viewer receives the segments of a live stream in order. It starts a goroutine only for a further
-// attempt. One goroutine at a time may call ReceiveSegment; any goroutine may call SwitchStream
+// attempt, and after a call that its context has interrupted. One goroutine at a time may call ReceiveSegment; any goroutine may call SwitchStream
 // and Close.
 type Viewer struct {
 	// Immutable after construction.
@@ -83,6 +83,9 @@ type Viewer struct {
 	session
 	pendingStream string // The argument of a SwitchStream that is not applied yet.
 	isClosed      bool
+	// hasShortCalls is true once a call's context has ended with a request in flight.
+	hasShortCalls bool
+	background    *backgroundCall // Nil unless it is running, or its result has not been returned.
 }
 
 // NewViewer validates options. It sends no request; the first call of ReceiveSegment joins.
@@ -98,8 +101,9 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	closeTransport := func() {}
 	options.Transport = selectTransport(options.Transport)
 	if base, isDefault := options.Transport.(rotatingTransport); isDefault {
-		options.Transport = NewViewerTransport(base.Transport)
-		closeTransport = options.Transport.(viewerTransport).CloseIdleConnections
+		bound := NewViewerTransport(base.Transport).(viewerTransport)
+		bound.next = rotatingTransport{bound.Transport, base.rotation}
+		options.Transport, closeTransport = bound, bound.CloseIdleConnections
 	}
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = DefaultStallTimeout
@@ -117,11 +121,21 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 // failures until ctx ends. Its other errors are ErrStreamOffline, ErrBroadcastEnded, ErrClosed
 // and a *Problem for a request that the cluster rejects as invalid or unauthorized.
 //
+// Once the end of ctx has interrupted a call, later calls leave their request open for the next call, until
+// its response or its failure.
+//
 // A server frees the slot of a viewer that does not call ReceiveSegment for 10 s.
 func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for ctx.Err() == nil {
+	if v.hasShortCalls {
+		return v.receiveInBackground(ctx)
+	}
+	return v.receiveSegment(ctx)
+}
+
+func (v *Viewer) receiveSegment(ctx context.Context) (Delivery, error) {
+	for ; ctx.Err() == nil; v.stopDetachedCall() {
 		if v.isClosed {
 			return Delivery{}, ErrClosed
 		}

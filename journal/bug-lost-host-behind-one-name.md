@@ -1,4 +1,4 @@
-# A lost host behind one name delayed every new client
+# A lost or isolated host behind one name stopped clients
 
 **Found by** an independent, model-run test. A name had three addresses, and the first one's host dropped packets. `bitlark key` failed after 10 s, a join took 14 s and a first upload 10 s.
 
@@ -6,6 +6,9 @@
 
 **Fix.** Every dial resolves the name, and starts one more address after each failure and each 250 ms. The other address family comes last, so one that is unusable costs only the first dial.
 
-**Cost.** A second SYN on a path whose round trip exceeds 250 ms.
+**A node that answers 503.** The same test cut the first address's directory node off from the cluster. `bitlark publish` saved nothing in 60 s, because each retry reused the
+pooled connection. A 5xx from a name with several addresses now closes the idle connections, unless every node would give it.
 
-**Test.** `TestFirstDialPassesAddressesThatDropPackets`.
+**Cost.** A second SYN on a path whose round trip exceeds 250 ms, and a handshake after each such 5xx.
+
+**Tests.** `TestFirstDialPassesAddressesThatDropPackets`, `TestClientsLeaveTheAddressThatAnswers503`.
