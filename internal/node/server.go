@@ -92,11 +92,10 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsCongested:        s.cpuMonitor.IsCongested,
 		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
-	suspensions := suspension.NewDetector(nil)
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
 		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
-		Suspensions: suspensions, Logger: s.Logger, Metrics: s.Metrics,
+		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
 	heldStreamsPath := filepath.Join(settings.DataDir, heldStreamsFileName)
@@ -116,7 +115,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
-		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspensions,
+		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
 		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: takedowns,
 		UploadBudget: uploadBudget, Uploads: s.uploads, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
