@@ -27,8 +27,9 @@ type attempt struct {
 	request *http.Request
 	// transferValue is the value of api.HeaderTransfer in request.
 	transferValue [1]string
-	preferences   [2]string
-	body          bodyReader
+	// keepAliveValue asks for 102 responses, and preferValue for no hold.
+	keepAliveValue, preferValue [1]string
+	body                        bodyReader
 }
 
 func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
@@ -43,8 +44,8 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 	}
 	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)
 	started.request.URL, started.request.Host = target, target.Host
-	if started.request.Header["Prefer"] = started.preferences[:1]; step.SkipsHold {
-		started.request.Header["Prefer"] = started.preferences[:]
+	if delete(started.request.Header, "Prefer"); step.SkipsHold {
+		started.request.Header["Prefer"] = started.preferValue[:]
 	}
 	v.idleAttempt, v.round.attempts = nil, append(v.round.attempts, started)
 	return started
@@ -59,7 +60,7 @@ func (v *Viewer) releaseIdleAttempt() {
 // newAttempt returns an attempt whose connections and interim responses are reported to the policy.
 func (v *Viewer) newAttempt() *attempt {
 	ctx, cancel := context.WithCancel(v.round.ctx)
-	a := &attempt{viewer: v, cancel: cancel, preferences: [...]string{"processing", api.PreferNoHold}}
+	a := &attempt{viewer: v, cancel: cancel, keepAliveValue: [...]string{api.AcceptProcessing}, preferValue: [...]string{api.PreferNoHold}}
 	if reflect.ValueOf(v.round.ctx).Comparable() {
 		a.parent = v.round.ctx
 	}
@@ -82,7 +83,7 @@ func (v *Viewer) newAttempt() *attempt {
 			return nil
 		},
 	})
-	a.request = newRequest(ctx, http.MethodGet, &url.URL{}, http.Header{api.HeaderTransfer: a.transferValue[:]})
+	a.request = newRequest(ctx, http.MethodGet, &url.URL{}, http.Header{api.HeaderTransfer: a.transferValue[:], "Keep-Alive": a.keepAliveValue[:]})
 	return a
 }
 

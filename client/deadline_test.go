@@ -142,10 +142,12 @@ func TestSlowServerThatSendsInterimResponsesKeepsItsViewer(t *testing.T) {
 		pollCount := 0
 		viewer, transport := startViewer(t, map[string]fakeNode{"a": func(request *http.Request) (*http.Response, error) {
 			if pollCount++; pollCount%2 == 0 {
-				if time.Sleep(2500 * time.Millisecond); request.Header.Get("Prefer") == "processing" {
-					_ = httptrace.ContextClientTrace(request.Context()).Got1xxResponse(http.StatusProcessing, nil) // It returns nil.
+				for range 2 {
+					if time.Sleep(2500 * time.Millisecond); request.Header.Get("Keep-Alive") == api.AcceptProcessing {
+						_ = httptrace.ContextClientTrace(request.Context()).Got1xxResponse(http.StatusProcessing, nil) // It returns nil.
+					}
 				}
-				time.Sleep(3 * time.Second)
+				time.Sleep(500 * time.Millisecond)
 			}
 			return serveNextSegment(request)
 		}}, "a", "d")

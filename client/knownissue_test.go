@@ -48,11 +48,16 @@ func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {
 					transport.setNode(host, node)
 				}
 				_, elapsed := expectDelivery(t, viewer, "b", 11+testCase.lateResponseCount)
-				knownissue.ExpectFailure(t, func(t testing.TB) {
+				assertPromise := func(t testing.TB) {
 					if elapsed > resumeBound {
 						t.Errorf("the resume took %v, expected at most %v", elapsed, resumeBound)
 					}
-				})
+				}
+				if name == "after a 102" {
+					assertPromise(t)
+				} else {
+					knownissue.ExpectFailure(t, assertPromise)
+				}
 			})
 		})
 	}

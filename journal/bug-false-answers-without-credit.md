@@ -8,6 +8,10 @@ or 204 for 10 s while it lacked the newest.
 **Fix.** Both depend on the viewer's own `after`. A request whose segment is withheld still waits for the next one, whose marker covers it. Otherwise it gets
 503 `unavailable`. A failed switch no longer costs credit. One free repeat of an incomplete body was rejected: any client can leave a body incomplete.
 
-**Cost.** Such a viewer is refused for up to 10 s, or resumes at another server.
+**Second round.** That refused a viewer that follows the rules for up to 10 s: after ten quick switches, or three lost bodies. A request that is the only one on its slot now waits until the
+slot has 2 s of credit, which is within its hold, and pays all that it has. One price of 2 s for every repeat would be simpler, but would let 50 concurrent replays gain 20 segments in 20 s instead of 4.
 
-**Test.** `TestViewerWithoutCreditGetsNoFalseAnswer`.
+**Cost.** A loop of single repeats gains one segment in 2 s, as a loop of switches always could. Concurrent requests with one token can still be refused, and so can a resume at a
+server where the viewer spent its last credit under 2 s ago.
+
+**Tests.** `TestViewerWithoutCreditGetsNoFalseAnswer`, `TestViewerWithOneRequestAtATimeIsNeverRefusedForCredit`.

@@ -30,6 +30,9 @@ func TestViewerWithoutCreditGetsNoFalseAnswer(t *testing.T) {
 	for _, hasEnded := range []bool{false, true} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.loseBodyWithoutCredit()
+			for _, value := range f.servers["a"].slots.slots.Range { // A viewer with only one request would wait for its credit.
+				value.(*slot).applyUpdate(func(shared *slot) { shared.lease.BeginRequest(time.Now()) })
+			}
 			if hasEnded {
 				f.endBroadcast()
 			}

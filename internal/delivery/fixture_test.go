@@ -244,6 +244,7 @@ type reply struct {
 
 func (f *fixture) sendRequest(method, url string) reply {
 	request, startedAt := httptest.NewRequestWithContext(f.t.Context(), method, url, nil), time.Now()
+	request.Header.Set("User-Agent", "Go-http-client/1.1") // As on a shapedNetwork.
 	if report := f.transferReport.Load(); report != nil {
 		request.Header.Set(api.HeaderTransfer, api.FormatTransferReport(*report))
 	}

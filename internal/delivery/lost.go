@@ -33,11 +33,11 @@ func (l lostBodies) addSlot(added *slot) {
 	}
 }
 
-// computeRequestKey identifies the request by its viewer and position. Without a token, joinAddress stands
-// for the viewer, unless it is loopback, which is the address of every client behind a local proxy.
-func (p *poll) computeRequestKey(joinAddress netip.Addr) uint64 {
+// computeRequestKey identifies the request by its viewer and position. Without a token, joinAddress and userAgent stand
+// for the viewer, unless the address is loopback, which is that of every client behind a local proxy.
+func (p *poll) computeRequestKey(joinAddress netip.Addr, userAgent string) uint64 {
 	if joinAddress = joinAddress.Unmap(); joinAddress.IsValid() && !joinAddress.IsLoopback() {
-		return xxh3.Hash(append(joinAddress.AsSlice(), p.Stream...))
+		return xxh3.Hash(append(joinAddress.AsSlice(), p.Stream...)) ^ xxh3.HashString(userAgent)
 	}
 	return p.claims.ViewerID + p.after
 }

@@ -67,6 +67,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		}
 		if p.body != nil {
 			limit := timing.GetEarlier(p.getHoldDeadline(), p.choice.LatestHeaders)
+			if p.waitForCredit(ctx, limit, newest) {
+				continue
+			}
 			var maySend bool
 			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes; !p.isOversized {
 				maySend = p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)
@@ -98,7 +101,7 @@ func (p *poll) deferResponse(writer http.ResponseWriter, holdDeadline time.Time)
 	now := time.Now()
 	if delay := now.Sub(holdDeadline); delay >= egress.MaxTimeoutDelay || delay >= 0 && p.service.options.IsSaturated() {
 		writer.WriteHeader(http.StatusProcessing)
-		p.deferredUntil = now.Add(2 * timeouts.HoldTime)
+		p.deferredUntil = now.Add(timeouts.HoldTime) // The next 102 or response must precede the viewer's timeout.
 	}
 	return now.Before(p.deferredUntil)
 }
@@ -191,6 +194,23 @@ func (p *poll) newCreditProblem(withheld *segment.Segment) *api.Problem {
 		"the token has no credit for segment %d of stream %s after its repeats and switches", withheld.Number, p.Stream).WithRetryAfter(timeouts.ResumeAllowance)
 }
 
+// mayRetry is false for the concurrent requests of a replayed token, and for a resume, whose headers cannot wait.
+func (p *poll) mayRetry() bool { return p.isOnlyRequest && !p.isResume() }
+
+// waitForCredit reports whether it has waited until p.body can be repeated. It does not wait beyond limit if a marker can cover p.body.
+func (p *poll) waitForCredit(ctx context.Context, limit time.Time, newest *segment.Segment) bool {
+	if p.body == newest {
+		limit = p.getHoldDeadline()
+	}
+	retryAt := p.history.GetRetryTime()
+	if !p.mayRetry() || p.body.Number > p.history.GetHighestNumber() || time.Until(retryAt) <= 0 || retryAt.After(limit) {
+		return false
+	}
+	timing.SleepFor(ctx, time.Until(retryAt))
+	p.grantedBytes = 0
+	return true
+}
+
 // claimBody records that the slot receives p.body, or makes the response a 204 if the slot is no longer
 // valid. If the token has been replayed too often, it raises p.minAfter to the slot's last segment and returns false.
 func (p *poll) claimBody() bool {
@@ -198,7 +218,7 @@ func (p *poll) claimBody() bool {
 	defer p.slot.mu.Unlock()
 	if !p.slot.isValid() {
 		p.body = nil
-	} else if !p.slot.history.ClaimSegment(time.Now(), p.body.Number) {
+	} else if now := time.Now(); !p.slot.history.ClaimSegment(now, p.body.Number) && (!p.mayRetry() || !p.slot.history.ClaimRetry(now)) {
 		p.minAfter = p.slot.history.GetHighestNumber()
 		return false
 	}

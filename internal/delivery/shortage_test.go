@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/idle"
 	"bitlark.example/bitlark/internal/peer/peertest"
@@ -43,6 +44,7 @@ func TestLatePollGetsAnInterimResponseOnlyIfItAcceptsOne(t *testing.T) {
 		"segment":       {keepRequest, true, map[string]int{"[] 200": batchSize, "[102] 200": viewerCount - batchSize}},
 		"no segment":    {keepRequest, false, map[string]int{"[] 204": batchSize, "[102] 204": viewerCount - batchSize}},
 		"no preference": {func(request *http.Request) { clear(request.Header) }, true, map[string]int{"[] 200": viewerCount}},
+		"hop by hop":    {func(request *http.Request) { request.Header = http.Header{"Keep-Alive": {api.AcceptProcessing}} }, false, map[string]int{"[] 204": batchSize, "[102] 204": viewerCount - batchSize}},
 		"plain":         {func(request *http.Request) { request.TLS = nil }, false, map[string]int{"[] 204": viewerCount}},
 		"HTTP/1.0":      {func(request *http.Request) { request.ProtoMinor = 0 }, false, map[string]int{"[] 204": viewerCount}},
 		"proxy":         {func(request *http.Request) { request.Header.Set("X-Forwarded-For", "192.0.2.7") }, false, map[string]int{"[] 204": viewerCount}},

@@ -72,7 +72,7 @@ func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isI
 	p.slot.estimate, p.slot.lostKeys = selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}, nil
 	if isIncomplete && !p.slot.estimate.HasHeadroom(describeSegment(p.body)) {
 		// The client may or may not take the token of the incomplete response.
-		p.slot.lostKeys = []uint64{p.requestKey, p.computeRequestKey(netip.Addr{})}
+		p.slot.lostKeys = []uint64{p.requestKey, p.computeRequestKey(netip.Addr{}, "")}
 	}
 	if !isAnnounced {
 		lost.addSlot(p.slot)

@@ -63,11 +63,12 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 }
 
 // RecordProcessing notes a 102: the node runs, but lacks CPU time, which handshakes would cost its region.
+// It repeats the 102 within the silence timeout.
 func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 	if delayed := p.findAttempt(id); delayed != nil {
 		p.RecordHandshake(now, id, true)
 		p.ClearUnansweredTime()
-		delayed.overdueAt, p.candidates.index = now+2*p.silence.getTimeout(), 0
+		p.candidates.index = 0
 	}
 }
 

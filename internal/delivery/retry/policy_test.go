@@ -174,7 +174,7 @@ func TestInterimResponsePostponesTheResume(t *testing.T) {
 	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
 	p.RecordProcessing(p.now, poll)
 	p.expectInFlight(poll)
-	p.expectAttempt("near", 3*timeouts.SilenceTimeout)
+	p.expectAttempt("near", 2*timeouts.SilenceTimeout)
 }
 
 func TestThirdAttemptKeepsTheOlderOneIfOnlyThatHasAnswered(t *testing.T) {

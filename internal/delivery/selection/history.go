@@ -34,6 +34,19 @@ func (h *History) ClaimSegment(now time.Time, number uint64) bool {
 	return h.spendCredit(now, repeatCost)
 }
 
+// GetRetryTime returns from when ClaimRetry succeeds. That is at most switchCost after the latest claim.
+func (h *History) GetRetryTime() time.Time { return h.creditEmptyAt.Add(switchCost) }
+
+// ClaimRetry lets a viewer with one request at a time have a repeat that ClaimSegment has denied, for all of
+// its credit. That gains no more than a loop of switches does.
+func (h *History) ClaimRetry(now time.Time) bool {
+	if now.Before(h.GetRetryTime()) {
+		return false
+	}
+	h.creditEmptyAt = now
+	return true
+}
+
 // SwitchStream starts the history of another stream. Without credit, that begins after newestNumber.
 func (h *History) SwitchStream(now time.Time, newestNumber uint64) {
 	if h.highestNumber = newestNumber; h.ClaimSwitch(now) {
