@@ -32,5 +32,8 @@ One run with a kill, a pause and a takedown (seed 2, 100 s, 8,923 exchanges) had
 
 `TestRestoreNeverReusesANumber` had omitted Chromium's own player after a failure, and plays the high numbers with it again.
 
+A run of 300 s with nine faults (seed 3, 27,329 exchanges) then had six refused fetches, all of which had waited at a paused directory node. The check now excuses a refusal by a node that was itself
+stopped; the fetch must still end in 200. Its one other violation was a stock viewer on a link of 0.1 times the bitrate that asked paused nodes after a reset (known violation 5).
+
 An undecided failure is no violation, because the snapshot also fails when faults overlap, and the stream may well have been touched.
 `target/stock-resume-late` stays a target: that time is the client's own timeout at a stopped server (`bug-stock-client-limits.md`).

@@ -7,4 +7,7 @@
 **Fix.** A reservation carries how long the viewer has watched, and a request without a position counts as an entry. A viewer that resumes after a failure still follows,
 because the raid must reach those that were resuming at its instant.
 
-**Test.** `TestMoveKeepsWhetherARaidAppliesToTheViewer`.
+A later model-run test showed that this missed an HLS player, which never has a position: 8 of 8 redirected switches followed the raid. A redirect now keeps the stream in the token, so the
+target sees the switch itself.
+
+**Tests.** `TestMoveKeepsWhetherARaidAppliesToTheViewer`, `TestPlayerWhoseSwitchIsRedirectedFollowsNoEarlierRaid`.

@@ -54,6 +54,9 @@ func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, 
 			}
 		}
 	})
+	if transfer.Class == egress.ClassCatchUp && s.borrowLinkTime(requested) {
+		transfer.Class = egress.ClassLive
+	}
 	for transfer.Class == egress.ClassLive && ctx.Err() == nil &&
 		!s.waitForCapacity(ctx, len(requested.Body), reservedBps, time.Now().Add(timeouts.HoldTime)) {
 	}

@@ -71,7 +71,7 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 				continue
 			}
 			var maySend bool
-			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes; !p.isOversized {
+			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes && (p.isFirst || !p.borrowLinkTime(p.body)); !p.isOversized {
 				maySend = p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)
 			} else if maySend, err = p.waitForSpareCapacity(ctx, limit); err != nil {
 				return egress.Wait{}, err

@@ -8,7 +8,9 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // getMaxLiveBytes returns the size above which a body is oversized: the viewer's reservation does not carry
@@ -21,6 +23,17 @@ func (s *slot) getMaxLiveBytes() int {
 func (s *Session) getMaxLiveBytes() (size int) {
 	s.slot.applyUpdate(func(served *slot) { size = served.getMaxLiveBytes() })
 	return size
+}
+
+// borrowLinkTime reports whether body, which exceeds getMaxLiveBytes, is an ordinary delivery anyway: it is only
+// long, not over twice the declared size, and the link can send it without making another delivery late.
+func (s *Session) borrowLinkTime(body *segment.Segment) bool {
+	declaredBps := s.slot.audience.replica.GetSnapshot().Location.BitrateBps
+	if s.borrowedNumber != body.Number && timing.ComputeTransferTime(len(body.Body), declaredBps) <= 2*body.Duration &&
+		s.service.options.Scheduler.BorrowLinkTime(len(body.Body)) {
+		s.borrowedNumber = body.Number
+	}
+	return s.borrowedNumber == body.Number
 }
 
 // waitForSpareCapacity is waitForCapacity for the oversized p.body. If it returns true and has got no

@@ -165,3 +165,28 @@ func TestOnlyRecurringLargeSegmentsRaiseReservations(t *testing.T) {
 		})
 	}
 }
+
+// The link is 88% full, and its spare capacity alone would need longer than the deadline for the long segment.
+func TestLateKeyframeDropsNoViewerOfAFullServer(t *testing.T) {
+	const viewerCount = 14
+	for _, duration := range []time.Duration{6 * time.Second, 8 * time.Second, 10 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				link := &sharedLink{outcomes: make(map[string]linkOutcome)}
+				f.startBroadcast()
+				link.watchStream(f, testStream, 88-viewerCount)
+				f.saveSegments(1, segmentDuration, 1)
+				link.watchStream(f, "other", viewerCount)
+				for range 3 {
+					f.saveSegments(3, segmentDuration, 1)
+					time.Sleep(duration - segmentDuration)
+					f.saveSegmentOfSize("other", testBitrateBps, duration, int(testBitrateBps*duration.Seconds()/8))
+					time.Sleep(segmentDuration)
+				}
+				time.Sleep(timeouts.BodyDeadline)
+				link.expectService(t, testStream, (88-viewerCount)*18)
+				link.expectService(t, "other", viewerCount*12)
+			})
+		})
+	}
+}

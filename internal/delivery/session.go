@@ -28,6 +28,8 @@ type Session struct {
 	kind   placement.ViewerKind
 	// address is set only if the viewer needs admission.
 	address netip.Addr
+	// borrowedNumber is the segment for which borrowLinkTime has succeeded.
+	borrowedNumber uint64
 	// enteredAt is that of the slot from which a reservation moves the viewer.
 	enteredAt time.Time
 	// isReservation is true if another server asks, ahead of a planned move.
@@ -132,7 +134,7 @@ func (s *Session) Close() {
 func (s *Session) isSwitch() bool { return s.claims.Stream != "" && s.claims.Stream != s.Stream }
 
 // followsSwitch reports whether a viewer of api.RouteLive has had no segment since a switch. That may have been
-// redirected or answered with 204, so its token may name this stream already.
+// answered with 204, so its token may name this stream already.
 func (s *Session) followsSwitch() bool { return s.after == 0 && s.Token != "" }
 
 // isResume reports whether the viewer has lost its slot, and has a valid token.

@@ -76,7 +76,7 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 		return nil
 	}
 	inserted := &slot{viewerID: session.claims.ViewerID, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt}
-	// After a redirect, the token of a switch names the new stream.
+	// After a 204, the token of a switch names the new stream.
 	if session.claims.Stream != session.Stream || session.after == 0 && !session.IsPlayer && !session.isReservation {
 		inserted.enteredAt = inserted.createdAt
 	}

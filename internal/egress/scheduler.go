@@ -61,6 +61,7 @@ type Scheduler struct {
 	waiterCount          uint64 // Since New.
 	windowRate           decayingRate
 	repairBytes          int64 // Granted since New.
+	loan                 loan
 	timer                *time.Timer
 	timerDue             time.Duration
 }

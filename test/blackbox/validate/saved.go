@@ -30,7 +30,9 @@ func (v *validator) validateFetches() {
 			"number %d, %v old: no answer in %d attempts and %v", saved.number, age, len(attempts), last.FinishedAt-first.StartedAt)
 		if !v.hasServerFault(first.StartedAt, last.FinishedAt) {
 			for _, attempt := range attempts {
-				v.checkCondition(!attempt.HasStatus(http.StatusServiceUnavailable), "saved/fetch-refused", attempt, "number %d, and no server is failing", saved.number)
+				wasStopped := slices.ContainsFunc(v.listFaults(attempt.StartedAt, attempt.FinishedAt, history.ScopeTransparent),
+					func(fault history.Fault) bool { return slices.Contains(fault.Nodes, attempt.Node) })
+				v.checkExcusable(!attempt.HasStatus(http.StatusServiceUnavailable), wasStopped, "saved/fetch-refused", attempt, "number %d, and no server is failing", saved.number)
 			}
 		}
 	}

@@ -1,0 +1,37 @@
+package delivery
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+func TestPlayerWhoseSwitchIsRedirectedFollowsNoEarlierRaid(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment("large", 20*testBitrateBps)
+		player, _ := f.joinPlayer(t, testStream)
+		request := SessionRequest{Stream: "large", Token: player.SignToken(), IsPlayer: true}
+		f.joinViewers("a", 87)
+		f.setRouteTarget("b")
+		f.servers["b"].options.Raids.SetRaids(map[string]api.Raid{"large": {To: "other", SwitchAt: time.Now().Add(-2 * time.Second)}})
+
+		_, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+		redirect, isRedirect := errors.AsType[*Redirect](err)
+		if !isRedirect {
+			t.Fatalf("the switch ended with %v, expected a redirect", err)
+		}
+		request.Token, request.Hops = redirect.Token, redirect.Hops
+		session, err := f.servers["b"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer session.Close()
+		if notice := session.GetRaidNotice(); notice.To != "" {
+			t.Errorf("the raid notice is %+v, expected none", notice)
+		}
+	})
+}
