@@ -17,7 +17,8 @@ import (
 )
 
 // A viewer can keep any number of old tokens valid, and each names another server. So every slot is registered, for
-// as long as it lives, with the arbiters of its viewer ID. They end the older of two slots.
+// as long as it lives, with the arbiters of its viewer ID. Those only tell one of two servers of the other. A slot ends
+// when its server hears from a rival of a higher rank, so no delay or order of messages can end both.
 const (
 	// arbiterCount covers one failure that the roster does not show yet.
 	arbiterCount         = 2
@@ -45,13 +46,18 @@ func selectArbiters(roster *cluster.Roster, viewerID uint64) []cluster.Member {
 	return SelectMembers(roster, cluster.RoleServer, append([]string{home}, roster.ListNearestRegions(home)...), token.Claims{ViewerID: viewerID}, arbiterCount)
 }
 
-// registration is the period since a server last became a viewer's server.
-type registration struct {
-	id        uint64
-	startedAt time.Time
+// rankedSlot names a slot. rank is when its server last became the viewer's, by that server's wall clock. All
+// servers must agree on the order, which ages would not give. A wrong clock only lets the older slot win.
+type rankedSlot struct {
+	server cluster.NodeID
+	rank   uint64
 }
 
-func newRegistration() registration { return registration{rand.Uint64() | 1, time.Now()} }
+func newRank() uint64 { return uint64(time.Now().UnixNano()) }
+
+func (r rankedSlot) isBelow(other rankedSlot) bool {
+	return cmp.Or(cmp.Compare(r.rank, other.rank), cmp.Compare(r.server, other.server)) < 0
+}
 
 // arbiter knows the newest slot of each viewer for which this server is an arbiter.
 type arbiter struct {
@@ -60,8 +66,7 @@ type arbiter struct {
 }
 
 type slotRecord struct {
-	registration
-	server    cluster.NodeID
+	rankedSlot
 	expiresAt time.Time
 }
 
@@ -71,7 +76,7 @@ func (a *arbiter) storeRecord(viewerID uint64, added slotRecord) (older, newer s
 	defer a.mu.Unlock()
 	if older, newer = a.records[viewerID], added; older.server == added.server {
 		older = slotRecord{}
-	} else if added.startedAt.Before(older.startedAt) {
+	} else if added.isBelow(older.rankedSlot) {
 		older, newer = added, older
 	}
 	if a.records == nil {
@@ -89,7 +94,7 @@ func (a *arbiter) expireRecords(now time.Time) {
 
 // registerSlot makes registered the newest slot of its viewer.
 func (s *Service) registerSlot(registered *slot) {
-	registered.applyUpdate(func(registered *slot) { registered.registration = newRegistration() })
+	registered.applyUpdate(func(registered *slot) { registered.rank = newRank() })
 	s.sendRegistrations(registered)
 }
 
@@ -105,11 +110,10 @@ func (s *Service) repeatRegistrations() {
 func (s *Service) sendRegistrations(slots ...*slot) {
 	roster, batches := s.options.Roster.GetRoster(), map[cluster.NodeID][]*deliverypb.Registration{}
 	for _, registered := range slots {
-		var current registration
-		if registered.applyUpdate(func(registered *slot) { current = registered.registration }); current.id == 0 {
+		encoded := &deliverypb.Registration{ViewerId: registered.viewerID}
+		if registered.applyUpdate(func(registered *slot) { encoded.Rank = registered.rank }); encoded.Rank == 0 {
 			continue
 		}
-		encoded := &deliverypb.Registration{ViewerId: registered.viewerID, Id: current.id, AgeNanoseconds: int64(time.Since(current.startedAt))}
 		for _, member := range selectArbiters(roster, registered.viewerID) {
 			batches[member.ID] = append(batches[member.ID], encoded)
 		}
@@ -126,34 +130,42 @@ func (s *Service) sendRegistrations(slots ...*slot) {
 }
 
 func (s *Service) recordRegistrations(server cluster.NodeID, registrations []*deliverypb.Registration) {
-	now := time.Now()
+	expiresAt := time.Now().Add(registrationInterval + timeouts.SilenceTimeout)
 	for _, received := range registrations {
-		older, newer := s.arbiter.storeRecord(received.ViewerId, slotRecord{
-			registration{received.Id, now.Add(-time.Duration(received.AgeNanoseconds))}, server, now.Add(registrationInterval + timeouts.SilenceTimeout),
-		})
-		switch older.server {
-		case "":
-		case s.options.Self.ID:
-			s.dropSupersededSlot(received.ViewerId, older.id, newer.server)
+		switch older, newer := s.arbiter.storeRecord(received.ViewerId, slotRecord{rankedSlot{server, received.Rank}, expiresAt}); {
+		case older.server == "":
+		case newer.server == s.options.Self.ID:
+			s.contestSlot(received.ViewerId, older.server)
 		default:
-			superseded := &deliverypb.Superseded{RegistrationId: older.id, Server: string(newer.server)}
-			s.sendMessage(older.server, &deliverypb.SlotMessage{ViewerId: received.ViewerId, Kind: &deliverypb.SlotMessage_Superseded{Superseded: superseded}})
+			rival := &deliverypb.Rival{Server: string(older.server)}
+			s.sendMessage(newer.server, &deliverypb.SlotMessage{ViewerId: received.ViewerId, Kind: &deliverypb.SlotMessage_Rival{Rival: rival}})
 		}
 	}
 }
 
-// dropSupersededSlot relocates the viewer to server, unless it has returned since the registration registrationID.
-func (s *Service) dropSupersededSlot(viewerID, registrationID uint64, server cluster.NodeID) {
-	var superseded *slot
-	var isAbandoned bool
+// getRank returns 0 unless the viewer has a committed slot here that is not the target of a move.
+func (s *Service) getRank(viewerID uint64) (rank uint64) {
 	s.slots.updateSlot(viewerID, func(current *slot) {
-		if current.registration.id == registrationID && current.formerServer == "" {
-			superseded, isAbandoned = current, current.departure.abandonedTarget == server
+		if current.formerServer == "" {
+			rank = current.rank
 		}
 	})
-	if isAbandoned { // As in isOutdatedArrival.
-		s.registerSlot(superseded)
-	} else if superseded != nil {
-		s.relocateViewer(viewerID, server)
+	return rank
+}
+
+// contestSlot tells rival of the viewer's slot here, and reports whether there is one with a rank.
+func (s *Service) contestSlot(viewerID uint64, rival cluster.NodeID) bool {
+	rank := s.getRank(viewerID)
+	if rank != 0 {
+		s.sendMessage(rival, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Contest{Contest: &deliverypb.Contest{Rank: rank}}})
+	}
+	return rank != 0
+}
+
+func (s *Service) handleContest(viewerID uint64, rival rankedSlot) {
+	if own := (rankedSlot{s.options.Self.ID, s.getRank(viewerID)}); own.rank != 0 && own.isBelow(rival) {
+		s.relocateViewer(viewerID, rival.server)
+	} else {
+		s.contestSlot(viewerID, rival.server)
 	}
 }

@@ -3,11 +3,13 @@ package delivery
 import (
 	"net/http"
 	"net/url"
+	"sync"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/deliverypb"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -80,15 +82,44 @@ func TestOlderSlotEndsAfterArbitersHaveLostTheirRecords(t *testing.T) {
 	})
 }
 
-func TestLateVerdictOfAnArbiterDoesNotEndTheSlotOfAViewerThatHasReturned(t *testing.T) {
+// A paused arbiter reads an old registration late, and a server with a wrong clock ranks its slot too high.
+func TestRegistrationOfAnEndedSlotDoesNotEndTheViewersOnlyOne(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		server := f.servers["a"]
-		f.expectStatus(f.formatResumeURL("a", 1, "a"), http.StatusNoContent)
-		var earlier registration
-		server.slots.updateSlot(1, func(current *slot) { earlier = current.registration })
-		f.expectStatus(f.formatResumeURL("a", 1, "b"), http.StatusNoContent)
-		server.dropSupersededSlot(1, earlier.id, "b")
-		f.expectViewerCounts(1, 0, 0)
+		link := f.expectStatus(f.formatResumeURL("b", 1, "a"), http.StatusNoContent).next
+		time.Sleep(time.Millisecond)
+		for _, server := range f.servers {
+			server.recordRegistrations("a", []*deliverypb.Registration{{ViewerId: 1, Rank: newRank() + uint64(time.Hour)}})
+			server.handleRelocated(1, "c", "a")
+		}
+		f.pollForDuration(link, 3*registrationInterval)
+		f.expectViewerCounts(0, 1, 0)
+	})
+}
+
+func TestConcurrentResumesLeaveOneSlot(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		const viewerCount = 60
+		var resumes sync.WaitGroup
+		for viewerID := uint64(1); viewerID < 2*viewerCount; viewerID += 2 {
+			for _, server := range []string{"b", "c"} {
+				resumes.Go(func() { f.sendRequest(http.MethodGet, f.formatResumeURL(server, viewerID, "a")) })
+			}
+			resumes.Wait()
+			time.Sleep(time.Millisecond)
+			if actual, expected := f.servers["b"].GetLoad().ViewerCount+f.servers["c"].GetLoad().ViewerCount, int(viewerID+1)/2; actual != expected {
+				t.Fatalf("%d viewers have %d slots, expected one each", expected, actual)
+			}
+		}
+	})
+}
+
+func TestForwardsFormNoLastingCycle(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.servers["a"].relocateViewer(1, "b")
+		f.servers["b"].relocateViewer(1, "a")
+		forwarded := f.expectStatus(f.formatResumeURL("a", 1, "a"), http.StatusTemporaryRedirect).next
+		time.Sleep(time.Millisecond)
+		f.expectStatus(forwarded, http.StatusNoContent)
 	})
 }
 

@@ -29,7 +29,27 @@ func (s *Session) followForward() error {
 		slots.forwards[s.claims.ViewerID] = forward{target, s.receivedAt.Add(token.Lifetime)}
 	}
 	slots.mu.Unlock()
+	if target != "" {
+		relocated := &deliverypb.Relocated{Server: string(target)}
+		s.service.sendMessage(target, &deliverypb.SlotMessage{ViewerId: s.claims.ViewerID, Kind: &deliverypb.SlotMessage_Relocated{Relocated: relocated}})
+	}
 	return s.redirectToSlot(target, api.RedirectReasonForward)
+}
+
+// handleRelocated applies a deliverypb.Relocated that the server from has sent.
+func (s *Service) handleRelocated(viewerID uint64, from, server cluster.NodeID) {
+	switch {
+	case server == s.options.Self.ID: // Crossing claims have ended both slots if each server forwards to the other.
+		s.slots.mu.Lock()
+		defer s.slots.mu.Unlock()
+		if s.slots.forwards[viewerID].target == from {
+			delete(s.slots.forwards, viewerID)
+		}
+	case s.isOutdatedArrival(viewerID, server):
+	case server != "" && server != from && s.contestSlot(viewerID, server): // A third server's word may be outdated.
+	default:
+		s.relocateViewer(viewerID, server)
+	}
 }
 
 // relocateViewer records that the viewer's only slot is on server, or that the viewer has left if server

@@ -45,11 +45,11 @@ func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 		s.recordLostBodies(from, kind.LostBodies.ViewerIds)
 	case *deliverypb.SlotMessage_Registrations:
 		s.recordRegistrations(from, kind.Registrations.Slots)
-	case *deliverypb.SlotMessage_Superseded:
-		s.dropSupersededSlot(message.ViewerId, kind.Superseded.RegistrationId, cluster.NodeID(kind.Superseded.Server))
+	case *deliverypb.SlotMessage_Rival:
+		s.contestSlot(message.ViewerId, cluster.NodeID(kind.Rival.Server))
+	case *deliverypb.SlotMessage_Contest:
+		s.handleContest(message.ViewerId, rankedSlot{from, kind.Contest.Rank})
 	case *deliverypb.SlotMessage_Relocated:
-		if server := cluster.NodeID(kind.Relocated.Server); server != s.options.Self.ID && !s.isOutdatedArrival(message.ViewerId, server) {
-			s.relocateViewer(message.ViewerId, server)
-		}
+		s.handleRelocated(message.ViewerId, from, cluster.NodeID(kind.Relocated.Server))
 	}
 }

@@ -41,8 +41,8 @@ type slot struct {
 	// formerServer has reserved this slot for a move, and keeps the viewer's until the next CommitSlot.
 	formerServer cluster.NodeID
 	departure    departure
-	// registration is zero until the slot is committed.
-	registration registration
+	// rank is that of a rankedSlot, or 0 until the slot is committed.
+	rank uint64
 	// firstServer is set for an HLS player. Its forward always names the server that has the slot.
 	firstServer cluster.NodeID
 	// slowStream is the target of the latest switch that was refused for a slow link.

@@ -55,7 +55,7 @@ func (t *slotTable) cancelSwitch(current *slot) {
 func (t *slotTable) completeSwitch(current *slot) {
 	replacement := current.pendingSwitch.replacement
 	replacement.history.MergeCredit(current.history)
-	replacement.formerServer, replacement.registration = current.formerServer, current.registration
+	replacement.formerServer, replacement.rank = current.formerServer, current.rank
 	replacement.audience.admittedCount++
 	t.budget.ForceBitrate(current.bitrateBps, replacement.bitrateBps)
 	t.linkSlot(replacement)

@@ -110,8 +110,8 @@ func (t *slotTable) commitSlot(committed *slot) (otherServers [2]cluster.NodeID,
 		}
 		committed.lease.CommitState(admission.LeaseActive)
 		t.endArrival(committed)
-		if committed.registration.id == 0 {
-			committed.registration = newRegistration()
+		if committed.rank == 0 {
+			committed.rank = newRank()
 		}
 		otherServers, isCommitted = [...]cluster.NodeID{committed.formerServer, t.forwards[committed.viewerID].target}, true
 		committed.formerServer = ""

@@ -33,7 +33,8 @@ type SlotMessage struct {
 	//	*SlotMessage_LostBodies
 	//	*SlotMessage_FirstServer
 	//	*SlotMessage_Registrations
-	//	*SlotMessage_Superseded
+	//	*SlotMessage_Rival
+	//	*SlotMessage_Contest
 	Kind          isSlotMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -137,10 +138,19 @@ func (x *SlotMessage) GetRegistrations() *Registrations {
 	return nil
 }
 
-func (x *SlotMessage) GetSuperseded() *Superseded {
+func (x *SlotMessage) GetRival() *Rival {
 	if x != nil {
-		if x, ok := x.Kind.(*SlotMessage_Superseded); ok {
-			return x.Superseded
+		if x, ok := x.Kind.(*SlotMessage_Rival); ok {
+			return x.Rival
+		}
+	}
+	return nil
+}
+
+func (x *SlotMessage) GetContest() *Contest {
+	if x != nil {
+		if x, ok := x.Kind.(*SlotMessage_Contest); ok {
+			return x.Contest
 		}
 	}
 	return nil
@@ -174,8 +184,12 @@ type SlotMessage_Registrations struct {
 	Registrations *Registrations `protobuf:"bytes,7,opt,name=registrations,proto3,oneof"`
 }
 
-type SlotMessage_Superseded struct {
-	Superseded *Superseded `protobuf:"bytes,8,opt,name=superseded,proto3,oneof"`
+type SlotMessage_Rival struct {
+	Rival *Rival `protobuf:"bytes,8,opt,name=rival,proto3,oneof"`
+}
+
+type SlotMessage_Contest struct {
+	Contest *Contest `protobuf:"bytes,9,opt,name=contest,proto3,oneof"`
 }
 
 func (*SlotMessage_Reserve) isSlotMessage_Kind() {}
@@ -190,7 +204,9 @@ func (*SlotMessage_FirstServer) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Registrations) isSlotMessage_Kind() {}
 
-func (*SlotMessage_Superseded) isSlotMessage_Kind() {}
+func (*SlotMessage_Rival) isSlotMessage_Kind() {}
+
+func (*SlotMessage_Contest) isSlotMessage_Kind() {}
 
 // Reserve asks the receiver for a slot ahead of a planned move. A refusal has no reply.
 type Reserve struct {
@@ -354,7 +370,8 @@ func (x *Reserved) GetStream() string {
 	return ""
 }
 
-// Relocated states that the viewer's only slot is on server, or that it has left if server is "".
+// Relocated states that the viewer's only slot is on server, or that it has left if server is "". If server is the
+// receiver, the sender has forwarded a request to it.
 type Relocated struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
@@ -494,11 +511,10 @@ func (x *Registrations) GetSlots() []*Registration {
 type Registration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ViewerId uint64                 `protobuf:"fixed64,1,opt,name=viewer_id,json=viewerId,proto3" json:"viewer_id,omitempty"`
-	Id       uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// How long ago the sender became the viewer's server.
-	AgeNanoseconds int64 `protobuf:"varint,3,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the sender became the viewer's server, in nanoseconds of its wall clock.
+	Rank          uint64 `protobuf:"fixed64,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -538,43 +554,35 @@ func (x *Registration) GetViewerId() uint64 {
 	return 0
 }
 
-func (x *Registration) GetId() uint64 {
+func (x *Registration) GetRank() uint64 {
 	if x != nil {
-		return x.Id
+		return x.Rank
 	}
 	return 0
 }
 
-func (x *Registration) GetAgeNanoseconds() int64 {
-	if x != nil {
-		return x.AgeNanoseconds
-	}
-	return 0
+// Rival states that server may have a slot of the viewer too.
+type Rival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-// Superseded states that server became the viewer's server after the receiver's registration.
-type Superseded struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RegistrationId uint64                 `protobuf:"fixed64,1,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
-	Server         string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Superseded) Reset() {
-	*x = Superseded{}
+func (x *Rival) Reset() {
+	*x = Rival{}
 	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Superseded) String() string {
+func (x *Rival) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Superseded) ProtoMessage() {}
+func (*Rival) ProtoMessage() {}
 
-func (x *Superseded) ProtoReflect() protoreflect.Message {
+func (x *Rival) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -586,30 +594,68 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
-func (*Superseded) Descriptor() ([]byte, []int) {
+// Deprecated: Use Rival.ProtoReflect.Descriptor instead.
+func (*Rival) Descriptor() ([]byte, []int) {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Superseded) GetRegistrationId() uint64 {
-	if x != nil {
-		return x.RegistrationId
-	}
-	return 0
-}
-
-func (x *Superseded) GetServer() string {
+func (x *Rival) GetServer() string {
 	if x != nil {
 		return x.Server
 	}
 	return ""
 }
 
+// Contest states that the sender has a slot of the viewer. A receiver that has one drops it, or answers if its own ranks higher.
+type Contest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rank          uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contest) Reset() {
+	*x = Contest{}
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contest) ProtoMessage() {}
+
+func (x *Contest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contest.ProtoReflect.Descriptor instead.
+func (*Contest) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Contest) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 var File_internal_delivery_deliverypb_delivery_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xee\x03\n" +
+	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\x96\x04\n" +
 	"\vSlotMessage\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x125\n" +
 	"\areserve\x18\x02 \x01(\v2\x19.bitlark.delivery.ReserveH\x00R\areserve\x128\n" +
@@ -618,10 +664,9 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\vlost_bodies\x18\x05 \x01(\v2\x1c.bitlark.delivery.LostBodiesH\x00R\n" +
 	"lostBodies\x12B\n" +
 	"\ffirst_server\x18\x06 \x01(\v2\x1d.bitlark.delivery.FirstServerH\x00R\vfirstServer\x12G\n" +
-	"\rregistrations\x18\a \x01(\v2\x1f.bitlark.delivery.RegistrationsH\x00R\rregistrations\x12>\n" +
-	"\n" +
-	"superseded\x18\b \x01(\v2\x1c.bitlark.delivery.SupersededH\x00R\n" +
-	"supersededB\x06\n" +
+	"\rregistrations\x18\a \x01(\v2\x1f.bitlark.delivery.RegistrationsH\x00R\rregistrations\x12/\n" +
+	"\x05rival\x18\b \x01(\v2\x17.bitlark.delivery.RivalH\x00R\x05rival\x125\n" +
+	"\acontest\x18\t \x01(\v2\x19.bitlark.delivery.ContestH\x00R\acontestB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
@@ -642,15 +687,14 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"E\n" +
 	"\rRegistrations\x124\n" +
-	"\x05slots\x18\x01 \x03(\v2\x1e.bitlark.delivery.RegistrationR\x05slots\"d\n" +
+	"\x05slots\x18\x01 \x03(\v2\x1e.bitlark.delivery.RegistrationR\x05slots\"?\n" +
 	"\fRegistration\x12\x1b\n" +
-	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12'\n" +
-	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\"M\n" +
-	"\n" +
-	"Superseded\x12'\n" +
-	"\x0fregistration_id\x18\x01 \x01(\x06R\x0eregistrationId\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06serverB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
+	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\x06R\x04rank\"\x1f\n" +
+	"\x05Rival\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\"\x1d\n" +
+	"\aContest\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\x06R\x04rankB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
 
 var (
 	file_internal_delivery_deliverypb_delivery_proto_rawDescOnce sync.Once
@@ -664,7 +708,7 @@ func file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP() []byte {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescData
 }
 
-var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_delivery_deliverypb_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
 	(*SlotMessage)(nil),   // 0: bitlark.delivery.SlotMessage
 	(*Reserve)(nil),       // 1: bitlark.delivery.Reserve
@@ -674,24 +718,26 @@ var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
 	(*LostBodies)(nil),    // 5: bitlark.delivery.LostBodies
 	(*Registrations)(nil), // 6: bitlark.delivery.Registrations
 	(*Registration)(nil),  // 7: bitlark.delivery.Registration
-	(*Superseded)(nil),    // 8: bitlark.delivery.Superseded
-	nil,                   // 9: bitlark.delivery.LostBodies.ViewerIdsEntry
+	(*Rival)(nil),         // 8: bitlark.delivery.Rival
+	(*Contest)(nil),       // 9: bitlark.delivery.Contest
+	nil,                   // 10: bitlark.delivery.LostBodies.ViewerIdsEntry
 }
 var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
-	1, // 0: bitlark.delivery.SlotMessage.reserve:type_name -> bitlark.delivery.Reserve
-	3, // 1: bitlark.delivery.SlotMessage.reserved:type_name -> bitlark.delivery.Reserved
-	4, // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
-	5, // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
-	2, // 4: bitlark.delivery.SlotMessage.first_server:type_name -> bitlark.delivery.FirstServer
-	6, // 5: bitlark.delivery.SlotMessage.registrations:type_name -> bitlark.delivery.Registrations
-	8, // 6: bitlark.delivery.SlotMessage.superseded:type_name -> bitlark.delivery.Superseded
-	9, // 7: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
-	7, // 8: bitlark.delivery.Registrations.slots:type_name -> bitlark.delivery.Registration
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: bitlark.delivery.SlotMessage.reserve:type_name -> bitlark.delivery.Reserve
+	3,  // 1: bitlark.delivery.SlotMessage.reserved:type_name -> bitlark.delivery.Reserved
+	4,  // 2: bitlark.delivery.SlotMessage.relocated:type_name -> bitlark.delivery.Relocated
+	5,  // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
+	2,  // 4: bitlark.delivery.SlotMessage.first_server:type_name -> bitlark.delivery.FirstServer
+	6,  // 5: bitlark.delivery.SlotMessage.registrations:type_name -> bitlark.delivery.Registrations
+	8,  // 6: bitlark.delivery.SlotMessage.rival:type_name -> bitlark.delivery.Rival
+	9,  // 7: bitlark.delivery.SlotMessage.contest:type_name -> bitlark.delivery.Contest
+	10, // 8: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
+	7,  // 9: bitlark.delivery.Registrations.slots:type_name -> bitlark.delivery.Registration
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_deliverypb_delivery_proto_init() }
@@ -706,7 +752,8 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 		(*SlotMessage_LostBodies)(nil),
 		(*SlotMessage_FirstServer)(nil),
 		(*SlotMessage_Registrations)(nil),
-		(*SlotMessage_Superseded)(nil),
+		(*SlotMessage_Rival)(nil),
+		(*SlotMessage_Contest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -714,7 +761,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_deliverypb_delivery_proto_rawDesc), len(file_internal_delivery_deliverypb_delivery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
