@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
@@ -50,7 +51,9 @@ func (s *Service) repairUnrecorded(ctx context.Context) {
 // findRetainers returns up to two servers that accept the unrecorded segments of stream, with the numbers that each stores.
 func (s *Service) findRetainers(ctx context.Context, stream string) map[string][]uint64 {
 	retainers := make(map[string][]uint64)
-	for _, id := range ownership.RankRetainers(s.options.Metadata.GetRoster(), stream) {
+	var ranking []cluster.NodeID
+	s.useNode(func(node *ownership.Node, _ time.Time) { ranking = node.RankRetainers(stream) })
+	for _, id := range ranking {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 		response, _ := callHolder(ctx, s.holders, string(id), holder.RetainSegment, &ingestpb.RetainRequest{Stream: stream}) // An error means no answer.
 		cancel()

@@ -18,7 +18,7 @@ const (
 	awaitedPrefix = keyRoot + "awaited/"
 	// formerServersKey has, during a fence, the servers that running servers knew before the loss.
 	formerServersKey = keyRoot + "former-servers"
-	// WriteBackTime is how long after a restore absent records wait for the former servers.
+	// WriteBackTime is how long after a restore provisional records wait for the former servers.
 	WriteBackTime = segment.WindowDuration + 15*time.Second
 )
 
@@ -80,7 +80,7 @@ func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeI
 	return slices.Sorted(maps.Keys(ids)), nil
 }
 
-// awaitServers makes the absent records of generation provisional until each of ids is released, or for WriteBackTime.
+// awaitServers makes the records from before generation, and the absent ones, provisional until each of ids is released, or for WriteBackTime.
 func (c *Client) awaitServers(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
 	if len(ids) == 0 {
 		return nil

@@ -14,7 +14,7 @@ type StreamRecord struct {
 	Revision int64 `json:"-"`
 	// ExpiredHolders is a further condition of a swap: none of these processes holds its lease. It is not stored.
 	ExpiredHolders []Holder `json:"-"`
-	// IsProvisional is true if a read after a restore has found no holders, but an absent server may have the real record.
+	// IsProvisional is true if a read after a restore has found no epoch of the new generation, and an absent server may have a later record.
 	IsProvisional bool `json:"-"`
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool `json:"-"`

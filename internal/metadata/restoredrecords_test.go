@@ -56,8 +56,8 @@ func TestRestoreKeepsNoRecordOfAClosedEpoch(t *testing.T) {
 			t.Errorf("record = %+v, expected it retired from epoch 2, above the floor and with its ended broadcasts", actual)
 		}
 	}
-	if actual := getRecord(t, client, "current"); !actual.Live || actual.IsProvisional {
-		t.Errorf("record = %+v, expected the republished one", actual)
+	if actual := getRecord(t, client, "current"); !actual.Live || !actual.IsProvisional {
+		t.Errorf("record = %+v, expected the republished one, provisional while its servers are awaited", actual)
 	}
 	requireSuccess(t, client.TakeDownStream(t.Context(), "current", ownership.BuildTakedownRecord))
 	if actual := getRecord(t, client, "current"); actual.ExpiredThrough < floor || actual.Epoch <= floor {

@@ -41,7 +41,7 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
 	}
 	record, err := c.decodeStreamReads(stream, result.responses[:2])
-	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor && (record.Revision == 0 || record.Retired)
+	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
 	return record, err
 }

@@ -13,10 +13,20 @@ func (s *stream) getCurrentAt() time.Time { return timing.GetLater(s.provedAt, s
 
 // needsConfirmation reports whether outcome says that the broadcast of request is not the current one, and
 // the epoch may have ended before request arrived. A paused owner does not know its successor's broadcast.
+// A late retry waits too, because a backup that has missed it would expire its segment early after a takeover.
 func (s *stream) needsConfirmation(request *queuedRequest, outcome *Outcome) bool {
 	isIgnoredEnd := request.End && !outcome.Redirected && !hasEnded(s.record, request.BroadcastID)
 	isCompetitor := outcome.Problem != nil && outcome.Problem.Type == api.ProblemStreamBusy
-	return (isIgnoredEnd || isCompetitor) && s.getCurrentAt().Before(request.arrivedAt)
+	isLateRetry := outcome.Number != 0 && !request.retainedAt.IsZero()
+	return (isIgnoredEnd || isCompetitor || isLateRetry) && !s.isConfirmed(request)
+}
+
+// isConfirmed relies on the order of one connection: the backup gets a Retain before a later ping.
+func (s *stream) isConfirmed(request *queuedRequest) bool {
+	if !request.retainedAt.IsZero() {
+		return s.confirmedAt.After(request.retainedAt)
+	}
+	return !s.getCurrentAt().Before(request.arrivedAt)
 }
 
 // deferRequest asks for a confirmation of the epoch. Other requests do not wait for it.
@@ -33,7 +43,7 @@ func (s *stream) deferRequest(request *queuedRequest) {
 // resumeRequests queues the deferred requests that can be answered.
 func (s *stream) resumeRequests() {
 	s.deferredRequests = slices.DeleteFunc(s.deferredRequests, func(request *queuedRequest) bool {
-		isDue := request.deferredEpoch != s.record.Epoch || !s.getCurrentAt().Before(request.arrivedAt) || s.isExpired(request)
+		isDue := request.deferredEpoch != s.record.Epoch || s.isConfirmed(request) || s.isExpired(request)
 		if isDue {
 			s.requests = append(s.requests, request)
 		}

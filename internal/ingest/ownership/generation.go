@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -18,6 +19,8 @@ type HeldStream struct {
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
+	// IsFinal is true if Record was provably current during a fence, in which no epoch starts.
+	IsFinal bool `json:"final,omitempty"`
 }
 
 // currentAtPrecision limits the writes of an unchanged HeldStream.
@@ -36,7 +39,21 @@ func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	currentAt := s.node.now.Add(s.getCurrentAt().Sub(s.node.now)) // Follows a step of the wall clock.
-	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC()}
+	isFinal := !s.node.fencedAt.IsZero() && s.provedAt.After(s.node.fencedAt)
+	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), isFinal}
+}
+
+// HandleFence reports that the metadata store is fenced. That lasts until a restore, which ends the Node.
+func (n *Node) HandleFence(now time.Time) {
+	n.beginEvent(now)
+	n.fencedAt = cmp.Or(n.fencedAt, now)
+}
+
+// isKnownFinal reports whether the previous process has shown that no awaited server has a successor of record.
+// After Retention, that may have been before an earlier restore.
+func (s *stream) isKnownFinal(record metadata.StreamRecord) bool {
+	held := s.heldBeforeStart
+	return held != nil && held.IsFinal && held.Record.Epoch == record.Epoch && s.node.now.Sub(held.CurrentAt) <= Retention
 }
 
 type streamNumber struct {
@@ -53,7 +70,7 @@ func (n *Node) ListHeldStreams() []HeldStream {
 			held = append(held, *s.heldBeforeStart)
 		case s.role == roleOwner && s.hasPartnerFailed():
 			held = append(held, s.buildHeldStream(s.tail.Number))
-		case !s.record.Retired && (s.record.Owner.ID == n.self.ID || s.record.Backup.ID == n.self.ID):
+		case !s.record.Retired && s.isNamedIn(s.record):
 			held = append(held, s.buildHeldStream(0))
 		}
 	}

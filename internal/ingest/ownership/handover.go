@@ -74,5 +74,5 @@ func (s *stream) dependsOnThisServer() bool {
 		}
 		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
 	})
-	return !s.access.known || isWitness || !s.isVacant() && (s.record.Owner.ID == self || s.record.Backup.ID == self)
+	return !s.access.known || isWitness || !s.isVacant() && s.isNamedIn(s.record)
 }

@@ -72,6 +72,8 @@ type Node struct {
 	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
 	retainedEntries map[streamNumber]*entry
+	// fencedAt is zero until HandleFence.
+	fencedAt time.Time
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 

@@ -18,6 +18,8 @@ const (
 // recordAccess tracks the reads and swaps of one stream record. At most one of each is in flight.
 type recordAccess struct {
 	known bool
+	// isProvisional is true while the reads give only a provisional record.
+	isProvisional bool
 	// verifiedAt is a time at which stream.record, or an earlier version of it, was current.
 	verifiedAt time.Time
 	// answeredAt is the completion time of the newest successful read or swap.
@@ -88,15 +90,18 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 	switch {
 	case err != nil:
 		s.handleMetadataError()
-	case record.IsProvisional:
+	case record.IsProvisional && !s.isKnownFinal(record):
 		s.refuseRequests()
+		if s.access.isProvisional = true; len(s.window.entries) > 0 {
+			s.scheduleRead(recordRecheckDelay)
+		}
 	default:
 		s.handleMetadataAnswer(record, s.access.readStartedAt)
 	}
 	n.endEvent(s)
 }
 
-// refuseRequests answers for a provisional record. Adopting that would expire the window and renumber retries.
+// refuseRequests answers for a provisional record. Adopting or succeeding that would expire the window and renumber retries.
 func (s *stream) refuseRequests() {
 	for _, request := range s.requests {
 		request.Respond(Outcome{Problem: newUnavailable(

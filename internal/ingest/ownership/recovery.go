@@ -61,7 +61,7 @@ func (s *stream) advanceRecovery() {
 	if s.role == roleNone && len(s.window.entries) > 0 && now.After(s.nextInspectAt) && now.After(s.awaitEpochUntil) {
 		s.startInspection()
 	}
-	isRestartedHolder := s.record.Owner.ID == self || s.record.Backup.ID == self
+	isRestartedHolder := s.isNamedIn(s.record)
 	// An inspection that finds only silence lasts until the jump is due.
 	isUnanswered := s.recovery != nil && !s.recovery.answered && now.Before(s.inspectUntil.Add(2*jumpDelay))
 	if s.role != roleNone || !s.access.known || s.isVacant() || (!isRestartedHolder && !isUnanswered && now.After(s.inspectUntil)) {

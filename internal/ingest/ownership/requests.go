@@ -67,6 +67,8 @@ type queuedRequest struct {
 	arrivedAt time.Time
 	// deferredEpoch is the epoch whose confirmation the request has last waited for.
 	deferredEpoch uint64
+	// retainedAt, unless zero, is when the backup was first told to extend a retention that would end within the window.
+	retainedAt time.Time
 }
 
 // SubmitRequest queues request. Concurrent uploads of one broadcast are saved in the order of Index.
@@ -190,6 +192,9 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 	isAssigned := request.assigned == entryKey{saved.Epoch, saved.Number}
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
 		s.retainSegment(saved.Number)
+		if stored := s.window.byNumber[saved.Number]; stored == nil || s.node.now.Sub(stored.savedAt) > Retention-segment.WindowDuration {
+			request.retainedAt = cmp.Or(request.retainedAt, s.node.now)
+		}
 	}
 	return &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOf(saved)}
 }

@@ -12,13 +12,13 @@ import (
 // maxRetainerCandidates lets two of the first candidates refuse or fail.
 const maxRetainerCandidates = 4
 
-// ListUnrecorded returns the intact segments of earlier generations that their stream's record lacks, by stream and
-// newest first. No holder repairs them. isRemoved reports whether a takedown has removed a segment.
+// ListUnrecorded returns the intact segments of earlier generations that their stream's record lacks, or whose record is
+// provisional, by stream and newest first. No holder repairs them. isRemoved reports whether a takedown has removed a segment.
 func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool) map[string][]metadata.SegmentRecord {
 	unrecorded := make(map[string][]metadata.SegmentRecord)
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
-		if (s == nil || s.isVacant() || s.window.entries[retained.getKey()] == nil) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.number) {
+		if (s == nil || s.isVacant() || s.access.isProvisional || s.window.entries[retained.getKey()] == nil) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.number) {
 			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
 		}
 	}
@@ -29,11 +29,20 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool)
 }
 
 // RankRetainers returns the servers that may store the unrecorded segments of stream. The first two that accept do.
-// All servers compute the same order, so the copies do not spread further.
-func RankRetainers(roster *cluster.Roster, stream string) []cluster.NodeID {
+// All servers compute the same order, so the copies do not spread further, except that a holder of a provisional
+// record begins with both holders, which usually have the segments.
+func (n *Node) RankRetainers(stream string) []cluster.NodeID {
+	roster := n.membership.GetRoster()
+	members := cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
+	if s := n.streamsByName[stream]; s != nil && s.access.isProvisional && s.heldBeforeStart != nil {
+		owner, _ := roster.GetMember(s.heldBeforeStart.Record.Owner.ID)
+		backup, _ := roster.GetMember(s.heldBeforeStart.Record.Backup.ID)
+		others := slices.DeleteFunc(members, func(member cluster.Member) bool { return member.ID == owner.ID || member.ID == backup.ID })
+		members = append([]cluster.Member{owner, backup}, others...)
+	}
 	var hosts []string
 	var preferred, others []cluster.NodeID
-	for _, member := range cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, cluster.AllRegions)) {
+	for _, member := range members {
 		switch {
 		case !member.Live || member.Draining || len(preferred) == maxRetainerCandidates:
 		case slices.Contains(hosts, getHost(member)):

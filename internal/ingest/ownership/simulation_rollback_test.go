@@ -131,10 +131,10 @@ func (sim *simulation) restoreStore() {
 
 // repairUnrecorded copies the segments that the restored record lacks every 2 s, as package ingest does.
 func (sim *simulation) repairUnrecorded() {
-	for _, source := range sim.servers {
+	for _, source := range slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool { return s.node == nil }) {
 		for _, record := range source.node.ListUnrecorded(func(string, uint64) bool { return false })[streamName] {
 			stored, found := source.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.Number}]
-			for _, id := range ownership.RankRetainers(source.roster, streamName)[:2] {
+			for _, id := range source.node.RankRetainers(streamName)[:2] {
 				if found {
 					sim.findServer(id).scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.RetainSegment(sim.now, streamName, record, stored.Body) })
 				}

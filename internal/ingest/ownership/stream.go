@@ -143,6 +143,17 @@ func (s *stream) isVacant() bool {
 	return s.access.known && (s.record.Revision == 0 || s.record.Retired)
 }
 
+// isNamedIn reports whether this server, in this or an earlier process, is a holder of record.
+func (s *stream) isNamedIn(record metadata.StreamRecord) bool {
+	return record.Owner.ID == s.node.self.ID || record.Backup.ID == s.node.self.ID
+}
+
+// restartRetention discards the timers of a server that becomes a holder. It may have missed retries that extend them.
+func (s *stream) restartRetention() {
+	s.window.expiredThrough = min(s.window.expiredThrough, s.record.ExpiredThrough)
+	s.window.postponeExpiry(0, s.node.now.Add(Retention))
+}
+
 func (s *stream) getPartner() metadata.Holder {
 	if s.role == roleOwner {
 		return s.record.Backup
@@ -183,7 +194,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 		return
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
-	record.ExpiredHolders = nil
+	record.ExpiredHolders, record.IsProvisional, s.access.isProvisional = nil, false, false
 	previous, wasKnown := s.record, s.access.known
 	s.record, s.access.known = record, true
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
@@ -211,6 +222,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 
 	if record.Epoch <= s.node.numberFloor && previous.ExpiredThrough == s.node.numberFloor && previous.Owner.ID == "" {
 		s.window.expiredThrough = 0 // A holder has replaced the record that a restore had left without a window.
+	}
+	if s.role != roleNone && (!s.isNamedIn(previous) || record.Epoch > previous.Epoch+1) {
+		s.restartRetention()
 	}
 	if record.FirstNumber > s.window.expiredThrough+1 {
 		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(Retention), now.Add(2 * Retention)})

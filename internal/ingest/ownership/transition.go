@@ -254,7 +254,10 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 		next.Ceiling = max(next.Ceiling, next.FirstNumber+countReservedNumbers(duration))
 	}
 
-	next.ExpiredThrough = min(max(previous.ExpiredThrough, s.window.expiredThrough), next.FirstNumber-1)
+	if s.isNamedIn(previous) { // Another server knows of no retried upload.
+		next.ExpiredThrough = max(next.ExpiredThrough, s.window.expiredThrough)
+	}
+	next.ExpiredThrough = min(next.ExpiredThrough, next.FirstNumber-1)
 	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
 	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
 	return next
