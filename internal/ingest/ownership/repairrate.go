@@ -74,24 +74,23 @@ func (n *Node) updateRepairRates() {
 		if since := s.repair.loss.getSelfLacksSince(); !since.IsZero() {
 			requiredBps = computeBps(since.Add(repairDeadline))
 		}
-		for _, source := range s.listActiveSources() {
+		fetchCounts, totalCount := s.countFetchesBySource()
+		for source, fetchCount := range fetchCounts {
 			rates := &n.openPeer(source).repairRates
 			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
-			rates.requiredBps += requiredBps
+			rates.requiredBps += requiredBps * fetchCount / totalCount // Each source evicts viewers only for its part.
 		}
 	}
 }
 
-// listActiveSources returns the source of the next fetch, and those of the pending ones. Any of them may
-// be the only server that has the missing segments.
-func (s *stream) listActiveSources() []cluster.NodeID {
-	sources := []cluster.NodeID{s.getRepairSource(s.repair.sourceIndex)}
+// countFetchesBySource counts the pending fetches and the next one. Any of their sources may be the only
+// server that has the missing segments.
+func (s *stream) countFetchesBySource() (counts map[cluster.NodeID]int64, totalCount int64) {
+	counts = map[cluster.NodeID]int64{s.getRepairSource(s.repair.sourceIndex): 1}
 	for _, pending := range slices.Concat(s.repair.fetches, s.repair.retries) {
-		if source := s.getRepairSource(pending.sourceIndex); !slices.Contains(sources, source) {
-			sources = append(sources, source)
-		}
+		counts[s.getRepairSource(pending.sourceIndex)]++
 	}
-	return sources
+	return counts, int64(1 + len(s.repair.fetches) + len(s.repair.retries))
 }
 
 // GetRequiredRepairBps returns the rate that this server must send, so that no segment stays on one server for over 60 s.
