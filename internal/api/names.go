@@ -18,6 +18,8 @@ const (
 	RouteHLSRewind    = "GET /hls/{stream}/rewind.m3u8"
 	RouteHLSSession   = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
 	RouteHLSLeave     = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"
+	// RouteHLSRunIngest is RouteHLSIngest for an encoder that names its run, with a number that rises at each restart.
+	RouteHLSRunIngest = "/ingest/{stream}/{key}/{run}/{file}"
 	// RouteHLSAnnouncement is open at a server while a directory node receives the file. Its body is empty.
 	RouteHLSAnnouncement = "POST " + RouteHLSIngest + "/arriving"
 )
@@ -26,7 +28,9 @@ const (
 const (
 	HeaderDuration      = "Bitlark-Duration"
 	HeaderBitrate       = "Bitlark-Bitrate"
-	HeaderRequestID     = "Bitlark-Request-Id" // Set by a directory node, on each of its attempts of one upload.
+	HeaderRequestID     = "Bitlark-Request-Id"    // Set by a directory node, on each of its attempts of one upload.
+	HeaderRequestStart  = "Bitlark-Request-Start" // Set likewise for HLS ingest, in RFC 3339 format.
+	HeaderRequestEnd    = "Bitlark-Request-End"
 	HeaderSegment       = "Bitlark-Segment"
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"

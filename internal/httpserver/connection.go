@@ -33,6 +33,7 @@ type connection struct {
 	isPolled         bool // The poller reports input, so a read does not wait for it.
 	isLastRequest    bool
 	hasServedRequest bool
+	isReused         bool         // The current request is not the first.
 	headerTimer      *time.Timer  // Ends an adopted connection whose first headers are late.
 	continuation     Continuation // Of the suspended request.
 	heldResponse     *response    // Complete, and not sent yet.
@@ -48,6 +49,15 @@ type connectionKey struct{}
 func getConnection(ctx context.Context) *connection {
 	c, _ := ctx.Value(connectionKey{}).(*connection)
 	return c
+}
+
+// GetRequestStart returns when the connection of request was accepted, or the present time if it has served an
+// earlier request. Accepts keep the order of a client's connections, also across a pause of this process; handlers do not.
+func GetRequestStart(request *http.Request) time.Time {
+	if c := getConnection(request.Context()); c != nil && !c.isReused {
+		return c.acceptedAt
+	}
+	return time.Now()
 }
 
 func (s *server) newConnection(socket net.Conn) *connection {
@@ -98,7 +108,7 @@ func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {
 
 func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) {
 	c.bodyWatch.finishBody()
-	request.TLS, c.hasServedRequest = c.tlsState, true
+	request.TLS, c.isReused, c.hasServedRequest = c.tlsState, c.hasServedRequest, true
 	c.server.handler.ServeHTTP(writer, request)
 }
 

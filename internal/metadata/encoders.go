@@ -19,20 +19,12 @@ type EncoderRecord struct {
 	Revision int64 `json:"-"`
 	// Runs are in the order of their starts. Only the last one may save files.
 	Runs []EncoderRun `json:"runs,omitempty"`
-	// Unclaimed is the latest initialization section, until a run claims it.
-	Unclaimed *InitializationSection `json:"unclaimed,omitempty"`
-	// SectionRequestIDs identify the latest requests that have stored a section, oldest first.
+	// Sections has the latest initialization sections, oldest first.
+	Sections []InitializationSection `json:"sections,omitempty"`
+	// SectionRequestIDs identify the sections that the latest runs have claimed, oldest first.
 	SectionRequestIDs []uint64 `json:"section_request_ids,omitempty"`
-	// Waiting has the latest files that have arrived while the last run was silent and did not continue it, oldest first.
-	Waiting []WaitingFile `json:"waiting,omitempty"`
-}
-
-// WaitingFile is a late or repeated file, or one of the first of a new run.
-type WaitingFile struct {
-	EncoderFile
-	RequestID uint64 `json:"request_id"`
-	// StartedAt is on the wall clock of the receiving server.
-	StartedAt time.Time `json:"started_at"`
+	// Waiting has the latest files that did not continue the last run, oldest first.
+	Waiting []EncoderFile `json:"waiting,omitempty"`
 }
 
 // EncoderRun is the output of one encoder process.
@@ -40,7 +32,6 @@ type EncoderRun struct {
 	// ID is the prefix of the IDs of the run's broadcasts.
 	ID         string `json:"id"`
 	KeyDigest  []byte `json:"key_digest"`
-	IsMP4      bool   `json:"is_mp4,omitempty"`
 	BitrateBps int64  `json:"bitrate_bps,omitempty"`
 	// First has started the run. Last is the latest file whose timestamps are known.
 	First EncoderFile `json:"first"`
@@ -49,33 +40,44 @@ type EncoderRun struct {
 	Section []byte `json:"section,omitempty"`
 	// SectionHash is the marshaled state of SHA-256 after the section, or nil if the run has none.
 	SectionHash []byte `json:"section_hash,omitempty"`
-	// HasRejected is true if the files up to Last were rejected because the run had no section.
-	HasRejected bool `json:"has_rejected,omitempty"`
 	// EndIndex is the last file of the run's playlist with EXT-X-ENDLIST, or nil.
 	EndIndex *uint64 `json:"end_index,omitempty"`
 }
 
+// EncoderRequest is what the first node that receives a request of an encoder knows before the body.
+type EncoderRequest struct {
+	RequestID uint64 `json:"request_id"`
+	// RunName is the number in the URL with which the encoder names its run, or 0.
+	RunName uint64 `json:"run_name,omitempty"`
+	// StartedAt is the start of the request, on the wall clock of that node.
+	StartedAt time.Time `json:"started_at"`
+}
+
 // EncoderFile is the position of a file in its run.
 type EncoderFile struct {
+	EncoderRequest
 	Index uint64 `json:"index"`
 	// Digest omits the initialization section.
 	Digest segment.Digest `json:"digest"`
-	// Start and Duration are the decode timestamps. Duration is 0 if the media cannot be parsed.
+	// SavedDigest includes the section of a run that has saved an equal file, or else that of the last run.
+	SavedDigest segment.Digest `json:"saved_digest,omitzero"`
+	IsMP4       bool           `json:"is_mp4,omitempty"`
+	// Start and Duration are the timestamps. Duration is 0 if the media cannot be parsed.
 	Start    time.Duration `json:"start"`
 	Duration time.Duration `json:"duration"`
 	// FragmentNumber is the sequence number of the first MP4 fragment, or 0.
 	FragmentNumber uint32 `json:"fragment_number,omitempty"`
+	// Counters has the first and the last continuity counter of the MPEG-TS packets, by PID.
+	Counters map[uint16][2]byte `json:"counters,omitempty"`
 }
 
 // InitializationSection is a file such as init.mp4.
 type InitializationSection struct {
-	RequestID uint64 `json:"request_id"`
+	EncoderRequest
 	KeyDigest []byte `json:"key_digest"`
 	Body      []byte `json:"body"`
-	// ReceivedAt is on the wall clock of the receiving server.
-	ReceivedAt time.Time `json:"received_at"`
-	// NewestNumber is the stream's newest segment at the arrival of the section, or 0.
-	NewestNumber uint64 `json:"newest_number"`
+	// CompletedAt is the end of the body, on the clock of StartedAt.
+	CompletedAt time.Time `json:"completed_at"`
 }
 
 // GetEncoder returns the current record of stream. The read is linearizable.

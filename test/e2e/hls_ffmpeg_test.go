@@ -97,7 +97,7 @@ func TestFFmpegPublishesAndDecodesInAnotherRegion(t *testing.T) {
 	for stream, options := range streams {
 		startExternalProgram(t, "ffmpeg", slices.Concat([]string{"-v", "warning", "-nostdin", "-re", "-i", sourcePath},
 			strings.Fields("-c copy -f hls -method PUT "+options),
-			[]string{fmt.Sprintf("%s/ingest/%s/%s/index.m3u8", c.DirectoryURLs[0], stream, c.CreateKey(stream))})...)
+			[]string{fmt.Sprintf("%s/ingest/%s/%s/%d/index.m3u8", c.DirectoryURLs[0], stream, c.CreateKey(stream), time.Now().UnixNano())})...)
 	}
 	decoders := make(map[string]*externalProgram)
 	for _, stream := range []string{"mpegts-1s", "fmp4-2s", "mpegts-8s"} {

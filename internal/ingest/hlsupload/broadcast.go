@@ -39,48 +39,8 @@ func (e *encoder) endOtherBroadcast(ctx context.Context) error {
 
 // endLiveBroadcast names the broadcast of the history, so it cannot end a later one, however late it is.
 func (e *encoder) endLiveBroadcast(ctx context.Context) error {
-	e.history.loadedAt, e.lastSave = time.Time{}, savedFile{}
+	e.invalidateHistory()
 	return e.service.options.Ingest.EndBroadcast(ctx, e.stream, e.key, e.history.stream.BroadcastID)
-}
-
-// endRun ends the current run after the file lastIndex, which may still be arriving. It ignores
-// the playlist of an earlier run.
-func (e *encoder) endRun(ctx context.Context, lastIndex uint64, receivedAt time.Time) error {
-	var endedRunID string
-	var lostCount uint64
-	err := e.repeatStep(ctx, func() error {
-		if err := e.refreshHistory(ctx, receivedAt); err != nil {
-			return err
-		}
-		current := e.history.current
-		if current == nil || current.ID != endedRunID || !current.hasEnded() {
-			switch e.newDecision().judgeEnd(lastIndex, receivedAt) {
-			case verdictWait:
-				return errUndecided
-			case verdictDrop:
-				return nil
-			}
-		}
-		if err := e.requireRecords(); err != nil {
-			return err
-		}
-		if !current.hasEnded() {
-			if endedRunID = current.ID; lastIndex >= current.getNextIndex() {
-				lostCount = current.countMissing(lastIndex) + 1
-			}
-			record := e.history.buildRecord(nil)
-			record.Runs[len(record.Runs)-1].EndIndex = &lastIndex
-			return e.swapRecord(ctx, record)
-		}
-		if !e.history.stream.Live || parseRunID(e.history.stream.BroadcastID) == "" {
-			return nil
-		}
-		return e.endLiveBroadcast(ctx)
-	})
-	if err == nil && lostCount > 0 {
-		e.losses.reportLoss(lastIndex, lostCount)
-	}
-	return err
 }
 
 // getRetryDelay reports whether the operation that has returned err should be repeated, and when.

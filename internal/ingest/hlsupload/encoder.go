@@ -3,13 +3,11 @@ package hlsupload
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -48,16 +46,12 @@ type encoder struct {
 	listings    *listings
 	losses      *lossDetector
 	turn        *semaphore.Weighted
-	// storingCount is the number of complete sections that wait for etcd.
-	storingCount atomic.Int32
 
 	// Owned by the request that has the turn.
 	history      *history
+	decision     *decision
 	needsRecords bool
 	recordWrites *rate.Limiter
-	unclaimed    sectionTimes
-	// sectionStartedAt is the start of the latest request with a section.
-	sectionStartedAt time.Time
 	// closedBroadcastID names the latest broadcast that the cluster has reported as over.
 	closedBroadcastID string
 	// lastSave is what this server knows about the segment that it has saved last, or zero after a failure.
@@ -99,10 +93,6 @@ func (e *encoder) repeatStep(ctx context.Context, step func() error) error {
 	}
 }
 
-func (e *encoder) newDecision() decision {
-	return decision{history: e.history, backlog: e.queue.copyBacklog(), openPlaylist: e.listings.getOpenPlaylist()}
-}
-
 // saveFile saves f in its run, or returns the number that it already has.
 func (e *encoder) saveFile(ctx context.Context, f *file) (result ingest.Result, err error) {
 	err = e.repeatStep(ctx, func() (err error) {
@@ -112,87 +102,129 @@ func (e *encoder) saveFile(ctx context.Context, f *file) (result ingest.Result, 
 	return result, err
 }
 
+// advanceFile takes one step toward the answer for f. That may be the save of a file without a request.
 func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, error) {
-	if !e.isRoutine(f) {
+	isRoutine := e.isRoutine(f)
+	if !isRoutine {
 		if err := e.refreshHistory(ctx, f.receivedAt); err != nil {
 			return ingest.Result{}, err
 		}
-		if saved, isSaved := e.history.findRequest(f.Index, f.upload.RequestID); isSaved {
-			return ingest.Result{Number: saved.Number, Created: true}, nil
+	}
+	if saved, isSaved := e.history.findRequest(f); isSaved {
+		return ingest.Result{Number: saved.Number, Created: true}, nil
+	}
+	decided := e.getDecision()
+	own, next := decided.findCandidate(func(c *candidate) bool { return c.file == f }), decided.selectNext()
+	switch {
+	case next == own:
+		return e.applyFile(ctx, decided, own, isRoutine)
+	case next != nil && !next.isLocal && own.isProved:
+		if err := e.restoreFile(ctx, decided, next, f); errors.Is(err, errChanged) {
+			return ingest.Result{}, err
 		}
+	case isRoutine:
+		e.lastSave = savedFile{} // The next step reads the cluster's state.
+	case decided.isExpired(own):
+		return e.dropFile(decided, own)
 	}
-	decided, current := e.newDecision(), e.history.current
-	for _, waiting := range decided.backlog.files {
-		waiting.measureInRun(current)
-		e.listings.markFile(waiting)
-		if waiting.receivedAt.Sub(e.unclaimed.receivedAt).Abs() <= paceTolerance {
-			waiting.sectionRequestID, e.unclaimed.hasFirstFile = e.unclaimed.requestID, e.unclaimed.hasFirstFile || waiting.FragmentNumber == 1
-		}
+	e.recordWaitingFiles(ctx, decided)
+	return ingest.Result{}, errUndecided
+}
+
+// applyFile starts the run of c, gives it its section, or saves c.
+func (e *encoder) applyFile(ctx context.Context, decided *decision, c *candidate, isRoutine bool) (result ingest.Result, err error) {
+	switch {
+	case !c.isContinuation:
+		err = e.startRun(ctx, decided, c)
+	case c.needsSection() && e.history.current.Section == nil:
+		err = e.completeRun(ctx, decided, c)
+	default:
+		return e.submitFile(ctx, c.file, isRoutine)
 	}
-	switch decided.judgeFile(f) {
-	case verdictWait:
-		return ingest.Result{}, e.recordWaitingFile(ctx, decided, f)
-	case verdictDrop:
-		return e.dropFile(f)
-	case verdictStart:
-		return ingest.Result{}, e.startRun(ctx, decided, f)
+	if errors.Is(err, errUndecided) {
+		e.recordWaitingFiles(ctx, decided)
 	}
-	if f.needsSection() && current.Section == nil {
-		return ingest.Result{}, e.claimSection(ctx, decided, f)
+	return result, err
+}
+
+// restoreFile is applyFile for a copy of a segment whose request has been answered. successor is a later
+// file of its encoder. It returns errChanged after any progress.
+func (e *encoder) restoreFile(ctx context.Context, decided *decision, c *candidate, successor *file) error {
+	original, _ := e.history.findOriginal(c.file)
+	saved, err := e.service.options.Ingest.ReadSegment(ctx, e.stream, original.Number)
+	if err != nil {
+		return err
 	}
-	return e.submitFile(ctx, f)
+	body := saved.Body
+	if successor.needsSection() {
+		_, body, _ = media.SplitMP4(body)
+	}
+	e.decision, c.file = nil, newFile(c.EncoderRequest, c.Index, body)
+	c.bitrateBps, c.receivedAt = successor.bitrateBps, successor.receivedAt
+	_, err = e.applyFile(ctx, decided, c, false)
+	return cmp.Or(err, errChanged)
 }
 
 // isRoutine reports whether f comes in time after the file that this server has saved last. It then needs no
 // new history: if another server has acted since, the stream's owner refuses the upload.
 func (e *encoder) isRoutine(f *file) bool {
 	current := e.history.current
-	if current == nil || e.lastSave.number == 0 || e.lastSave.number != current.newest.Number || current.hasEnded() {
-		return false
-	}
-	f.measureInRun(current)
-	return e.history.isContinuation(f) && current.countMissing(f.Index) == 0 && current.measureLag(f) <= paceTolerance && !e.history.isInFlightOfEarlierRun(f)
+	return current != nil && e.lastSave.number != 0 && e.lastSave.number == current.newest.Number && !current.hasEnded() &&
+		current.leadsTo(f) && current.countMissing(f.Index) == 0 && current.measureLag(f) <= paceTolerance
 }
 
-func (e *encoder) dropFile(f *file) (ingest.Result, error) {
-	for _, source := range slices.Backward(e.history.listRuns()) {
-		if source.hasCopyOf(f) {
-			return ingest.Result{Number: source.inWindow[f.Index].Number}, nil
+func (e *encoder) dropFile(decided *decision, c *candidate) (ingest.Result, error) {
+	if original, isSaved := e.history.findOriginal(c.file); isSaved {
+		return ingest.Result{Number: original.Number}, nil
+	}
+	if c.isContinuation && !c.isSuspect && decided.mayNeedLostSection(c.file) {
+		return ingest.Result{}, newSectionProblem(c.file)
+	}
+	return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d is late, or comes from another encoder than the current one", c.Index)
+}
+
+// recordWaitingFiles shows the other servers, which may get their successors, the files that wait for proof or for
+// their run. It leaves half of the encoder's writes to starts, ends and sections.
+func (e *encoder) recordWaitingFiles(ctx context.Context, decided *decision) {
+	var added []metadata.EncoderFile
+	var waitingCount int
+	for _, c := range decided.candidates {
+		c.isRecorded = c.isRecorded || slices.ContainsFunc(e.history.record.Waiting, c.isRequest)
+		if c.isLocal && !c.isObsolete && (!c.isProved || !c.isContinuation) && time.Since(c.receivedAt) > pollInterval {
+			if waitingCount++; !c.isRecorded && waitingCount <= maxWaitingCount {
+				added = append(added, c.EncoderFile)
+			}
 		}
 	}
-	return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d is late, or comes from another encoder than the current one", f.Index)
+	if len(added) > 0 && e.history.hasRecords && !e.history.loadedAt.IsZero() && e.recordWrites.Tokens() > recordBurstBytes/2 {
+		record := e.history.buildRecord(nil)
+		record.Waiting = keepLast(append(record.Waiting, added...), maxWaitingCount)
+		_ = e.swapRecord(ctx, record) // The next step repeats it.
+	}
 }
 
-// startRun records a run that begins with f, and returns errChanged. Of two servers only one succeeds.
-func (e *encoder) startRun(ctx context.Context, decided decision, f *file) error {
+// startRun records a run that begins with c, and returns errChanged. Of two servers only one succeeds.
+func (e *encoder) startRun(ctx context.Context, decided *decision, c *candidate) error {
 	if err := e.requireRecords(); err != nil {
 		return err
 	}
-	section, isClaim := f.section, false
-	if f.needsSection() {
-		if section = e.findDisplacedSection(ctx, f); section == nil {
-			var err error
-			if section, err = e.selectSection(decided, f); err != nil {
-				return err
-			}
-			if current := e.history.current; section == nil && current != nil && !current.lacksSection() && current.mayHaveSent(f) {
-				return newSectionProblem(f) // A run that can save nothing must not displace the one that may have sent f.
-			}
-			isClaim = section != nil
-		}
-		f.measureFragments(section)
-		f.measuredRunID = ""
+	started := &metadata.EncoderRun{ID: newRunID(c.RunName), KeyDigest: e.keyDigest, BitrateBps: c.bitrateBps, First: c.EncoderFile, Last: c.EncoderFile}
+	setSection(started, c.section)
+	if displaced := decided.findDisplacedRun(c.file); displaced != nil { // ffmpeg does not send its section again.
+		described := *displaced
+		e.describeNewestFile(ctx, &described, nil)
+		setSection(started, described.Section)
 	}
-	started := &metadata.EncoderRun{
-		ID: broadcastPrefix + rand.Text(), KeyDigest: e.keyDigest, IsMP4: f.isMP4, BitrateBps: f.upload.BitrateBps, First: f.EncoderFile, Last: f.EncoderFile,
-	}
-	setSection(started, section)
 	record := e.history.buildRecord(started)
-	if decided.isRetryWithSection(f) { // It is the same run, so the rejected one cannot have sent late files.
-		record.Runs = slices.Delete(record.Runs, len(record.Runs)-2, len(record.Runs)-1)
-	}
-	if isClaim {
-		record.Unclaimed = nil
+	if c.needsSection() && started.Section == nil {
+		switch section, err := decided.selectSection(c, arrivalDelay); {
+		case err != nil:
+			return err
+		case section != nil:
+			claimSection(&record, section)
+		case c.isSuspect && !e.history.current.lacksSection(): // A run that can save nothing must not displace one that may be sending.
+			return newSectionProblem(c.file)
+		}
 	}
 	return e.swapRecord(ctx, record)
 }
@@ -200,8 +232,8 @@ func (e *encoder) startRun(ctx context.Context, decided decision, f *file) error
 // swapRecord returns errChanged unless it fails. The next history shows whether the swap has won.
 func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord) error {
 	byteCount := minRecordBytes
-	if record.Unclaimed != nil {
-		byteCount += len(record.Unclaimed.Body)
+	for _, section := range record.Sections {
+		byteCount += len(section.Body)
 	}
 	for _, recorded := range record.Runs {
 		byteCount += len(recorded.Section)
@@ -210,15 +242,21 @@ func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord)
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
 			"the restarts and initialization sections of the stream exceed %d bytes/s", recordBytesPerSecond).WithRetryAfter(time.Second)
 	}
-	e.history.loadedAt, e.lastSave = time.Time{}, savedFile{}
+	e.invalidateHistory()
 	ctx, cancel := context.WithTimeout(ctx, requiredRecordTimeout)
 	defer cancel()
 	return cmp.Or(e.service.options.Metadata.SwapEncoder(ctx, e.stream, record), errChanged)
 }
 
 // submitFile makes one attempt to save f in the current run.
-func (e *encoder) submitFile(ctx context.Context, f *file) (ingest.Result, error) {
-	current, upload := e.history.current, f.upload
+func (e *encoder) submitFile(ctx context.Context, f *file, isRoutine bool) (ingest.Result, error) {
+	current := e.history.current
+	upload := ingest.Upload{
+		Stream: e.stream, Key: e.key, Index: f.Index, BitrateBps: f.bitrateBps, ContentType: media.ContentTypeMPEGTS, RequestID: f.RequestID, Body: f.body,
+	}
+	if f.IsMP4 {
+		upload.ContentType = media.ContentTypeMP4
+	}
 	var err error
 	if upload.BroadcastID, err = e.selectBroadcast(ctx); err != nil {
 		return ingest.Result{}, err
@@ -227,29 +265,27 @@ func (e *encoder) submitFile(ctx context.Context, f *file) (ingest.Result, error
 		upload.Body = slices.Concat(current.Section, upload.Body)
 	}
 	missingCount := current.countMissing(f.Index)
-	if current.hasSaved() && missingCount == 0 {
-		upload.UnusedIndexCount = f.Index - current.getNextIndex()
+	if previousIndex := current.newest.Index + missingCount; current.hasSaved() && countSteps(previousIndex, f.Index) == 1 {
+		upload.UnusedIndexCount = f.Index - previousIndex - 1 // Another server may be saving the missing files.
 	}
 	var isListed bool
-	if upload.Duration, isListed = e.listings.waitForDuration(ctx, f.Index, f.startedAt, f.receivedAt); !isListed {
+	if upload.Duration, isListed = e.listings.waitForDuration(ctx, f.Index, f.StartedAt, f.receivedAt); !isListed {
 		upload.Duration = cmp.Or(e.estimateDuration(f), e.listings.getLastDuration())
 	}
-	e.listings.markFile(f)
 	result, err := e.service.options.Ingest.UploadSegment(ctx, upload)
-	wasRoutine := e.isRoutine(f)
-	e.history.loadedAt, e.lastSave = time.Time{}, savedFile{}
+	e.invalidateHistory()
 	switch {
 	case hasProblemType(err, api.ProblemBroadcastEnded), hasProblemType(err, api.ProblemBroadcastInterrupted):
 		e.closedBroadcastID = upload.BroadcastID
-	case wasRoutine && (hasProblemType(err, api.ProblemIndexPassed) || hasProblemType(err, api.ProblemContentConflict)):
+	case isRoutine && (hasProblemType(err, api.ProblemIndexPassed) || hasProblemType(err, api.ProblemContentConflict)):
 		return ingest.Result{}, fmt.Errorf("%w: %v", errChanged, err) //nolint:errorlint // The problem must not end the retries.
 	case err == nil:
 		if result.Created {
 			e.recordProgress(f, missingCount)
 		}
-		saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: f.Index}
+		saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: f.Index, RequestID: f.RequestID}
 		saved.Number, saved.Duration, saved.Digest = result.Number, upload.Duration, f.computeSavedDigest(current)
-		current.advanceTo(f)
+		current.Last = f.EncoderFile
 		current.addSegment(saved)
 		e.history.advancedAt = time.Now()
 		if result.Created { // Another server may be ahead otherwise.
@@ -271,7 +307,7 @@ func (e *encoder) recordProgress(f *file, missingCount uint64) {
 		}
 		// After a jump of the timestamps, the previous run has the earlier files.
 		if previous == nil || previous.getNextIndex() != current.First.Index {
-			missingCount = max(missingCount, e.listings.countListedBefore(f.Index, f.startedAt))
+			missingCount = max(missingCount, e.listings.countListedBefore(f.Index, f.StartedAt))
 		}
 	}
 	if missingCount > 0 {
@@ -283,6 +319,10 @@ func (e *encoder) recordProgress(f *file, missingCount uint64) {
 // server's estimate for the previous file has left out, so that the sum follows the timestamps.
 func (e *encoder) estimateDuration(f *file) time.Duration {
 	duration, current := f.Duration, e.history.current
+	if f.IsMP4 {
+		timing, _ := media.MeasureMP4(current.Section, f.body[len(f.section):])
+		duration = timing.Duration
+	}
 	if duration != 0 && e.lastSave.number != 0 && e.lastSave.number == current.newest.Number && !e.lastSave.isListed && current.countMissing(f.Index) == 0 {
 		if gap, isContinuation := measureGap(current.Last, f.EncoderFile); current.Last.Duration != 0 && isContinuation && duration+gap >= media.MinSegmentDuration {
 			duration += gap

@@ -61,6 +61,8 @@ type encoderRequest struct {
 	label     string
 	requestID uint64
 	bitrate   int
+	// enteredAt is the time of a directory node's header, or zero.
+	enteredAt time.Time
 }
 
 // process describes how one ffmpeg process sends its files.
@@ -74,6 +76,10 @@ type process struct {
 	hasEnd         bool
 	bitrate        int
 	resendsSection bool
+	// runName is the path element before the file name, or 0.
+	runName int
+	// requestInterval replaces the pace of the media, unless it is 0.
+	requestInterval time.Duration
 }
 
 func (p process) getStopTime() time.Duration {
@@ -83,6 +89,12 @@ func (p process) getStopTime() time.Duration {
 func (p process) listRequests() (requests []encoderRequest) {
 	playlist := "#EXTM3U\n"
 	addRequest := func(sentAt time.Duration, name, body, label string) {
+		if p.requestInterval != 0 {
+			sentAt = p.startAt + time.Duration(len(requests))*p.requestInterval
+		}
+		if p.runName != 0 {
+			name = fmt.Sprint(p.runName, "/", name)
+		}
 		requests = append(requests, encoderRequest{sentAt: sentAt, name: name, body: body, label: p.name + label, bitrate: p.bitrate})
 	}
 	for index, body := range p.files[:p.fileCount] {
@@ -106,6 +118,10 @@ func (s testServer) putRequest(sent encoderRequest) int {
 	request, recorder := httptest.NewRequest(http.MethodPut, "/ingest/show/key/"+sent.name, strings.NewReader(sent.body)), httptest.NewRecorder()
 	if sent.requestID != 0 {
 		request.Header.Set(api.HeaderRequestID, strconv.FormatUint(sent.requestID, 10))
+	}
+	if !sent.enteredAt.IsZero() {
+		request.Header.Set(api.HeaderRequestStart, sent.enteredAt.Format(time.RFC3339Nano))
+		request.Header.Set(api.HeaderRequestEnd, sent.enteredAt.Format(time.RFC3339Nano))
 	}
 	if sent.bitrate != 0 {
 		request.Header.Set(api.HeaderBitrate, strconv.Itoa(sent.bitrate))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
 )
@@ -22,6 +21,8 @@ const (
 	optionalRecordTimeout = time.Second
 	requiredRecordTimeout = 5 * time.Second
 	maxRunCount           = 8
+	// maxWaitingCount bounds metadata.EncoderRecord.Waiting.
+	maxWaitingCount = 12
 )
 
 // errRecordsRequired indicates a decision that must be repeated with the records from etcd.
@@ -34,8 +35,6 @@ type history struct {
 	current *run
 	// earlier has the other runs with that key, and all has the runs of every key. Both are oldest first.
 	earlier, all []*run
-	// newestNumber is that of the stream's newest segment in the window, or 0.
-	newestNumber uint64
 
 	// record is that of the previous history unless hasRecords.
 	record     metadata.EncoderRecord
@@ -67,11 +66,13 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 			loaded.advancedAt = time.Now()
 		}
 	}
-	if unclaimed := loaded.record.Unclaimed; unclaimed != nil && unclaimed.RequestID != e.unclaimed.requestID {
-		e.unclaimed = sectionTimes{requestID: unclaimed.RequestID, seenAt: time.Now(), receivedAt: unclaimed.ReceivedAt}
-	}
 	loaded.loadedAt, e.history = time.Now(), loaded
 	return nil
+}
+
+// invalidateHistory makes the next step read the cluster's state, which this server is changing.
+func (e *encoder) invalidateHistory() {
+	e.history.loadedAt, e.lastSave, e.decision = time.Time{}, savedFile{}, nil
 }
 
 func (e *encoder) readRecords(ctx context.Context, loaded *history) {
@@ -111,15 +112,15 @@ func (h *history) assignSegments(segments []metadata.SegmentRecord, keyDigest []
 	}
 	isNewest := true
 	for _, saved := range slices.Backward(segments) {
-		h.newestNumber = max(h.newestNumber, saved.Number)
 		runID := parseRunID(saved.BroadcastID)
 		if runID == "" {
 			continue
 		}
 		if byID[runID] == nil {
-			added := &run{inWindow: make(map[uint64]metadata.SegmentRecord), EncoderRun: metadata.EncoderRun{
-				ID: runID, KeyDigest: keyDigest, IsMP4: strings.HasPrefix(saved.ContentType, media.ContentTypeMP4), Last: metadata.EncoderFile{Index: saved.Index},
-			}}
+			added := &run{inWindow: make(map[uint64]metadata.SegmentRecord), EncoderRun: metadata.EncoderRun{ID: runID, KeyDigest: keyDigest}}
+			added.First.IsMP4, added.First.RunName = strings.HasPrefix(saved.ContentType, media.ContentTypeMP4), parseRunName(runID)
+			added.Last = added.First
+			added.Last.Index = saved.Index
 			if byID[runID] = added; isNewest {
 				runs = append(runs, added)
 			} else if len(runs) < maxRunCount {
@@ -127,10 +128,20 @@ func (h *history) assignSegments(segments []metadata.SegmentRecord, keyDigest []
 			}
 		}
 		byID[runID].inWindow[saved.Index], isNewest = saved, false
-		byID[runID].addSegment(saved)
+	}
+	for _, saved := range segments {
+		if source := byID[parseRunID(saved.BroadcastID)]; source != nil {
+			source.addSegment(saved)
+		}
 	}
 	if source := byID[parseRunID(h.stream.Tail.BroadcastID)]; source != nil {
 		source.addSegment(h.stream.Tail)
+	}
+	for _, source := range runs {
+		if !source.hasSaved() {
+			source.recordArrival(source.First.StartedAt, 0)
+			source.advanceTo(source.Last)
+		}
 	}
 	for _, closed := range h.stream.Ranges {
 		if source := byID[parseRunID(closed.BroadcastID)]; source != nil && closed.First > source.newest.Number {
@@ -147,7 +158,7 @@ func (h *history) assignSegments(segments []metadata.SegmentRecord, keyDigest []
 	}
 }
 
-// describeNewestFile sets the timestamps and the arrival time of the newest segment of current. It reads
+// describeNewestFile sets the timestamps and the section of the newest segment of current. It reads
 // the segment unless known, the same run in the previous history, has them. The segment may be lost.
 func (e *encoder) describeNewestFile(ctx context.Context, current, known *run) {
 	if known != nil && known.ID == current.ID {
@@ -157,24 +168,18 @@ func (e *encoder) describeNewestFile(ctx context.Context, current, known *run) {
 		if known.Last.Index >= current.Last.Index {
 			current.Last = known.Last
 		}
-		if current.addSegment(known.newest); known.getNextIndex() == current.getNextIndex() {
-			current.newestAt, current.dueAt = known.newestAt, known.dueAt
+		current.addSegment(known.newest)
+	}
+	isDescribed := current.Last.Index == current.newest.Index && !current.Last.StartedAt.IsZero() && (current.Section != nil || !current.First.IsMP4)
+	if _, isInWindow := current.inWindow[current.newest.Index]; isInWindow && !isDescribed {
+		if saved, err := e.service.options.Ingest.ReadSegment(ctx, e.stream, current.newest.Number); err == nil {
+			newest := newFile(metadata.EncoderRequest{RunName: current.First.RunName, StartedAt: saved.SavedAt}, current.newest.Index, saved.Body)
+			current.Last = newest.EncoderFile
+			setSection(&current.EncoderRun, newest.section)
 		}
 	}
-	if _, isInWindow := current.inWindow[current.newest.Index]; !isInWindow || !current.newestAt.IsZero() {
-		return
-	}
-	saved, err := e.service.options.Ingest.ReadSegment(ctx, e.stream, current.newest.Number)
-	if err != nil {
-		return
-	}
-	newest := newFile(ingest.Upload{Index: current.newest.Index, Body: saved.Body}, saved.SavedAt)
-	if origin := e.queue.copyBacklog().findFile(func(f *file) bool { return f.upload.RequestID == current.newest.RequestID }); origin != nil {
-		newest.startedAt = origin.startedAt
-	}
-	current.advanceTo(newest)
-	if current.Section == nil {
-		setSection(&current.EncoderRun, newest.section)
+	if current.newestAt.IsZero() && current.Last.Index == current.newest.Index {
+		current.recordArrival(current.Last.StartedAt, 0)
 	}
 }
 
@@ -186,11 +191,21 @@ func (h *history) listRuns() []*run {
 	return append(slices.Clone(h.earlier), h.current)
 }
 
-// findRequest returns the segment that a request with requestID has saved.
-func (h *history) findRequest(index, requestID uint64) (metadata.SegmentRecord, bool) {
+// findRequest returns the segment that the request of f has saved.
+func (h *history) findRequest(f *file) (metadata.SegmentRecord, bool) {
 	for _, source := range h.listRuns() {
-		if saved, isSaved := source.inWindow[index]; isSaved && saved.RequestID == requestID {
+		if saved, isSaved := source.inWindow[f.Index]; isSaved && hasSameNonce(saved.RequestID, f.RequestID) {
 			return saved, true
+		}
+	}
+	return metadata.SegmentRecord{}, false
+}
+
+// findOriginal returns the latest segment that f equals.
+func (h *history) findOriginal(f *file) (metadata.SegmentRecord, bool) {
+	for _, source := range slices.Backward(h.listRuns()) {
+		if source.hasCopyOf(f) {
+			return source.inWindow[f.Index], true
 		}
 	}
 	return metadata.SegmentRecord{}, false
@@ -205,13 +220,27 @@ func (h *history) buildRecord(started *metadata.EncoderRun) metadata.EncoderReco
 		if source != h.current || started != nil {
 			recorded.Section = nil
 		}
-		if source == h.current || len(source.inWindow) > 0 || source.lacksSection() {
+		if source == h.current || source.isRecent() {
 			record.Runs = append(record.Runs, recorded)
 		}
 	}
 	if started != nil {
-		record.Runs, record.Waiting = append(record.Runs, *started), nil
+		record.Runs = append(record.Runs, *started)
 	}
-	record.Runs = record.Runs[max(len(record.Runs)-maxRunCount, 0):]
+	record.Runs = keepLast(record.Runs, maxRunCount)
+	record.Waiting = slices.DeleteFunc(slices.Clone(record.Waiting), func(waiting metadata.EncoderFile) bool {
+		_, isSaved := h.findRequest(&file{EncoderFile: waiting})
+		_, isCopy := h.findOriginal(&file{EncoderFile: waiting})
+		return isSaved || isForgotten(waiting) || (started != nil && !isCopy) // SavedDigest lacks the new run's section.
+	})
 	return record
+}
+
+// isForgotten reports whether waiting is too old for a successor.
+func isForgotten(waiting metadata.EncoderFile) bool {
+	return time.Since(waiting.StartedAt) > provingFileCount*media.MaxSegmentDuration
+}
+
+func keepLast[Element any](elements []Element, count int) []Element {
+	return elements[max(len(elements)-count, 0):]
 }

@@ -32,15 +32,15 @@ type listings struct {
 
 // openPlaylist describes the latest playlist without EXT-X-ENDLIST. It is zero if there is none.
 type openPlaylist struct {
-	lastIndex  uint64
-	receivedAt time.Time
+	lastIndex uint64
+	startedAt time.Time
 }
 
 type listing struct {
 	duration time.Duration
-	listedAt time.Time
-	position uint64 // In the playlist.
-	// lastAt is the arrival of the latest playlist that has ended with the file, and isOnly whether that had no other.
+	listedAt time.Time // The start of the request.
+	position uint64    // In the playlist.
+	// lastAt is listedAt of the latest playlist that has ended with the file, and isOnly whether that had no other.
 	lastAt time.Time
 	isOnly bool
 }
@@ -50,14 +50,14 @@ func newListings() *listings {
 }
 
 // addPlaylist records those of files, which must not be empty, whose uploads can be in progress.
-func (l *listings) addPlaylist(files []listedFile, hasEnded bool) {
+func (l *listings) addPlaylist(files []listedFile, hasEnded bool, startedAt time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for position := max(len(files)-maxTicketCount, 0); position < len(files); position++ {
 		listed := files[position]
 		if index, hasIndex := parseFileIndex(listed.uri); hasIndex && listed.duration >= media.MinSegmentDuration && listed.duration <= media.MaxSegmentDuration {
 			entry := l.byIndex[index]
-			if entry.duration, entry.listedAt, entry.position = listed.duration, time.Now(), uint64(position); position == len(files)-1 {
+			if entry.duration, entry.listedAt, entry.position = listed.duration, startedAt, uint64(position); position == len(files)-1 {
 				entry.lastAt, entry.isOnly = entry.listedAt, position == 0
 			}
 			l.byIndex[index], l.lastDuration = entry, listed.duration
@@ -70,7 +70,7 @@ func (l *listings) addPlaylist(files []listedFile, hasEnded bool) {
 	close(l.changed)
 	l.changed = make(chan struct{})
 	if !hasEnded {
-		l.open = openPlaylist{lastIndex: lastIndex, receivedAt: time.Now()}
+		l.open = openPlaylist{lastIndex: lastIndex, startedAt: startedAt}
 	}
 }
 
@@ -91,7 +91,7 @@ func (l *listings) getLastDuration() time.Duration {
 func (l *listings) markFile(f *file) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if listed := l.byIndex[f.Index]; f.startedAt.Sub(listed.lastAt).Abs() < listingTimeout {
+	if listed := l.byIndex[f.Index]; f.StartedAt.Sub(listed.lastAt).Abs() < listingTimeout {
 		f.isListed, f.isListedFirst = true, listed.isOnly
 	}
 }

@@ -7,17 +7,19 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 // maxTicketCount bounds the complete files of one stream key. requestbody.Budget bounds the others.
-const maxTicketCount = 24
+const maxTicketCount = 48
 
 // queue has the requests of one encoder that are in progress on this server.
 type queue struct {
 	mu      sync.Mutex // Guards the fields below, and the file of every ticket.
 	tickets []*ticket
-	changed chan struct{} // Closed and replaced when a body is complete or a request ends.
+	// sections has the latest initialization sections, also those that etcd does not have yet.
+	sections []metadata.InitializationSection
+	changed  chan struct{} // Closed and replaced when a body is complete or a request ends.
 }
 
 // ticket is one request with a media file, or a directory node's announcement of one.
@@ -47,7 +49,7 @@ func (q *queue) addTicket(added *ticket) {
 	q.tickets = append(q.tickets, added)
 }
 
-// attachFile completes queued. The file has started with its earliest announcement.
+// attachFile completes queued.
 func (q *queue) attachFile(queued *ticket, complete *file) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -55,8 +57,6 @@ func (q *queue) attachFile(queued *ticket, complete *file) error {
 	for _, other := range q.tickets {
 		if other.file != nil {
 			fileCount++
-		} else if other.hasIndex && other.index == queued.index {
-			complete.startedAt = timing.GetEarlier(complete.startedAt, other.startedAt)
 		}
 	}
 	if fileCount >= maxTicketCount {
@@ -66,6 +66,20 @@ func (q *queue) attachFile(queued *ticket, complete *file) error {
 	queued.file = complete
 	q.notifyWaiters()
 	return nil
+}
+
+func (q *queue) addSection(added metadata.InitializationSection) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !hasRequest(q.sections, added.RequestID) {
+		q.sections = appendSection(q.sections, added)
+	}
+}
+
+func (q *queue) copySections() []metadata.InitializationSection {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Clone(q.sections)
 }
 
 func (q *queue) removeTicket(removed *ticket) {
@@ -100,20 +114,12 @@ func (q *queue) copyBacklog() (copied backlog) {
 	return copied
 }
 
-// findFile returns the first complete file that matches, or nil.
-func (b backlog) findFile(matches func(*file) bool) *file {
-	if index := slices.IndexFunc(b.files, matches); index >= 0 {
-		return b.files[index]
-	}
-	return nil
-}
-
 // isArriving reports whether the body of a file from index first to before end is incomplete.
 func (b backlog) isArriving(first, end uint64) bool {
 	return slices.ContainsFunc(b.incomplete, func(other ticket) bool { return other.hasIndex && first <= other.index && other.index < end })
 }
 
-// isSectionArriving reports whether an initialization section may be incomplete or not stored yet.
-func (b backlog) isSectionArriving() bool {
-	return slices.ContainsFunc(b.incomplete, func(other ticket) bool { return other.mayBeSection })
+// isSectionArriving reports whether the body of an initialization section whose request has started by instant may be incomplete.
+func (b backlog) isSectionArriving(instant time.Time) bool {
+	return slices.ContainsFunc(b.incomplete, func(other ticket) bool { return other.mayBeSection && !other.startedAt.After(instant) })
 }

@@ -2,12 +2,13 @@ package hlsupload
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/rand"
+	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/health"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -15,12 +16,6 @@ import (
 const (
 	// broadcastPrefix marks the broadcasts that any server's HLS ingest may continue or end.
 	broadcastPrefix = health.HLSBroadcastPrefix
-	// paceTolerance is how far the arrival of a file may deviate from the time that its timestamps predict.
-	paceTolerance = time.Second
-	// maxInFlightCount is how many files after its newest saved one a run may have sent before it stopped.
-	maxInFlightCount = 2
-	// maxLateness is the usual limit for the delay of a saved file: its successor is due, and waits for reorderDelay.
-	maxLateness = ownership.DefaultDuration + reorderDelay
 	// maxAdvance keeps the arithmetic on timestamps from overflowing.
 	maxAdvance = 1000 * time.Hour
 )
@@ -32,7 +27,7 @@ type run struct {
 	inWindow map[uint64]metadata.SegmentRecord
 	// newest is the run's newest known segment, which may have expired. Its Number is 0 if there is none.
 	newest metadata.SegmentRecord
-	// newestAt is the start of the upload of newest, or else its save. It is zero unless Last describes newest.
+	// newestAt is the start of the upload of the newest file, or zero if that is unknown.
 	newestAt time.Time
 	// dueAt is the earliest time at which the encoder can have sent newest, which may have been late.
 	dueAt time.Time
@@ -50,14 +45,56 @@ func parseRunID(broadcastID string) string {
 	return broadcastPrefix + name
 }
 
-func (r *run) addSegment(saved metadata.SegmentRecord) {
-	if saved.Number > r.newest.Number {
-		r.newest, r.broadcastID = saved, saved.BroadcastID
+// newRunID includes runName, so that a server knows it from the window while etcd is unreachable.
+func newRunID(runName uint64) string {
+	if runName == 0 {
+		return broadcastPrefix + rand.Text()
 	}
+	return fmt.Sprintf("%s%.12s_%d", broadcastPrefix, rand.Text(), runName)
+}
+
+func parseRunName(runID string) uint64 {
+	_, suffix, _ := strings.Cut(runID, "_")
+	runName, _ := strconv.ParseUint(suffix, 10, 64) // A run without a name has no suffix.
+	return runName
+}
+
+// addSegment makes saved the newest segment, unless a later one is known.
+func (r *run) addSegment(saved metadata.SegmentRecord) {
+	if saved.Number <= r.newest.Number {
+		return
+	}
+	previousIndex := max(r.newest.Index, r.First.Index)
+	r.newest, r.broadcastID = saved, saved.BroadcastID
+	r.recordArrival(decodeStartTime(saved.RequestID), multiplyDuration(saved.Duration, countSteps(previousIndex, saved.Index)))
+}
+
+// recordArrival adds a file that ends advance after the previous one. Requests are only ever delayed, so the
+// earliest of them show the encoder's pace. Its clock may be a tenth slower.
+func (r *run) recordArrival(startedAt time.Time, advance time.Duration) {
+	dueAt := startedAt
+	if !r.newestAt.IsZero() {
+		dueAt = timing.GetEarlier(dueAt, r.dueAt.Add(advance*11/10))
+	}
+	r.newestAt, r.dueAt = startedAt, timing.GetLater(dueAt, startedAt.Add(-arrivalDelay))
+}
+
+// advanceTo makes last the newest file of a run that has saved none.
+func (r *run) advanceTo(last metadata.EncoderFile) {
+	r.recordArrival(last.StartedAt, measureAdvance(r.First, last))
+	r.Last = last
 }
 
 // lacksSection reports whether the run can save nothing until its section arrives.
-func (r *run) lacksSection() bool { return r.IsMP4 && r.SectionHash == nil && !r.hasSaved() }
+func (r *run) lacksSection() bool { return r.First.IsMP4 && r.SectionHash == nil && !r.hasSaved() }
+
+// isRecent reports whether requests of the run can still arrive. None outlasts the window.
+func (r *run) isRecent() bool {
+	return len(r.inWindow) > 0 || (!r.hasSaved() && time.Since(r.Last.StartedAt) < encoderIdleTimeout)
+}
+
+// isReplacedBy reports whether f names a later run than r.
+func (r *run) isReplacedBy(f *file) bool { return r.First.RunName != 0 && f.RunName > r.First.RunName }
 
 func (r *run) hasSaved() bool { return r.newest.Number != 0 }
 
@@ -66,25 +103,24 @@ func (r *run) hasEnded() bool { return r.EndIndex != nil && r.getNextIndex() <= 
 
 // getNextIndex returns the lowest index that the run can still save.
 func (r *run) getNextIndex() uint64 {
-	switch {
-	case r.hasSaved():
+	if r.hasSaved() {
 		return r.newest.Index + 1
-	case r.HasRejected:
-		return r.Last.Index + 1
 	}
-	return r.First.Index
+	return r.Last.Index
 }
 
-// countMissing returns the number of files between the saved ones and index, which must be at least getNextIndex.
+// countMissing returns the number of files between the newest one and index, which must be at least getNextIndex.
 func (r *run) countMissing(index uint64) uint64 {
-	if r.getNextIndex() == r.First.Index {
-		return countSteps(r.First.Index, index)
+	if r.hasSaved() {
+		return countSteps(r.newest.Index, index) - 1
+	} else if r.lacksSection() { // It has rejected Last.
+		return max(countSteps(r.Last.Index, index), 1) - 1
 	}
-	return countSteps(r.getNextIndex()-1, index) - 1
+	return countSteps(r.Last.Index, index)
 }
 
 func (r *run) hasFormatOf(f *file) bool {
-	return r.IsMP4 == f.isMP4 && (f.section == nil || r.Section == nil || bytes.Equal(f.section, r.Section))
+	return r.First.IsMP4 == f.IsMP4 && r.First.RunName == f.RunName && (f.section == nil || r.Section == nil || bytes.Equal(f.section, r.Section))
 }
 
 // leadsTo reports whether f lies on the run's timeline, after all of its saved files.
@@ -92,9 +128,9 @@ func (r *run) leadsTo(f *file) bool {
 	switch {
 	case !r.hasFormatOf(f) || f.Index < r.getNextIndex():
 		return false
-	case !r.hasSaved() && f.Index == r.First.Index:
-		return f.Digest == r.First.Digest
-	case r.countMissing(f.Index) > 0 && r.BitrateBps != 0 && r.BitrateBps != f.upload.BitrateBps:
+	case !r.hasSaved() && f.Index == r.Last.Index:
+		return f.Digest == r.Last.Digest
+	case r.countMissing(f.Index) > 0 && r.BitrateBps != 0 && f.body != nil && r.BitrateBps != f.bitrateBps:
 		return false
 	}
 	return canFollow(r.Last, f.EncoderFile)
@@ -103,14 +139,14 @@ func (r *run) leadsTo(f *file) bool {
 // hasCopyOf reports whether f has the index and bytes of one of the run's segments in the window.
 func (r *run) hasCopyOf(f *file) bool {
 	saved, isSaved := r.inWindow[f.Index]
-	return isSaved && saved.Digest == f.computeSavedDigest(r)
+	return isSaved && r.First.RunName == f.RunName && saved.Digest == f.SavedDigest
 }
 
-// mayHaveSent reports whether f can be a late or repeated file of the run. No request outlasts the window.
+// mayHaveSent reports whether f can be a late or repeated file of the run.
 func (r *run) mayHaveSent(f *file) bool {
 	_, isSaved := r.inWindow[f.Index]
 	switch {
-	case (len(r.inWindow) == 0 && !r.lacksSection()) || !r.hasFormatOf(f) || (r.hasEnded() && f.Index > *r.EndIndex):
+	case !r.isRecent() || !r.hasFormatOf(f) || (r.hasEnded() && f.Index > *r.EndIndex):
 		return false
 	case isSaved:
 		return r.hasCopyOf(f) || (f.needsSection() && r.SectionHash == nil)
@@ -130,57 +166,27 @@ func (r *run) hasGapFor(f *file) bool {
 	return !isSaved && r.First.Index < f.Index && f.Index < r.newest.Index && r.mayHaveSent(f)
 }
 
-// mayEndWith reports whether index can be the run's last file.
-func (r *run) mayEndWith(index uint64) bool {
-	if r.hasEnded() {
-		return index == *r.EndIndex
-	}
-	return index+1 == r.getNextIndex() || (index >= r.getNextIndex() && r.countMissing(index) < maxInFlightCount)
-}
-
-// measureAdvance returns the media time from the end of the newest file to that of f. r must lead to f.
-func (r *run) measureAdvance(f *file) time.Duration {
-	if r.Last.Duration != 0 && f.Duration != 0 {
-		gap, _ := measureGap(r.Last, f.EncoderFile)
-		return min(gap, maxAdvance) + f.getDuration()
-	}
-	return r.estimateDuration(r.countMissing(f.Index) + 1)
-}
-
-func (r *run) estimateDuration(fileCount uint64) time.Duration {
-	duration := cmp.Or(r.newest.Duration, ownership.DefaultDuration)
-	return time.Duration(min(fileCount, uint64(maxAdvance/duration))) * duration
-}
-
 // measureLag returns how much later f has arrived than an encoder in real time would have sent it after
 // the newest file. It is negative for an early file, and 0 within the uncertainty of dueAt.
 func (r *run) measureLag(f *file) time.Duration {
 	if r.newestAt.IsZero() {
 		return maxAdvance
 	}
-	origin := f.startedAt.Add(-r.measureAdvance(f))
+	advance := measureAdvance(r.Last, f.EncoderFile)
+	if r.Last.Index < r.newest.Index || f.Duration == 0 {
+		advance = multiplyDuration(r.newest.Duration, r.countMissing(f.Index)+1)
+	}
+	origin := f.StartedAt.Add(-advance)
 	return max(origin.Sub(r.newestAt), 0) + min(origin.Sub(r.dueAt), 0)
 }
 
-// advanceTo makes f the run's newest file. Requests are only ever delayed, so the earliest of them show the
-// encoder's pace. Its clock may be a tenth slower.
-func (r *run) advanceTo(f *file) {
-	dueAt := f.startedAt
-	if !r.newestAt.IsZero() {
-		dueAt = timing.GetEarlier(dueAt, r.dueAt.Add(r.measureAdvance(f)*11/10))
-	} else if !f.isListed {
-		dueAt = dueAt.Add(-maxLateness)
-	}
-	r.Last, r.newestAt, r.dueAt = f.EncoderFile, f.startedAt, timing.GetLater(dueAt, f.startedAt.Add(-arrivalDelay))
-}
-
-// isSilent reports whether the run's next file is overdue or will not come, or it has sent none for maxSilence.
-func (r *run) isSilent(maxSilence time.Duration) bool {
+// isSilent reports whether the run's next file is overdue or will not come.
+func (r *run) isSilent() bool {
 	duration := r.Last.Duration
 	for distance := range uint64(3) { // A single segment may be short.
 		duration = max(duration, r.inWindow[r.newest.Index-distance].Duration)
 	}
-	return r.hasEnded() || r.newestAt.IsZero() || time.Since(r.newestAt) >= min(duration+paceTolerance, maxSilence)
+	return r.hasEnded() || time.Since(r.newestAt) >= duration+paceTolerance
 }
 
 // hasSentSince reports whether the run has saved a file that was clearly sent after instant.

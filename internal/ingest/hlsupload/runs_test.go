@@ -1,6 +1,7 @@
 package hlsupload
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/media"
 )
 
 // lost is the delay of a request that never arrives.
@@ -176,28 +178,37 @@ func TestFragmentsGetOnlyTheSectionOfTheirRun(t *testing.T) {
 	})
 }
 
-// Both files have the same name and timestamps, and the late one arrives when the lost one is due.
-func TestLateFileDoesNotReplaceALostFileOfTheNextRun(t *testing.T) {
-	processes := []process{{encodedRun: encodeRun(t, 'a', false), fileCount: 4}, {encodedRun: encodeRun(t, 'b', false), startAt: 8 * time.Second, fileCount: 6}}
-	for name, s := range map[string]scenario{
-		"late file": {delays: map[string]float64{"a3": 8, "b3": lost}, expected: "a0 a1 a2 | b0 b1 b2 ~ b4 b5"},
-		"repeated file": {
-			delays: loseRequests("b0"), repeats: map[string]float64{"a0": 7.9}, isProxyRepeat: true, expected: "a0 a1 a2 a3 | b1 b2 b3 b4 b5",
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s.processes = processes
-			actual := s.runScenario(t, io.Discard)
-			if !strings.HasPrefix(actual, "a0 a1 a2 ") || !strings.HasSuffix(actual, " b4 b5") {
-				t.Fatalf("saved %q, expected the files before and after the fault", actual)
-			}
-			knownissue.ExpectFailure(t, func(t testing.TB) {
-				if actual != s.expected {
-					t.Errorf("saved %q, expected %q", actual, s.expected)
-				}
-			})
-		})
+// listReplacements returns scenarios in which a late request of the first process arrives when a lost one of the
+// second is due, with the same name and timestamps.
+func listReplacements(t *testing.T, isMP4 bool, runNames [2]int) map[string]scenario {
+	processes := []process{
+		{encodedRun: encodeRun(t, 'a', isMP4), fileCount: 4, runName: runNames[0]},
+		{encodedRun: encodeRun(t, 'b', isMP4), startAt: 8 * time.Second, fileCount: 6, runName: runNames[1]},
 	}
+	return map[string]scenario{
+		"late file": {processes: processes, delays: map[string]float64{"a3": 8, "b3": lost}, expected: "a0 a1 a2 | b0 b1 b2 ~ b4 b5"},
+		"repeated file": {
+			processes: processes, delays: loseRequests("b0"), repeats: map[string]float64{"a0": 7.9}, isProxyRepeat: true, expected: "a0 a1 a2 a3 | b1 b2 b3 b4 b5",
+		},
+	}
+}
+
+func TestLateFileDoesNotReplaceALostFileOfTheNextRun(t *testing.T) {
+	runScenarios(t, listReplacements(t, false, [2]int{})) // The continuity counters differ.
+	runScenarios(t, listReplacements(t, true, [2]int{1, 2}))
+}
+
+func TestLateFragmentOfAnUnnamedRunDoesNotReplaceALostOne(t *testing.T) {
+	s := listReplacements(t, true, [2]int{})["late file"]
+	actual := s.runScenario(t, io.Discard)
+	if !strings.HasPrefix(actual, "a0 a1 a2 ") || !strings.HasSuffix(actual, " b4 b5") {
+		t.Fatalf("saved %q, expected the files before and after the fault", actual)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual != s.expected {
+			t.Errorf("saved %q, expected %q", actual, s.expected)
+		}
+	})
 }
 
 func TestRejectedFileIsSavedWhenItReturnsWithItsSection(t *testing.T) {
@@ -218,15 +229,9 @@ func TestRejectedFileIsSavedWhenItReturnsWithItsSection(t *testing.T) {
 func TestRestartOnTheSameInputThatAwaitsResponsesKeepsItsFirstFile(t *testing.T) {
 	cluster := &fakeCluster{}
 	synctest.Test(t, func(*testing.T) { newTestServer(cluster).putSegments("a0 a1 a0 a1") })
-	actual := cluster.describeSaved()
-	if !strings.HasPrefix(actual, "a0 a1 | ") || !strings.HasSuffix(actual, " a1") {
-		t.Fatalf("saved %q, expected a second broadcast with a1", actual)
+	if actual, expected := cluster.describeSaved(), "a0 a1 | a0 a1"; actual != expected {
+		t.Errorf("saved %q, expected %q", actual, expected)
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := "a0 a1 | a0 a1"; actual != expected {
-			t.Errorf("saved %q, expected %q", actual, expected)
-		}
-	})
 }
 
 func TestLostFilesAreCountedAtTheStartAndAcrossServers(t *testing.T) {
@@ -337,8 +342,19 @@ func TestFewRequestsWaitForTheCheckOfAKey(t *testing.T) {
 }
 
 // replaceFile returns encoded with the file of source at index, as if both showed the same picture then.
+// The continuity counters of the other files are shifted to fit it, as in the output of one muxer.
 func replaceFile(encoded, source encodedRun, index int) encodedRun {
+	const packetSize = 188
+	replaced, inserted := media.ReadCounters([]byte(encoded.files[index])), media.ReadCounters([]byte(source.files[index]))
 	encoded.files = slices.Clone(encoded.files)
+	for position, content := range encoded.files {
+		body, side := []byte(content), min(max(position-index, 0), 1)
+		for offset := 0; encoded.section == "" && offset < len(body); offset += packetSize {
+			pid := binary.BigEndian.Uint16(body[offset+1:]) & 0x1FFF
+			body[offset+3] = body[offset+3]&0xF0 | (body[offset+3]+inserted[pid][side]-replaced[pid][side])&0x0F
+		}
+		encoded.files[position] = string(body)
+	}
 	encoded.files[index] = source.files[index]
 	return encoded
 }
@@ -403,11 +419,24 @@ func TestShortSegmentsOfARestartDoNotFillTheQueue(t *testing.T) {
 	})
 }
 
-// A run that stalls and then loses files sends the same requests at the same times.
 func TestRunWhoseStartIsLostDoesNotGetTheSectionOfAKilledRun(t *testing.T) {
+	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
+	runScenarios(t, map[string]scenario{
+		"more files than the killed run had": {
+			processes: []process{{encodedRun: a, fileCount: 2}, {encodedRun: b, startAt: 24 * time.Second, fileCount: 10}}, delays: loseRequests("b-init b0 b1 b2 b3"), expected: "a0 a1",
+		},
+		"as many files, with names": {
+			processes: []process{{encodedRun: a, fileCount: 2, runName: 1}, {encodedRun: b, startAt: 24 * time.Second, fileCount: 8, runName: 2}},
+			delays:    loseRequests("b-init b0 b1"), expected: "a0 a1 end",
+		},
+	})
+}
+
+// A run that stalls sends the same requests at the same times.
+func TestUnnamedRunThatLosesAsManyFilesAsAKilledRunHadDoesNotGetItsSection(t *testing.T) {
 	actual := scenario{
 		processes: []process{{encodedRun: encodeRun(t, 'a', true), fileCount: 2}, {encodedRun: encodeRun(t, 'b', true), startAt: 24 * time.Second, fileCount: 6}},
-		delays:    loseRequests("b-init b0 b1 b2 b3"),
+		delays:    loseRequests("b-init b0 b1"),
 	}.runScenario(t, io.Discard)
 	if !strings.HasPrefix(actual, "a0 a1") {
 		t.Fatalf("saved %q, expected the first run", actual)
@@ -430,7 +459,7 @@ func TestResentSectionAndSecondEncoder(t *testing.T) {
 		},
 		"resent section after the first is lost": {
 			processes: []process{{encodedRun: a, fileCount: 12, resendsSection: true}},
-			delays:    loseRequests("a-init a-init1 a-init2 a-init3 a-init4 a-init5"), expected: "a7 a8 a9 a10 a11",
+			delays:    loseRequests("a-init a-init1 a-init2 a-init3 a-init4 a-init5"), expected: "a6 a7 a8 a9 a10 a11",
 		},
 		"second encoder outlasts an end": {
 			processes: []process{{encodedRun: a, fileCount: 5, hasEnd: true}, {encodedRun: b, startAt: 1100 * time.Millisecond, fileCount: 8}},
@@ -485,18 +514,24 @@ func TestOvertakenBacklogDoesNotDisplaceItsRun(t *testing.T) {
 
 // Without -re, ffmpeg sends a short input at once, so the next run's section arrives before the first file is saved.
 func TestRunsThatArriveWithinASecondAreAllSaved(t *testing.T) {
-	s := scenario{delays: make(map[string]float64), change: func(f *fakeCluster) { f.recordDelay = 100 * time.Millisecond }}
-	for position, letter := range "abc" {
-		source := process{encodedRun: encodeRun(t, letter, true), fileCount: 6, hasEnd: true}
-		for order, request := range source.listRequests() {
-			s.delays[request.label] = 20 + 0.15*float64(position) + 0.005*float64(order) - request.sentAt.Seconds()
+	for _, isMP4 := range []bool{false, true} {
+		encodings := map[rune]encodedRun{'a': encodeRun(t, 'a', isMP4), 'b': encodeRun(t, 'b', isMP4), 'c': encodeRun(t, 'c', isMP4)}
+		for _, letters := range []string{"abc", "aaa", "abcabca"} {
+			for _, interval := range []float64{0.07, 0.15, 0.6, 1.9, 3} {
+				for _, hasEnd := range []bool{false, true} {
+					s := scenario{change: func(f *fakeCluster) { f.recordDelay = 100 * time.Millisecond }}
+					var runs []string
+					for position, letter := range letters {
+						source := process{encodedRun: encodings[letter], fileCount: 6, hasEnd: hasEnd, startAt: convertSeconds(interval * float64(position))}
+						source.requestInterval = 5 * time.Millisecond
+						s.processes, runs = append(s.processes, source), append(runs, strings.ReplaceAll("x0 x1 x2 x3 x4 x5", "x", string(letter)))
+					}
+					if s.expected = strings.Join(runs, " | "); hasEnd {
+						s.expected += " end"
+					}
+					runScenarios(t, map[string]scenario{fmt.Sprintf("MP4 %v, %s, %v s, end %v", isMP4, letters, interval, hasEnd): s})
+				}
+			}
 		}
-		s.processes = append(s.processes, source)
 	}
-	actual := s.runScenario(t, io.Discard)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 | c0 c1 c2 c3 c4 c5 end"; actual != expected {
-			t.Errorf("saved %q, expected %q", actual, expected)
-		}
-	})
 }

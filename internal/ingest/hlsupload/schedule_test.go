@@ -12,9 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media/mediatest"
 )
+
+// maxLateness is the usual limit for the delay of a saved file: its successor is due, and waits for reorderDelay.
+const maxLateness = fileDuration + reorderDelay
 
 var scheduleCount = flag.Int("schedules", 150, "the number of seeds of TestRunsSurviveRandomFaults")
 
@@ -25,14 +27,27 @@ type schedule struct {
 	// disturbed has the labels of the requests whose first copy is late or lost.
 	disturbed map[string]bool
 	failovers []time.Duration
+	// entryTimes has the time of each label at a directory node, if the faults are behind that node.
+	entryTimes map[string]time.Duration
 }
+
+// scheduleKind selects the facts that the servers have.
+type scheduleKind string
+
+const (
+	// kindUnnamed has its faults before the first node, and omits what cannot be decided then.
+	kindUnnamed scheduleKind = "unnamed"
+	kindNamed   scheduleKind = "named"
+	// kindInternal has unnamed runs, and its faults between a directory node and the servers.
+	kindInternal scheduleKind = "internal"
+)
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
 }
 
-func drawSchedule(random *rand.Rand, encodings []encodedRun) schedule {
-	drawn := schedule{disturbed: make(map[string]bool)}
+func drawSchedule(random *rand.Rand, encodings []encodedRun, kind scheduleKind) schedule {
+	drawn := schedule{disturbed: make(map[string]bool), entryTimes: make(map[string]time.Duration)}
 	numbering, previous := random.IntN(4), process{}
 	for _, encoded := range encodings {
 		next := process{encodedRun: encoded, startAt: previous.getStopTime() + drawDuration(random, 6*time.Second), fileCount: 5 + random.IntN(encodedFileCount-4), hasEnd: random.IntN(2) == 0}
@@ -44,6 +59,9 @@ func drawSchedule(random *rand.Rand, encodings []encodedRun) schedule {
 		case 3: // The playlist is index1.m3u8.
 			next.prefix = "1"
 		}
+		if kind == kindNamed {
+			next.runName = previous.runName + 1
+		}
 		drawn.processes, previous = append(drawn.processes, next), next
 	}
 	faultySection := drawn.processes[random.IntN(len(encodings))].name + "-init"
@@ -51,6 +69,9 @@ func drawSchedule(random *rand.Rand, encodings []encodedRun) schedule {
 		for _, request := range source.listRequests() {
 			request.requestID, request.sentAt = random.Uint64()|1, request.sentAt+drawDuration(random, 100*time.Millisecond)
 			delay := drawDuration(random, []time.Duration{1500 * time.Millisecond, 10 * time.Second, 70 * time.Second}[random.IntN(3)])
+			if kind == kindInternal {
+				drawn.entryTimes[request.label] = request.sentAt
+			}
 			fault := random.IntN(20)
 			if request.label == faultySection {
 				fault = random.IntN(8)
@@ -71,7 +92,7 @@ func drawSchedule(random *rand.Rand, encodings []encodedRun) schedule {
 		}
 	}
 	for index := range drawn.requests {
-		for request := &drawn.requests[index]; drawn.isUndecidable(*request); {
+		for request := &drawn.requests[index]; kind == kindUnnamed && drawn.isUndecidable(*request); {
 			request.sentAt += time.Second
 		}
 	}
@@ -116,6 +137,9 @@ func (s schedule) sendRequests(cluster *fakeCluster) string {
 	startedAt := time.Now()
 	for index, request := range s.requests {
 		serverIndex, _ := slices.BinarySearch(s.failovers, request.sentAt)
+		if entryTime, hasEntered := s.entryTimes[request.label]; hasEntered {
+			request.enteredAt = startedAt.Add(entryTime)
+		}
 		requests.Go(func() {
 			time.Sleep(request.sentAt)
 			if status := servers[serverIndex].putRequest(request); !strings.Contains(request.label, "list") {
@@ -148,7 +172,7 @@ func (s schedule) checkSaved(cluster *fakeCluster, labels []string) error {
 	}
 	for _, source := range s.processes {
 		firstIndex := 0
-		if s.hasDisturbedStart(source) {
+		if source.runName == 0 && s.hasDisturbedStart(source) {
 			firstIndex = 2 * provingFileCount
 		}
 		for index := firstIndex; index < source.fileCount; index++ {
@@ -173,12 +197,18 @@ func (s schedule) hasFailover(from, until time.Duration) bool {
 	return slices.ContainsFunc(s.failovers, func(instant time.Duration) bool { return from < instant && instant < until })
 }
 
-func TestRunsSurviveRandomFaults(t *testing.T) {
+func TestRunsSurviveRandomFaults(t *testing.T) { checkSchedules(t, kindUnnamed) }
+
+func TestNamedRunsSurviveRandomFaults(t *testing.T) { checkSchedules(t, kindNamed) }
+
+func TestRunsSurviveRandomFaultsInsideTheCluster(t *testing.T) { checkSchedules(t, kindInternal) }
+
+func checkSchedules(t *testing.T, kind scheduleKind) {
 	for _, isMP4 := range []bool{false, true} {
 		encodings := []encodedRun{encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4), encodeRun(t, 'c', isMP4)}
 		for seed := range *scheduleCount {
 			t.Run(fmt.Sprintf("%s/seed=%d", encodings[0].extension[1:], seed), func(t *testing.T) {
-				drawn, cluster := drawSchedule(rand.New(rand.NewPCG(uint64(seed), 0)), encodings), &fakeCluster{}
+				drawn, cluster := drawSchedule(rand.New(rand.NewPCG(uint64(seed), 0)), encodings, kind), &fakeCluster{}
 				var responses string
 				synctest.Test(t, func(*testing.T) { responses = drawn.sendRequests(cluster) })
 				labels := labelSaved(cluster, encodings)
@@ -195,22 +225,16 @@ func TestRunsSurviveRandomFaults(t *testing.T) {
 	}
 }
 
-// These seeds are above the default of -schedules. Each must fail, or else be removed here.
+// These seeds are above the default of -schedules. In each, several faults coincide.
 func TestRunsSurviveCoincidingFaults(t *testing.T) {
-	encodings := []encodedRun{encodeRun(t, 'a', false), encodeRun(t, 'b', false), encodeRun(t, 'c', false)}
-	for _, seed := range []uint64{277, 519, 601, 843, 947} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			drawn, cluster := drawSchedule(rand.New(rand.NewPCG(seed, 0)), encodings), &fakeCluster{}
+	for _, isMP4 := range []bool{false, true} {
+		encodings := []encodedRun{encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4), encodeRun(t, 'c', isMP4)}
+		for _, seed := range []uint64{277, 368, 495, 519, 601, 792, 843, 947, 1088, 1578, 2383} {
+			drawn, cluster := drawSchedule(rand.New(rand.NewPCG(seed, 0)), encodings, kindUnnamed), &fakeCluster{}
 			synctest.Test(t, func(*testing.T) { drawn.sendRequests(cluster) })
-			labels := labelSaved(cluster, encodings)
-			if len(labels) < 15 {
-				t.Fatalf("saved %v, expected most files of three runs", labels)
+			if err := drawn.checkSaved(cluster, labelSaved(cluster, encodings)); err != nil {
+				t.Errorf("%s, seed %d: %v", encodings[0].extension, seed, err)
 			}
-			knownissue.ExpectFailure(t, func(t testing.TB) {
-				if err := drawn.checkSaved(cluster, labels); err != nil {
-					t.Error(err)
-				}
-			})
-		})
+		}
 	}
 }

@@ -8,164 +8,200 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/timing"
 )
 
-// maxSectionRequestCount is the number of stored sections whose repetition is recognized.
-const maxSectionRequestCount = 16
+// The record keeps the latest sections up to both limits.
+const (
+	maxSectionCount = 8
+	maxSectionBytes = 2 * media.MaxInitializationBytes
+)
 
-// sectionTimes is when this server has learned of the unclaimed initialization section.
-type sectionTimes struct {
-	requestID uint64
-	seenAt    time.Time
-	// receivedAt is the latest known arrival of its bytes, and newestNumber the stream's newest segment then.
-	receivedAt   time.Time
-	newestNumber uint64
-	// hasFirstFile is true if the first file of a run has arrived with it.
-	hasFirstFile bool
+// appendSection returns a copy of sections with added, and without those that exceed the limits or are older than any request.
+func appendSection(sections []metadata.InitializationSection, added metadata.InitializationSection) []metadata.InitializationSection {
+	sections = append(slices.Clone(sections), added)
+	for index, byteCount := len(sections)-1, 0; index >= 0; index-- {
+		byteCount += len(sections[index].Body)
+		if byteCount > maxSectionBytes || len(sections)-index > maxSectionCount || added.CompletedAt.Sub(sections[index].CompletedAt) > encoderIdleTimeout {
+			return sections[index+1:]
+		}
+	}
+	return sections
 }
 
-func (t sectionTimes) getArrivalTime() time.Time { return timing.GetEarlier(t.seenAt, t.receivedAt) }
+func hasRequest(sections []metadata.InitializationSection, requestID uint64) bool {
+	return slices.ContainsFunc(sections, func(section metadata.InitializationSection) bool { return hasSameNonce(section.RequestID, requestID) })
+}
 
-// storeSection makes body the unclaimed section in etcd, where it outlasts this server and the window.
-func (e *encoder) storeSection(ctx context.Context, body []byte, requestID uint64, startedAt time.Time) error {
+func isClaimed(record metadata.EncoderRecord, section metadata.InitializationSection) bool {
+	return slices.ContainsFunc(record.SectionRequestIDs, func(requestID uint64) bool { return hasSameNonce(requestID, section.RequestID) })
+}
+
+// storeSection adds section to the record in etcd, where it outlasts this server and the window.
+func (e *encoder) storeSection(ctx context.Context, section metadata.InitializationSection) error {
 	receivedAt := time.Now()
-	e.storingCount.Add(1)
-	defer e.storingCount.Add(-1)
 	return e.repeatStep(ctx, func() error {
-		if startedAt.Before(e.sectionStartedAt) {
-			return nil // The section of a later run has overtaken it.
-		}
-		e.sectionStartedAt = startedAt
 		if err := e.refreshHistory(ctx, receivedAt); err != nil {
 			return err
 		}
 		if err := e.requireRecords(); err != nil {
 			return err
 		}
-		record := e.history.buildRecord(nil)
-		// -hls_fmp4_init_resend repeats the section with each file, also to the next server, so that needs no write.
-		isResent := receivedAt.Sub(e.unclaimed.receivedAt) < arrivalDelay
-		if unclaimed := e.getUnclaimed(); unclaimed != nil && bytes.Equal(unclaimed.Body, body) && (unclaimed.RequestID == requestID || isResent) {
-			e.unclaimed.receivedAt, e.unclaimed.newestNumber = receivedAt, e.history.newestNumber
+		record, current := e.history.buildRecord(nil), e.history.current
+		if hasRequest(record.Sections, section.RequestID) || isClaimed(record, section) {
 			return nil
 		}
-		if slices.Contains(record.SectionRequestIDs, requestID) {
-			return nil
+		// -hls_fmp4_init_resend repeats the section after each file.
+		if current != nil && current.First.RunName == section.RunName && bytes.Equal(current.Section, section.Body) {
+			if current.newestAt.Sub(section.CompletedAt).Abs() <= paceTolerance/2 {
+				return nil
+			} else if time.Since(receivedAt) < listingTimeout && e.getDecision().findCandidate(func(c *candidate) bool { return c.isLocal && c.isContinuation }) != nil {
+				return errUndecided
+			}
 		}
-		record.Unclaimed = &metadata.InitializationSection{RequestID: requestID, KeyDigest: e.keyDigest, Body: body, ReceivedAt: receivedAt, NewestNumber: e.history.newestNumber}
-		record.SectionRequestIDs = append(slices.Clone(record.SectionRequestIDs[max(len(record.SectionRequestIDs)+1-maxSectionRequestCount, 0):]), requestID)
-		// A revoked key must not replace the section of its successor.
+		// A revoked key must not displace the section of its successor.
 		if err := e.service.verifyKey(ctx, e.stream, e.key); err != nil {
 			return err
 		}
+		record.Sections = appendSection(record.Sections, section)
 		return e.swapRecord(ctx, record)
 	})
 }
 
-// getUnclaimed returns the unclaimed section if the encoder's key has sent it, or else nil.
-func (e *encoder) getUnclaimed() *metadata.InitializationSection {
-	if unclaimed := e.history.record.Unclaimed; unclaimed != nil && bytes.Equal(unclaimed.KeyDigest, e.keyDigest) {
-		return unclaimed
-	}
-	return nil
+// listSections returns the sections of the encoder's key, in the record or at this server, that no run has claimed.
+func (e *encoder) listSections() []metadata.InitializationSection {
+	record := e.history.record
+	local := slices.DeleteFunc(e.queue.copySections(), func(section metadata.InitializationSection) bool {
+		return hasRequest(record.Sections, section.RequestID)
+	})
+	return slices.DeleteFunc(slices.Concat(record.Sections, local), func(section metadata.InitializationSection) bool {
+		return !bytes.Equal(section.KeyDigest, e.keyDigest) || isClaimed(record, section)
+	})
 }
 
-// selectSection returns the section for the run of f, or nil if that has not arrived. ffmpeg completes
-// it together with the first file. A section that has arrived in another way first waits for a later one.
-func (e *encoder) selectSection(decided decision, f *file) ([]byte, error) {
-	unclaimed, waitTime := e.getUnclaimed(), time.Since(f.receivedAt)
-	isOwn := unclaimed != nil && (f.isFirst() || decided.isRetryWithSection(f)) && f.sectionRequestID == unclaimed.RequestID
-	if !isOwn && unclaimed != nil && waitTime >= reorderDelay && time.Since(e.unclaimed.getArrivalTime()) >= reorderDelay {
-		isOwn = e.isUnclaimedSectionOf(decided, f) && (waitTime >= arrivalDelay || !e.mayBeRepeated(unclaimed))
-	}
-	switch {
-	case e.storingCount.Load() > 0: // After an etcd outage, a file can get the turn before its section.
-		return nil, errUndecided
-	case isOwn && (waitTime >= arrivalDelay || !decided.backlog.isSectionArriving()):
-		return unclaimed.Body, nil
-	case waitTime < arrivalDelay:
-		return nil, errUndecided
-	}
-	return nil, nil
+// claimSection gives section to the last run of record.
+func claimSection(record *metadata.EncoderRecord, section *metadata.InitializationSection) {
+	setSection(&record.Runs[len(record.Runs)-1], section.Body)
+	record.Sections = slices.DeleteFunc(slices.Clone(record.Sections), func(other metadata.InitializationSection) bool { return other.RequestID == section.RequestID })
+	record.SectionRequestIDs = append(slices.Clone(keepLast(record.SectionRequestIDs, 2*maxRunCount)), section.RequestID)
 }
 
-// isUnclaimedSectionOf reports whether the unclaimed section, which has not arrived with f, belongs to
-// its run. The previous run must have stopped when it arrived, and the run of f must have been sending.
-func (e *encoder) isUnclaimedSectionOf(decided decision, f *file) bool {
-	if e.history.newestNumber > max(e.history.record.Unclaimed.NewestNumber, e.unclaimed.newestNumber)+maxInFlightCount && !e.unclaimed.hasFirstFile {
+// hasNewSection reports whether a section has arrived since the current run's newest file, and isEqual tells how it compares with that run's.
+func (d *decision) hasNewSection(isEqual bool) bool {
+	return slices.ContainsFunc(d.sections, func(section metadata.InitializationSection) bool {
+		return section.RunName == d.current.First.RunName && !d.current.hasSentSince(section.CompletedAt) && bytes.Equal(section.Body, d.current.Section) == isEqual
+	})
+}
+
+func (d *decision) hasSectionAt(instant time.Time) bool {
+	return slices.ContainsFunc(d.sections, func(section metadata.InitializationSection) bool {
+		return section.CompletedAt.Sub(instant).Abs() <= paceTolerance
+	})
+}
+
+// hasSectionOfNextRun reports whether f, which is late for the current run, can belong to a section that has arrived since.
+func (d *decision) hasSectionOfNextRun(f *file) bool {
+	isRetry := f.Digest == d.current.Last.Digest && d.hasSectionAt(f.StartedAt) // Of a file that was rejected for lack of it.
+	return f.needsSection() && !isRetry && d.hasNewSection(false)
+}
+
+// mayNeedLostSection reports whether the continuation f can come from an unknown run instead, whose section and
+// first files were lost. That run has started after the current one, so f must be late by all of the current run's media.
+func (d *decision) mayNeedLostSection(f *file) bool {
+	current := d.current
+	if !f.needsSection() || f.RunName != 0 || !current.hasSaved() || current.Last.Index != current.newest.Index || current.newestAt.IsZero() || current.countMissing(f.Index) == 0 {
 		return false
 	}
-	arrivedAt := e.unclaimed.getArrivalTime()
-	isOfLaterRun := func(other *file) bool {
-		return other.FragmentNumber != 0 && other.Digest != f.Digest && other.FragmentNumber <= f.FragmentNumber && other.startedAt.After(f.startedAt.Add(paceTolerance)) && !decided.mayBeStale(other)
-	}
-	if f.startedAt.Before(arrivedAt.Add(paceTolerance)) && decided.backlog.findFile(isOfLaterRun) != nil {
-		return false
-	}
-	return (f.isFirst() && arrivedAt.Before(f.receivedAt.Add(paceTolerance))) || decided.backlog.findFile(func(other *file) bool {
-		return (other == f || f.precedes(other)) && other.startedAt.After(arrivedAt.Add(paceTolerance))
-	}) != nil
+	length := measureAdvance(current.First, current.Last) + multiplyDuration(current.First.Duration, uint64(current.First.FragmentNumber))
+	return current.measureLag(f) >= max(length-paceTolerance, arrivalDelay) && !d.hasNewSection(true)
 }
 
-// findDisplacedSection returns the section of an earlier run that f continues at the right time, or nil.
-// Such a run has been displaced by stray files during a pause, and ffmpeg will not send its section again.
-func (e *encoder) findDisplacedSection(ctx context.Context, f *file) []byte {
-	if e.getUnclaimed() != nil && e.unclaimed.hasFirstFile { // The run of that file may have the same timeline.
-		return nil
-	}
-	for _, earlier := range slices.Backward(e.history.earlier) {
-		if len(earlier.inWindow) == 0 || earlier.hasEnded() || !earlier.leadsTo(f) {
+// selectSection returns the section for the run of c, nil if that has not arrived, or errUndecided.
+// ffmpeg opens the request for its section when it starts, and completes it directly before its first file.
+func (d *decision) selectSection(c *candidate, timeout time.Duration) (*metadata.InitializationSection, error) {
+	var selected *metadata.InitializationSection
+	var selectedDelay time.Duration
+	earlierCount := uint64(max(c.FragmentNumber, 1) - 1)
+	firstAt := c.StartedAt.Add(-multiplyDuration(c.Duration, earlierCount))
+	for _, section := range d.sections {
+		distance, delay := section.CompletedAt.Sub(firstAt).Abs(), time.Duration(0)
+		switch {
+		case section.RunName != c.RunName:
 			continue
+		case c.RunName != 0 && (d.current == nil || d.current.First.RunName != c.RunName || d.current.lacksSection()):
+		case distance <= paceTolerance && c.isFirst() && !section.StartedAt.After(c.StartedAt):
+		case distance <= paceTolerance:
+			delay = listingTimeout
+		case !d.mayOwnSection(c, section) || c.StartedAt.Sub(section.CompletedAt) > multiplyDuration(media.MaxSegmentDuration, earlierCount)+saveTimeout:
+			continue
+		case d.isKnownSection(section.Body): // It can be a repetition.
+			delay = arrivalDelay
+		default:
+			delay = reorderDelay
 		}
-		displaced := *earlier
-		e.describeNewestFile(ctx, &displaced, nil)
-		if f.measureInRun(&displaced); displaced.measureLag(f).Abs() <= paceTolerance {
-			return displaced.Section
+		if selected == nil || delay < selectedDelay || (delay == selectedDelay && distance < selected.CompletedAt.Sub(firstAt).Abs()) {
+			selected, selectedDelay = &section, delay
 		}
 	}
-	return nil
+	if selected != nil {
+		timeout = selectedDelay
+	}
+	if waitTime := time.Since(c.receivedAt); waitTime < timeout || (waitTime < arrivalDelay && d.backlog.isSectionArriving(c.StartedAt)) {
+		return nil, errUndecided
+	}
+	return selected, nil
 }
 
-// mayBeRepeated reports whether unclaimed equals the section of a known run.
-func (e *encoder) mayBeRepeated(unclaimed *metadata.InitializationSection) bool {
+// mayOwnSection reports whether section, which has not arrived with the first file of the run of c, belongs to
+// it. The previous run must have stopped by then, the run of c must have been sending, and no other run may have started.
+func (d *decision) mayOwnSection(c *candidate, section metadata.InitializationSection) bool {
+	previous := d.listRuns()
+	if c.isContinuation {
+		previous = d.earlier
+	}
+	isOfOtherRun := func(other *candidate) bool {
+		return other.FragmentNumber != 0 && !other.isSuspect && other.Digest != c.Digest && other.FragmentNumber <= c.FragmentNumber && other.StartedAt.After(c.StartedAt)
+	}
+	isSentAfter := func(other *candidate) bool {
+		return (other == c || c.precedes(other.file)) && !other.StartedAt.Before(section.CompletedAt)
+	}
+	return !slices.ContainsFunc(previous, func(other *run) bool { return other.hasSentSince(section.CompletedAt) }) &&
+		d.findCandidate(isOfOtherRun) == nil && d.findCandidate(isSentAfter) != nil
+}
+
+func (h *history) isKnownSection(body []byte) bool {
 	var hashed metadata.EncoderRun
-	setSection(&hashed, unclaimed.Body)
-	return slices.ContainsFunc(e.history.listRuns(), func(source *run) bool { return bytes.Equal(source.SectionHash, hashed.SectionHash) })
+	setSection(&hashed, body)
+	return slices.ContainsFunc(h.listRuns(), func(source *run) bool { return bytes.Equal(source.SectionHash, hashed.SectionHash) })
 }
 
-// claimSection gives the current run, which has started without a section, the unclaimed one. It returns
-// errChanged if it has done so.
-func (e *encoder) claimSection(ctx context.Context, decided decision, f *file) error {
+// completeRun gives the current run, which has started without a section, that of c, or rejects c. It returns
+// errChanged in the first case.
+func (e *encoder) completeRun(ctx context.Context, decided *decision, c *candidate) error {
 	if err := e.requireRecords(); err != nil {
 		return err
 	}
 	current := e.history.current
-	if len(current.inWindow) > 0 && current.newestAt.IsZero() {
+	if len(current.inWindow) > 0 {
 		return errors.New("the newest segment, which has the initialization section, cannot be read")
 	}
-	section, err := e.selectSection(decided, f)
-	if current.HasRejected && !current.newestAt.IsZero() && current.measureLag(f) > paceTolerance {
-		section, err = nil, nil // A late file does not show that its run was sending when the section arrived.
-	}
-	if err != nil && (!current.HasRejected || (e.getUnclaimed() != nil && e.isUnclaimedSectionOf(decided, f))) {
+	section, err := decided.selectSection(c, paceTolerance)
+	if err != nil {
 		return err
 	}
 	if section != nil {
 		record := e.history.buildRecord(nil)
-		setSection(&record.Runs[len(record.Runs)-1], section)
-		record.Unclaimed = nil
+		claimSection(&record, section)
 		return e.swapRecord(ctx, record)
 	}
 	if err := e.endOtherBroadcast(ctx); err != nil {
 		return err
 	}
 	// The progress keeps the files of the next run from continuing this one. A failure only delays it.
-	current.advanceTo(f)
-	current.HasRejected = true
+	current.advanceTo(c.EncoderFile)
 	_ = e.swapRecord(ctx, e.history.buildRecord(nil))
-	return newSectionProblem(f)
+	return newSectionProblem(c.file)
 }
 
 func newSectionProblem(f *file) error {

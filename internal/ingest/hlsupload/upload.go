@@ -6,6 +6,7 @@
 package hlsupload
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/media"
@@ -106,9 +108,10 @@ func New(options Options) *Service {
 	}
 }
 
-// RegisterRoutes adds api.RouteHLSIngest and api.RouteHLSAnnouncement to mux.
+// RegisterRoutes adds api.RouteHLSIngest, api.RouteHLSRunIngest and api.RouteHLSAnnouncement to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteHLSIngest, s.handleFile)
+	mux.HandleFunc(api.RouteHLSRunIngest, s.handleFile)
 	mux.HandleFunc(api.RouteHLSAnnouncement, s.handleAnnouncement)
 }
 
@@ -141,7 +144,7 @@ func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.R
 		err = s.verifyKey(request.Context(), stream, request.PathValue("key"))
 	}
 	if err == nil {
-		source, announced := s.useEncoder(stream, request), newTicket(request, time.Now())
+		source, announced := s.useEncoder(stream, request), newTicket(request, readEntryTime(request, api.HeaderRequestStart, time.Now()))
 		source.queue.addTicket(announced)
 		defer source.queue.removeTicket(announced)
 		buffered := s.options.UploadBudget.BeginUpload(stream, source.key)
@@ -154,6 +157,28 @@ func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.R
 		return
 	}
 	writer.WriteHeader(http.StatusNoContent)
+}
+
+// readEntryTime returns the time that a directory node has put in the header name, or else localTime.
+func readEntryTime(request *http.Request, name string, localTime time.Time) time.Time {
+	entryTime, err := time.Parse(time.RFC3339Nano, request.Header.Get(name))
+	if err != nil || time.Until(entryTime) > paceTolerance {
+		return localTime
+	}
+	return entryTime
+}
+
+// describeRequest returns the facts about request that are the same in each attempt of a directory node.
+func describeRequest(request *http.Request) (described metadata.EncoderRequest, err error) {
+	if name := request.PathValue("run"); name != "" {
+		if described.RunName, err = strconv.ParseUint(name, 10, 64); err != nil || described.RunName == 0 {
+			return described, api.NewInvalidRequest("run is %.80q, expected a positive 64-bit integer, such as the start time of the encoder", name)
+		}
+	}
+	described.StartedAt = readEntryTime(request, api.HeaderRequestStart, httpserver.GetRequestStart(request))
+	nonce, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
+	described.RequestID = encodeRequestID(described.StartedAt, cmp.Or(nonce, rand.Uint64()))
+	return described, nil
 }
 
 func newTicket(request *http.Request, startedAt time.Time) *ticket {
@@ -178,7 +203,10 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
-	startedAt := time.Now()
+	described, err := describeRequest(request)
+	if err != nil {
+		return err
+	}
 	stream, err := s.authorizeRequest(request)
 	if err != nil {
 		return err
@@ -195,9 +223,9 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 	name := request.PathValue("file")
 	switch path.Ext(name) {
 	case ".m3u8":
-		err = s.servePlaylist(writer, request, s.useEncoder(stream, request))
+		err = s.servePlaylist(writer, request, s.useEncoder(stream, request), described)
 	case ".ts", ".m4s", ".mp4":
-		err = s.serveMedia(writer, request, s.useEncoder(stream, request), startedAt)
+		err = s.serveMedia(writer, request, s.useEncoder(stream, request), described)
 	default:
 		err = api.NewInvalidRequest("file name is %.80q, expected the extension .m3u8, .ts, .m4s or .mp4", name)
 	}
@@ -254,7 +282,7 @@ func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, bu
 	return body, err
 }
 
-func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder) error {
+func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder, described metadata.EncoderRequest) error {
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
 	body, err := s.readBody(writer, request, buffered, maxPlaylistBytes)
@@ -267,13 +295,13 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	if len(files) > 0 {
-		source.listings.addPlaylist(files, hasEnded)
+		source.listings.addPlaylist(files, hasEnded, described.StartedAt)
 		ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
 		defer cancel()
 		lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
 		source.losses.recordPlaylist(ctx, lastIndex)
 		if hasEnded {
-			if err := source.endRun(ctx, lastIndex, receivedAt); err != nil {
+			if err := source.endRun(ctx, playlistEnd{described, lastIndex, receivedAt}); err != nil {
 				return err
 			}
 		}
@@ -282,13 +310,10 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder, startedAt time.Time) error {
-	name, queued := request.PathValue("file"), newTicket(request, startedAt)
-	upload := ingest.Upload{Stream: source.stream, Key: source.key, Index: queued.index, ContentType: media.ContentTypeMPEGTS}
-	upload.RequestID, _ = strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
-	upload.RequestID = cmp.Or(upload.RequestID, rand.Uint64()|1)
-	var err error
-	if upload.BitrateBps, err = ingest.ParseBitrate(request.Header); err != nil {
+func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder, described metadata.EncoderRequest) error {
+	name, queued := request.PathValue("file"), newTicket(request, described.StartedAt)
+	bitrateBps, err := ingest.ParseBitrate(request.Header)
+	if err != nil {
 		return err
 	}
 	source.losses.recordFileRequest()
@@ -297,33 +322,38 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	defer source.queue.removeTicket(queued)
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
-	if upload.Body, err = s.readBody(writer, request, buffered, s.options.MaxSegmentBytes); err != nil {
+	body, err := s.readBody(writer, request, buffered, s.options.MaxSegmentBytes)
+	if err != nil {
 		return err
 	}
 
-	initialization, fragments, isMP4 := media.SplitMP4(upload.Body)
+	initialization, fragments, isMP4 := media.SplitMP4(body)
 	switch {
 	case len(initialization) > media.MaxInitializationBytes:
 		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initialization), media.MaxInitializationBytes)
 	case isMP4 && len(fragments) == 0:
+		section := metadata.InitializationSection{
+			EncoderRequest: described, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization), CompletedAt: readEntryTime(request, api.HeaderRequestEnd, time.Now()),
+		}
+		source.queue.addSection(section)
 		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
 		defer cancel()
-		if err := source.storeSection(ctx, initialization, upload.RequestID, startedAt); err != nil {
+		source.queue.removeTicket(queued)
+		if err := source.storeSection(ctx, section); err != nil {
 			return err
 		}
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
-	case len(upload.Body) == 0:
+	case len(body) == 0:
 		return api.NewInvalidRequest("file %.80q is empty", name)
 	case !isMP4 && path.Ext(name) != ".ts":
 		return api.NewInvalidRequest("file %.80q is not fragmented MP4", name)
 	case !queued.hasIndex:
 		return api.NewInvalidRequest("file name is %.80q, expected one that ends in a sequence number, such as index7.ts", name)
-	case isMP4:
-		upload.ContentType = media.ContentTypeMP4
 	}
 
-	complete := newFile(upload, startedAt)
+	complete := newFile(described, queued.index, body)
+	complete.bitrateBps = bitrateBps
 	if err := source.queue.attachFile(queued, complete); err != nil {
 		return err
 	}

@@ -5,9 +5,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -24,12 +26,16 @@ const (
 func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Request, stream string) error {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	announcementPath := request.URL.Path + "/arriving"
-	announcement := time.AfterFunc(announcementDelay, func() { f.announceFile(ctx, stream, announcementPath) })
+	// A delay inside the cluster must not change the order or the pace of the files.
+	startedAt := httpserver.GetRequestStart(request).UTC().Format(time.RFC3339Nano)
+	request.Header.Set(api.HeaderRequestStart, startedAt)
+	announcementPath := path.Join("/ingest", stream, request.PathValue("key"), request.PathValue("file"), "arriving")
+	announcement := time.AfterFunc(announcementDelay, func() { f.announceFile(ctx, stream, announcementPath, startedAt) })
 	defer announcement.Stop()
 	return f.bodies.UseBody(writer, request, stream, request.PathValue("key"), func(body []byte) error {
 		announcement.Stop()
 		receivedAt := time.Now()
+		request.Header.Set(api.HeaderRequestEnd, receivedAt.UTC().Format(time.RFC3339Nano))
 		for round := 1; ; round++ {
 			err := f.forwardRequest(writer, request, stream, body)
 			isLastRound := round >= maxForwardRounds && !api.MayBeInitializationSection(request)
@@ -41,7 +47,7 @@ func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Req
 }
 
 // announceFile keeps a request of api.RouteHLSAnnouncement open at the stream's server until ctx ends.
-func (f *forwarder) announceFile(ctx context.Context, stream, path string) {
+func (f *forwarder) announceFile(ctx context.Context, stream, requestPath, startedAt string) {
 	servers := f.listServers(stream, true)
 	if len(servers) == 0 {
 		return
@@ -49,7 +55,8 @@ func (f *forwarder) announceFile(ctx context.Context, stream, path string) {
 	body, bodyWriter := io.Pipe()
 	context.AfterFunc(ctx, func() { bodyWriter.Close() })
 	request := &http.Request{
-		Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: string(servers[0]), Path: path}, Header: make(http.Header), Body: body, ContentLength: -1,
+		Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: string(servers[0]), Path: requestPath},
+		Header: http.Header{api.HeaderRequestStart: {startedAt}}, Body: body, ContentLength: -1,
 	}
 	// Without the announcement, later files only wait for a shorter time.
 	if response, err := f.transport.RoundTrip(request.WithContext(ctx)); err == nil {

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 )
 
@@ -45,7 +46,14 @@ func TestFileWaitsForTheReportsOfServers(t *testing.T) {
 			time.AfterFunc(12*time.Second, server.pauseServer(t))
 		}
 		time.Sleep(10 * time.Second)
-		checkMatch(t, f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/index0.ts", "", "video", http.StatusOK).Body.String(), ".* PUT .*/index0.ts video")
+		sentAt := time.Now().UTC().Format(time.RFC3339Nano)
+		response := f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/7/index0.ts", "", "video", http.StatusOK)
+		checkMatch(t, response.Body.String(), ".* PUT .*/7/index0.ts video")
+		for _, name := range []string{api.HeaderRequestStart, api.HeaderRequestEnd} {
+			if actual := response.Header().Get(name); actual != sentAt {
+				t.Errorf("%s after the wait = %q, expected the arrival at %s", name, actual, sentAt)
+			}
+		}
 	})
 }
 
