@@ -117,7 +117,7 @@ func (h localHolder) RetainSegment(_ context.Context, request *ingestpb.RetainRe
 	h.service.useNode(func(node *ownership.Node, now time.Time) {
 		if request.Segment == nil {
 			response.IsAccepting, response.Numbers = node.CanRetain(), node.ListRetained()[request.Stream]
-		} else if h.service.mayBeRetained(request.Segment.Number) {
+		} else if number := request.Segment.Number; h.service.mayBeRetained(number) && !h.service.isTakenDown(request.Stream, number) {
 			node.RetainSegment(now, request.Stream, ingestpb.DecodeSegment(request.Segment), request.Body)
 		}
 	})
@@ -125,6 +125,9 @@ func (h localHolder) RetainSegment(_ context.Context, request *ingestpb.RetainRe
 }
 
 func (s *Service) lookUpSegment(request *ingestpb.ReadRequest) *ingestpb.ReadResponse {
+	if s.isTakenDown(request.Stream, request.Number) { // The server that asks may not know of the takedown.
+		return &ingestpb.ReadResponse{Status: ingestpb.ReadStatus_READ_STATUS_EXPIRED}
+	}
 	response := &ingestpb.ReadResponse{}
 	s.useNode(func(node *ownership.Node, now time.Time) {
 		response = node.LookUpSegment(now, request.Stream, request.Number)

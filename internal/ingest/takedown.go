@@ -13,7 +13,10 @@ import (
 func (s *Service) ApplyTakedown(stream string, takedown metadata.Takedown) {
 	s.takedowns.Store(stream, takedown)
 	s.routes.mergeRoute(stream, &ingestpb.Route{Epoch: takedown.Epoch})
-	s.useNode(func(node *ownership.Node, now time.Time) { node.RefreshRecord(now, stream) })
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		node.DeleteRetained(stream, takedown.LastNumber)
+		node.RefreshRecord(now, stream)
+	})
 }
 
 func (s *Service) isTakenDown(stream string, number uint64) bool {

@@ -1026,6 +1026,8 @@ type StreamStatus struct {
 	// The time for which the receiver, and the holders that it has replaced, have lacked segments. It
 	// is 0 if they lack none, or if a former holder keeps a second copy.
 	CopyLossNanos int64 `protobuf:"varint,11,opt,name=copy_loss_nanos,json=copyLossNanos,proto3" json:"copy_loss_nanos,omitempty"`
+	// True if the sender is no holder of the epoch, and its disk or one of its entries of the stream has failed.
+	HasFailedCopy bool `protobuf:"varint,12,opt,name=has_failed_copy,json=hasFailedCopy,proto3" json:"has_failed_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1130,13 @@ func (x *StreamStatus) GetCopyLossNanos() int64 {
 		return x.CopyLossNanos
 	}
 	return 0
+}
+
+func (x *StreamStatus) GetHasFailedCopy() bool {
+	if x != nil {
+		return x.HasFailedCopy
+	}
+	return false
 }
 
 // Append asks the backup to store a segment that is durable on the owner.
@@ -1989,7 +1998,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"&\n" +
 	"\bJumpVote\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"\xe6\x02\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"\x8e\x03\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2001,7 +2010,8 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\brevision\x18\b \x01(\x03R\brevision\x12!\n" +
 	"\fis_repairing\x18\n" +
 	" \x01(\bR\visRepairing\x12&\n" +
-	"\x0fcopy_loss_nanos\x18\v \x01(\x03R\rcopyLossNanos\";\n" +
+	"\x0fcopy_loss_nanos\x18\v \x01(\x03R\rcopyLossNanos\x12&\n" +
+	"\x0fhas_failed_copy\x18\f \x01(\bR\rhasFailedCopy\";\n" +
 	"\x06Append\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"9\n" +
 	"\tAppendAck\x12\x14\n" +

@@ -21,12 +21,11 @@ type copyLoss struct {
 
 	// formerPartner had the whole window at partnerLacksSince.
 	formerPartner metadata.Holder
+	// spareAt is the send time of the newest ping that found formerPartner running with an intact copy.
+	spareAt time.Time
 	// The fields below describe the partner at the last call of trackPartner.
 	partner        metadata.Holder
 	partnerHeardAt time.Time
-	isRebalancing  bool
-	// wasRebalanced is true if a rebalance has replaced formerPartner.
-	wasRebalanced bool
 }
 
 // getSelfLacksSince returns the time from which the deadline of this holder's repair counts, or zero.
@@ -41,29 +40,41 @@ func (s *stream) trackPartner() {
 	loss := &s.repair.loss
 	if partner := s.getPartner(); partner != loss.partner {
 		if loss.partnerLacksSince.IsZero() {
-			loss.partnerLacksSince, loss.formerPartner, loss.wasRebalanced = loss.partnerHeardAt, loss.partner, loss.isRebalancing
+			loss.partnerLacksSince, loss.formerPartner, loss.spareAt = loss.partnerHeardAt, loss.partner, time.Time{}
 		}
 		loss.partner, loss.inheritedSince = partner, loss.getSelfLacksSince()
 	}
 	if s.repair.countMissing() == 0 {
 		loss.inheritedSince = time.Time{}
 	}
-	loss.partnerHeardAt, loss.isRebalancing = timing.GetEarlier(s.silentSince, s.node.now), s.sealReason == ReasonRebalance
+	loss.partnerHeardAt = timing.GetEarlier(s.silentSince, s.node.now)
 	if s.hasSpareCopy() {
-		loss.partnerLacksSince = s.node.now
+		loss.partnerLacksSince = timing.GetLater(loss.partnerLacksSince, loss.spareAt)
 	}
 }
 
-// hasSpareCopy reports whether the former partner has left as planned, and still runs. While this holder
+// hasSpareCopy reports whether the former partner still has the window, whatever has replaced it. While this holder
 // lacks segments too, that copy may be the only one.
 func (s *stream) hasSpareCopy() bool {
 	loss := &s.repair.loss
-	if loss.formerPartner.ID == "" || s.repair.countFetchable() > 0 {
-		return false
+	return loss.formerPartner.ID != "" && s.repair.countFetchable() == 0 && s.node.now.Sub(loss.spareAt) <= confirmationLifetime
+}
+
+// hasFailedCopy returns StreamStatus.HasFailedCopy for a server that is no holder.
+func (s *stream) hasFailedCopy() bool {
+	for _, stored := range s.window.byNumber {
+		if !stored.isIntact() {
+			return true
+		}
 	}
-	roster := s.node.membership.GetRoster()
-	member, _ := roster.GetMember(loss.formerPartner.ID)
-	return isRunning(roster, loss.formerPartner) && (member.Draining || loss.wasRebalanced)
+	return !s.node.disk.isHealthy(s.node.now)
+}
+
+// handleFormerStatus handles the answer of a server other than the partner.
+func (s *stream) handleFormerStatus(sender metadata.Holder, status *ingestpb.StreamStatus, sentAt time.Time) {
+	if loss := &s.repair.loss; sender == loss.formerPartner && !status.HasFailedCopy {
+		loss.spareAt = timing.GetLater(loss.spareAt, sentAt)
+	}
 }
 
 // describeRepair fills the fields of status that handleRepairStatus reads.

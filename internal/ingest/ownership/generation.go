@@ -105,10 +105,19 @@ func (n *Node) expireRetainedEntries() {
 	if n.now.Sub(n.startedAt) <= Retention {
 		return
 	}
+	n.deleteRetainedEntries(func(streamNumber) bool { return true })
+	n.retainedEntries = nil
+}
+
+// deleteRetainedEntries leaves an entry in the log while the window of its stream has it.
+func (n *Node) deleteRetainedEntries(isDeleted func(streamNumber) bool) {
 	for key, e := range n.retainedEntries {
+		if !isDeleted(key) {
+			continue
+		}
+		delete(n.retainedEntries, key)
 		if s := n.streamsByName[key.stream]; s == nil || s.window.entries[e.getKey()] == nil {
 			n.deleteFromLog(key.stream, e)
 		}
 	}
-	n.retainedEntries = nil
 }

@@ -11,7 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// peer is a server that this server pings: a partner in some stream or a voter. It may also be a
+// peer is a server that this server pings: a partner in some stream, a former partner during a repair, or a voter. It may also be a
 // source of repair.
 type peer struct {
 	nextPingAt time.Time
@@ -56,8 +56,14 @@ func (n *Node) sendPings() {
 		if s.role == roleNone {
 			continue
 		}
-		if ping := openPing(s.getPartner().ID); ping != nil {
-			ping.Streams = append(ping.Streams, &ingestpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+		ids := []cluster.NodeID{s.getPartner().ID}
+		if former := s.repair.loss.formerPartner.ID; former != "" && former != ids[0] {
+			ids = append(ids, former)
+		}
+		for _, id := range ids {
+			if ping := openPing(id); ping != nil {
+				ping.Streams = append(ping.Streams, &ingestpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+			}
 		}
 		if !s.needsVotes() {
 			continue
@@ -102,6 +108,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 		case s.role != roleNone:
 			status.State, status.ExpiredThrough = ingestpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
 		}
+		status.HasFailedCopy = n.findHeldStream(asked.Stream, asked.Epoch) == nil && s.hasFailedCopy()
 		pong.Streams = append(pong.Streams, status)
 	}
 	for _, request := range ping.VoteRequests {
@@ -115,12 +122,12 @@ func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
 		return
 	}
 	sentAt := n.startedAt.Add(time.Duration(pong.PingSentNanos))
-	p := n.openPeer(from)
+	sender, p := metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, n.openPeer(from)
 	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
 	p.roundTrip.observeDelay(n.now, n.now.Sub(sentAt))
 	for _, vote := range pong.Votes {
 		if s := n.findHeldStream(vote.Stream, vote.Epoch); s != nil {
-			s.handlePairVote(metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, vote, sentAt)
+			s.handlePairVote(sender, vote, sentAt)
 		}
 	}
 	for _, status := range pong.Streams {
@@ -128,9 +135,12 @@ func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
 		if s == nil {
 			continue
 		}
-		if cluster.BootID(pong.BootId) != s.getPartner().BootID {
+		switch partner := s.getPartner(); {
+		case sender.ID != partner.ID:
+			s.handleFormerStatus(sender, status, sentAt)
+		case sender != partner:
 			s.partnerRestarted = true
-		} else {
+		default:
 			s.handleStatus(status, sentAt)
 		}
 		s.advanceState()

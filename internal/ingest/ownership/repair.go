@@ -78,7 +78,7 @@ func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
 	return s.getPartner().ID
 }
 
-// findSpareSource returns the source to ask after that of busyIndex had no time. After a planned change, the partner and a
+// findSpareSource returns the source to ask after that of busyIndex had no time. Without a deadline, the partner and a
 // running former holder both have the window, and neither evicts viewers for it. After a loss, the busy source stays: another
 // one may be the lost server, and this one would release its reservation.
 func (s *stream) findSpareSource(busyIndex int) int {

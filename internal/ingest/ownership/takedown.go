@@ -26,3 +26,8 @@ func (n *Node) RefreshRecord(now time.Time, name string) {
 	}
 	n.endEvent(s)
 }
+
+// DeleteRetained deletes the segments of earlier generations up to lastNumber, which no record would remove.
+func (n *Node) DeleteRetained(name string, lastNumber uint64) {
+	n.deleteRetainedEntries(func(key streamNumber) bool { return key.stream == name && key.number <= lastNumber })
+}
