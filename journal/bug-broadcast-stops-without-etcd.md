@@ -12,9 +12,38 @@ Reopening the epoch after a refused swap is unsafe: etcd can apply a write and s
 
 **Cost.** A restart of both holders, a jump or a takedown skips 86,400 numbers of 2 s segments, and not 2,000. A node that reads records sends etcd up to two status requests a second.
 
-## Still open
+A change of voters or of the ceiling also waits while etcd is full. Before, one stream sent 23 refused swaps in a simulated minute (`TestVotersChangeOnceTheMetadataStoreIsNoLongerFull`).
 
-- **The ceiling is finite** (`TestBroadcastSavesThreeDaysOfSegmentsWithoutTheMetadataStore`). After the loss of both holders, only the record bounds the numbers that they
-  have used. Without a write to the record that bound cannot rise, unless it depends on clocks.
-- **An outage that begins between a seal and its swap stops the stream** (`TestBroadcastOutlastsAMetadataOutageThatBeginsDuringASwap`). The swap may have been applied or may
-  still be, so the holder cannot reopen its epoch. This needs a change of epoch within about a second of the outage's start.
+## Still open: the ceiling is finite
+
+The expected failure is `TestBroadcastSavesThreeDaysOfSegmentsWithoutTheMetadataStore`.
+
+**Proof.** etcd is down, and the pair saves without a limit. Then all servers lose power, both holders lose their disks, and etcd returns. The next owner chooses some number N.
+In a second execution the pair had saved beyond N, and was cut off from all other servers that kept a disk. The survivors see the same in both, so the second reuses N.
+Only elapsed time could tell them apart, and no promise depends on a wall clock. Answering 503 in both is no way out: the evidence is lost for good, so a stream would never
+return after the loss of both holders. A higher ceiling only moves the limit, and every restart of both holders would skip that many numbers.
+
+## Still open: an outage between a seal and its swap
+
+The expected failure is `TestBroadcastOutlastsAMetadataOutageThatBeginsDuringASwap`. It needs a change of epoch within about a second of the outage's start.
+
+**A failover cannot be fixed.** The coordinator has sealed because its partner is silent, and gets no answer to its swap. In one execution the partner is dead and etcd is down.
+In another the coordinator and its candidate are cut off, and the partner's own swap has won and assigns the next number. Only 503 is right in both, and that is the outage.
+
+**A planned handover** has both holders, so an attempt was built for it, in about 30 lines. The record of a drain was *tentative*: its holders took their roles only on the
+coordinator's message, which followed a confirmed swap, and the new owner then cleared the mark. After a swap without an answer, the coordinator reopened its epoch.
+The expected failure passed. In the simulation, with 50 seeds for each row, the swap was applied and its answer lost in an outage of 20 s:
+
+| Crash during the outage | Saved during the outage | Violations |
+|---|---|---|
+| None, the draining server, or the new holder | 50 | 0 |
+| The remaining holder | 50 | 22 without progress afterwards |
+| The draining server and the remaining holder | 50 | 50 without progress afterwards |
+| The remaining and the new holder | 50 | 44 false proofs, 1 false 410 |
+| All three | 50 | 49 false proofs, 1 false 410 |
+
+It lost, because it trades an outage for lost segments. The record names one epoch and two servers, while segments are saved under another epoch by another pair. A recovery
+reads the record, asks the wrong servers about the wrong epoch, and closes the numbers as unused. To be safe, every recovery would need three witnesses and two epochs, and
+a server of 074a7c2, which ignores the mark, could not take part during an upgrade, when most drains happen.
+
+A design that was not built saves to all three servers until the swap's outcome is known. It needs a change of holders within an epoch, and routes and locations are ordered by epoch.

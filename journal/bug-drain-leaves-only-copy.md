@@ -16,15 +16,24 @@ The third form had a second cause, found by reading: after a restore the roster 
 other servers remain. Servers that were in service in the last 315 s now count, unless they have been seen draining.
 
 The first version of this fix needed one sequential round without a new epoch in any stream. A further model-run test showed that with 100 streams and 80 ms
-round trips, one encoder that restarts every 6 s kept the drain from ever ending. The checks now run concurrently, accept a later epoch, and stay valid
-for 3 s. Keeping them for good, as 074a7c2 did, would miss holders that fail during a long drain.
-
-**Cost.** Segments that no record names are not copied, so the drain waits up to 315 s for them, and SIGTERM exits with status 1 after `drain-timeout`.
-
-**Open.** Nor are they repaired after a disk loss, because no holder knows of them (`TestSegmentThatTheRestoredRecordLacksIsRepaired`, an expected failure). No
-fix was tried. A restore now waits for a stream's former servers, so within the window this needs holders that were removed and then return.
+round trips, one encoder that restarts every 6 s kept the drain from ever ending. The checks now run concurrently, and accept a later epoch.
 
 Other fixes changed the set-up of two reproductions. A jump needs voters, so a copy of the first waits 5 s after it adds servers. A restore waits for former
 servers, so a copy of the second removes them. Both copies pass with this fix, and fail at 074a7c2.
+
+## Later finds
+
+Reading found the first and the third. Each test failed before its fix.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A new holder dies within 3 s before the drain ends | A passed check outweighed failed ones for 3 s, because holders failed it during each change of epoch | A holder passes also while it is sealed, and all streams must pass in one round | `TestDrainWaitsForANewHolderThatFailsAfterItsCheck` |
+| Segments from before a restore that no record names lose a disk | No holder knows of them, so nothing repaired them | Each server that has them copies them to the first two servers that accept, in an order that all servers share. A drain waits for those copies, not for the expiry | `TestSegmentThatTheRestoredRecordLacksIsRepaired`, `TestDamagedSegmentThatTheRestoredRecordLacksIsRepaired`, and the simulation's rollback schedules |
+| A coordinator pauses for over 10 s before its swap, and names a server that has drained meanwhile | The drain waits only 10 s for a swap, and no time bounds a pause. The drained server then stored the second copy of new segments | A draining server that becomes a holder seals at once | `TestDrainedServerSavesNothingAfterALateSwap` |
+
+Adding the returned segments to the record was not built: it would have to lower the expired number of a running epoch, which every holder assumes to rise.
+
+**Cost.** Such segments can be on four servers. Their copies reserve no bandwidth and evict no viewer, and 074a7c2 accepts none. Without two other servers that
+accept them, a drain still waits for their expiry.
 
 **Tests.** `internal/ingest/drain_test.go` and `test/e2e/drain_restore_test.go`.

@@ -15,6 +15,28 @@ broadcast, and both return. A wrong clock cannot reuse a number; it ends a broad
 **Cost.** Those two answers take up to 100 ms and a round trip longer. A record has up to 5 kB of IDs. A backup has one entry for each stream with a record.
 A restore after all holders were stopped for over 285 s ends their broadcasts; retries keep their numbers.
 
-**Remaining limit.** A record of bounded size cannot refuse every ID for ever. A Bloom filter would refuse new IDs. IDs that ended after the
+**Remaining limit.** A record of bounded size cannot refuse every ID for ever: see below. IDs that ended after the
 backup are also forgotten if etcd loses them and no server holds the stream.
 The expected failures are `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes` and `TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup`.
+
+## The limit of 256
+
+**Attempt.** IDs that leave the list went into a Bloom filter of 4 KiB in the record, with four bits for each. A match got 409 `broadcast-ended`, after which clients choose
+another ID. The expected failure then passed. In the simulation, one encoder restarted every 5 s, which is the permitted rate:
+
+| Broadcasts started | Hours | New IDs that got 409, of the last 4,000 |
+|---|---|---|
+| 3,983 | 5.5 | 17; the first after 2,068 starts |
+| 10,830 | 15.1 | 917 |
+| 15,856 | 22.0 | 2,882 |
+| 18,180 | 25.3 | 3,941 |
+
+It lost. It tells new broadcasts that they have ended, and an encoder in a restart loop locks its stream within about a day, for good. A reset of the filter brings the bug back.
+
+**Proof.** The holder of one stream key must not be able to fill etcd or a disk, so the cluster keeps at most B bits about a stream. Clients choose IDs freely, and a first index
+may be any number, so an upload shows nothing of its broadcast's age. There are more than 2^B sets of ended IDs, so two histories leave the same state, and some ID has
+ended in one and is new in the other. Its upload must be refused in the first and saved in the second.
+
+Answering 503 in both is no way out, because no later event tells the two apart. A state that refuses all of n random ended IDs, and accepts a share p of new ones, needs
+n·log2(1/(1−p)) bits. So p is at most 1−2^(−B/n), which falls to 0: the stream could never start again. A larger B only moves the limit. With the rate limit, today's
+256 IDs cover at least 16 minutes, which is three windows.

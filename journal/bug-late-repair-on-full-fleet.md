@@ -36,3 +36,35 @@ peer lasts as long as a repair with it, and every source of a pending fetch gets
 **Test.** `TestRepairKeepsItsDeadlineWhenTheOnlyCopyDrains` failed before the fix. With the fix, the reproduction lost nothing in 3 of 3 completed runs; a fourth failed in its set-up on a busy machine.
 One of the three still had 52 unrepaired segments on one server at 65 s, of an undetermined stream. One run without the fix also lost nothing, with 84 unrepaired, so the reproduction alone is weak evidence.
 A drain of a healthy pair on the full fleet evicted nobody, with and without the fix. In both runs, one server's repair made almost no progress for 60 s, and the drain had not ended.
+
+## A drain's repair made almost no progress
+
+**Cause.** The new holder asked only its partner, and stayed with it when it was busy. That link was full, and a repair without a deadline evicts nobody. The draining server had
+the window and about 2 Mbit/s free, and sent 0 bytes.
+
+**Fix.** Without a deadline, a fetch that finds its source busy goes to the next running source, and new fetches follow the source that delivers.
+
+Measured on three full servers of 10 Mbit/s, with a window of 110 s, sampled every 5 s:
+
+| Case | Before | After |
+|---|---|---|
+| Drain of a healthy pair | 43 segments missing after 81 s | Complete after 53 and 67 s, without an eviction. The free bandwidth is the limit |
+| Drain of the only copy | The drained server's other stream was incomplete after 80 s, in 3 of 3 runs; 12 to 16 evictions | All complete after 54, 54 and 59 s; 18 to 21 evictions |
+
+The first version evicted 28 to 33 viewers in the second case: a few fetches waited at the partner, which then evicted for the whole required rate. The sources now
+divide that rate by their pending fetches. The reproduction with two disk losses lost nothing in 3 of 3 runs.
+
+**Test.** `TestRepairOfADrainUsesTheSourceThatIsNotBusy`. In `TestHandoverRequiresNoRepairWhileTheDrainingHolderRuns` both sources are now busy, because the repair would otherwise end.
+
+## A short pause evicted viewers
+
+**Found by** an independent, model-run test of the first fix. A backup paused for 2.5 s and was replaced. Its owner evicted 9 viewers of another stream, although both still had the window.
+
+**Cause.** A former partner counted as a spare only after a drain or a rebalance.
+
+**Fix.** The holder pings its former partner until the repair ends. It is a spare while the same process answers, and reports no failed disk or entry. That replaces both special cases.
+The deadline counts from its last answer.
+
+**Cost.** One more ping for each such repair. A pause of over about 5 s still evicts until it ends, because it looks like a crash.
+
+**Test.** `TestRepairHasNoDeadlineWhileAReplacedHolderHasTheWindow`.

@@ -8,23 +8,22 @@ A lower index of an ended broadcast got it too, once the next broadcast had save
 
 **Cause.** The tail of that next broadcast counted as evidence. The observers' silence also counted as evidence that the upload had no number. Their table had one limit for all streams.
 
-**Fix.** The 409 needs an observer's assignment of that epoch that is below the upload. An observer stays one for the whole epoch, learns of each new epoch, and keeps
-eight epochs of each stream.
+**First fix.** The 409 needed an observer's assignment of that epoch that was below the upload. An observer stays one for the whole epoch, and keeps eight epochs of each stream.
 
-**Cost.** Without such an assignment, a publisher that only repeats 503 stays offline until a holder returns or the range expires.
-The simulation's check of progress allows that wait only if no running server has an assignment of the epoch.
+That left a pair that saves an upload while it is cut off from every observer. An observer cannot tell that partition from a power loss of both holders before
+the upload, so its assignment never shows that an upload is unsaved.
 
-**Tests.** `TestRetryGetsNo409AfterItsObserversHaveRestarted`, `TestObserverKeepsFewEpochsOfOneStream`, `TestRetryOfAnEndedBroadcastGetsNo409AfterTheNextHasSaved`.
+**Fix.** No upload of an interrupted broadcast gets 409 while its range is unresolved. It gets 200 if it matches an assignment or a witness's report, and otherwise 503.
+The timer for repeated uploads and the announcement of an epoch without uploads are deleted. The simulation no longer excuses any 409 for a saved upload.
+Letting each save wait for an observer was not built: it adds a round trip, and the loss of the observers would stop the broadcast.
+
+**Cost.** A publisher that only repeats 503 is offline until both holders answer, or for 315 s after the jump, and not for about 23 s. Publishers that start a new broadcast
+on `broadcast-interrupted` never used the 409. With both holders killed, on nine servers on one machine, the longest time between two segments was 12.5 s for `bitlark publish`,
+which uses the Go publisher, and 12.6 s for ffmpeg, in one run each.
+
+**Tests.** `TestRetryGetsNo409IfEveryObserverWasCutOffFromItsSave`, `TestRetryGetsNo409AfterItsObserversHaveRestarted`, `TestObserverKeepsFewEpochsOfOneStream`,
+`TestRetryOfAnEndedBroadcastGetsNo409AfterTheNextHasSaved` and `TestPublisherThatRepeatsEvery503Gets409OnceTheWindowHasExpired`. The tests that required the early 409 are
+deleted or now require 503. The simulation's check of progress lets a publisher that only repeats wait for the range.
 
 The limit of broadcast starts stops the set-up of the reproduction with a full table. A copy starts the same 66,000 broadcasts on 1,100 streams instead of 150, with the
 same check. In one run each, the retry got 409 from 074a7c2, and 200 with its number after the fix.
-
-## Still open
-
-If the pair saves an upload while it is cut off from every observer, and the acknowledgement is lost, the retry gets 409 after 10 s. The expected failure is
-`TestRetryGetsNo409IfEveryObserverWasCutOffFromItsSave`. An observer cannot tell that partition from a power loss of both holders before the upload. Neither remedy was built:
-
-| Remedy | Cost |
-|---|---|
-| Never answer 409 | A publisher that only repeats 503, as the API allows, is offline for 315 s after every loss of both holders, and not 30 s |
-| Let each save wait for an observer | One more round trip, often between regions. The loss of the observers stops the broadcast until their leases expire |

@@ -10,3 +10,10 @@
 to the backup would not suffice, because the message may be lost.
 
 **Test.** `TestRestoreKeepsNoRecordOfAClosedEpoch`.
+
+## Holders passed the window on
+
+Another model-run test took a stream down within 315 s of a restore. A server without etcd then still served every segment from before the restore: the holders keep
+those whatever the record says, and checked the takedown only on their public port. Reads between servers now check it too, and a takedown deletes those segments.
+
+**Test.** `TestServerThatMissesATakedownGetsNoSegmentFromBeforeARestore`.

@@ -78,3 +78,5 @@ two scenarios cover those. The exhaustive model has neither uploads nor unresolv
 If every observer has missed the assignment, restarted or is unreachable too, the choice is again between a 409 that may be wrong and
 315 s off the air. Examples are a restart of the whole cluster after which both holders stay away, and the partition of a region that
 has both holders. Requiring an observer's answer for the 409 would remove the first case at that price, but not an outdated answer.
+
+The 409 was [removed later](bug-retry-rejected-without-observers.md). Observers now only give a retry its number.

@@ -1,0 +1,18 @@
+# After a restore, a crashed former owner's record won
+
+**Found by** an independent, model-run test of the restore.
+
+**How it showed.** An owner crashed, and the stream continued on other holders. Those were down when etcd lost its data. The former owner started first after the restore. Once the real
+holders were back, the retry of a saved upload got 409 or a second number, and their segments were never repaired.
+
+**Cause.** Only an absent or retired record waited for the former servers. The former owner wrote its old record back, and jumped from it to an epoch of the new generation, which outranked the real one.
+
+**Fix.** Every record of an earlier generation is provisional while a server is awaited. The exception is a record that is provably the last: no epoch starts during a fence, so a
+holder whose epoch was confirmed after it saw the fence marks it as final in `held-streams.json`, and continues at once. While a record is provisional, its window is
+[kept on two servers](bug-drain-leaves-only-copy.md#later-finds) without it.
+
+Waiting only for the record's other holder is not enough: both may have crashed, and others may have jumped. Merging a late holder's ranges would not help a retry that arrives before it.
+
+**Cost.** A stream whose pair did not run during the fence gets 503 until every former server has started or is removed, for 315 s at most. Before, it continued once one holder had run.
+
+**Tests.** Those of `internal/ingest/ownership/provisional_test.go`. The reproduction's three variants kept the number and all eight segments, in one run each.
