@@ -9,6 +9,7 @@
 | A viewer that was paused during a raid moved forward every 10 s | The switch marked the player as live, so hls.js sought to the edge | A paused player is never live |
 | The page asked an isolated server for ever (found by a later model-run test) | A refusal with `Retry-After` never changed the node | From the second failure in a row, each join goes to another node |
 | A rewound page failed again and again if a later broadcast added an audio track, and froze for 14 s if it removed one (found by the same later test) | hls.js buffers across the discontinuity, and each rejoin repeated the error | The page plays its buffer up to a segment with other tracks, and joins again there. A first version reacted to the error, and so missed the removal. A second waited for the segment's time, which a track that ends early never reaches |
+| After one long segment, a live page stayed 9 to 20 s behind (found by a later model-run test) | Its latency counted in target durations, which never fall in a session | It counts in the longest of the last 15 segments |
 | **Back 30 s** from an expired position jumped forward silently | No message existed | A notice says so |
 | The page of an ended broadcast counted as a viewer for ever | Its retries carried the token | It releases the slot, and retries without one |
 | A token in curly quotes showed "This directory node does not answer" | `fetch` throws for such a header | It is reported as invalid |
@@ -17,4 +18,4 @@
 
 **Cost.** A page that is behind on an ended broadcast sends one request every 3 s. After a broadcast has ended, the page joins the next as a new viewer.
 
-**Tests.** `test/e2e/browser_faults_test.go`. The raid's test fails the one request in the page, because a kill 0.2 s before a timer would be a race.
+**Tests.** `test/e2e/browser_faults_test.go` and `browser_latency_test.go`. The raid's test fails the one request in the page, because a kill 0.2 s before a timer would be a race.

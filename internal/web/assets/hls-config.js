@@ -2,8 +2,12 @@
 
 import { BODY_TIMEOUT_MS, PLAYLIST_TIMEOUT_MS, SEGMENT_TIMEOUT_MS } from "./session.js";
 
-/** @import { HlsConfig, LoaderCallbacks, LoaderConfiguration, LoaderContext, LoadPolicy } from "hls.js" */
+/** @import { HlsConfig, LevelDetails, LoaderCallbacks, LoaderConfiguration, LoaderContext, LoadPolicy } from "hls.js" */
 /** @import { Session } from "./session.js" */
+
+/** The length of a live playlist. */
+const RECENT_SEGMENT_COUNT = 15;
+const MIN_SEGMENT_SECONDS = 2;
 
 /**
  * @param {number} firstByteTimeoutMs
@@ -66,11 +70,15 @@ function buildLoaderClass(downloads) {
 
 /**
  * A live player plays faster after a stall, and seeks if it is far behind.
+ * A session's target duration never falls, so the latency follows the longest recent segment of details.
  * @param {boolean} isLive
+ * @param {LevelDetails | null} [details]
  * @returns {Partial<HlsConfig>}
  */
-export function buildLatencyConfig(isLive) {
-  return { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: isLive ? 7 : Infinity, maxLiveSyncPlaybackRate: isLive ? 1.25 : 1 };
+export function buildLatencyConfig(isLive, details) {
+  const recentSeconds = details?.fragments.slice(-RECENT_SEGMENT_COUNT).map(({ duration }) => Math.round(duration)) ?? [];
+  const segmentSeconds = Math.max(MIN_SEGMENT_SECONDS, ...recentSeconds);
+  return { liveSyncDuration: 3 * segmentSeconds, liveMaxLatencyDuration: isLive ? 7 * segmentSeconds : Infinity, maxLiveSyncPlaybackRate: isLive ? 1.25 : 1 };
 }
 
 /**

@@ -251,6 +251,7 @@ export class Player {
     });
     hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails }) => (this.server = getResponseHeader(networkDetails, "Bitlark-Server") ?? ""));
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
+      Object.assign(hls.config, buildLatencyConfig(this.isLive, details));
       this.#setPlaylistUrl(details.url);
       this.raid.readHeaders(details.url, (name) => getResponseHeader(networkDetails, name));
     });
@@ -277,7 +278,7 @@ export class Player {
   #leaveLiveEdge() {
     this.isLive = false;
     this.#video.playbackRate = 1;
-    Object.assign(this.#hls?.config ?? {}, buildLatencyConfig(false));
+    Object.assign(this.#hls?.config ?? {}, buildLatencyConfig(false, this.#hls?.latestLevelDetails));
   }
 
   #stopPlayback() {
