@@ -222,6 +222,8 @@ type fixture struct {
 	directories map[cluster.NodeID]directoryNode
 	// unreachableServer is the cluster.NodeID of a server that can send but not receive.
 	unreachableServer atomic.Value
+	// isCut, unless nil, selects the connections on which the dialer receives nothing.
+	isCut             atomic.Pointer[func(from, to cluster.NodeID) bool]
 	receivedByteCount atomic.Int64 // On the dialing side of all connections.
 }
 
@@ -261,8 +263,12 @@ func startFixture(t testing.TB) *fixture {
 		t: t, signer: signer, fabric: fabric, metadata: &fakeMetadata{Roster: fabric.Roster, records: make(map[string]metadata.StreamRecord)},
 		servers: make(map[cluster.NodeID]*fakeServer), directories: make(map[cluster.NodeID]directoryNode),
 	}
-	fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
-		return blockableConn{connection, func() bool { return f.unreachableServer.Load() == from }, &f.receivedByteCount}
+	fabric.WrapConn = func(from, to cluster.NodeID, connection net.Conn) net.Conn {
+		isBlocked := func() bool {
+			isCut := f.isCut.Load()
+			return f.unreachableServer.Load() == from || isCut != nil && (*isCut)(from, to)
+		}
+		return blockableConn{connection, isBlocked, &f.receivedByteCount}
 	}
 	f.metadata.setStream("chess", true)
 	for _, member := range members {

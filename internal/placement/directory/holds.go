@@ -44,15 +44,17 @@ func (s *Service) holdRegion(now time.Time, region string) time.Duration {
 	return s.ownHolds.HoldRegion(now, region, placement.DisplacedPriorityDuration)
 }
 
-// WatchMarks sends only this node's own holds, so that no hold can circulate.
+// WatchMarks relays a hold once, so that it passes a cut between two nodes and cannot circulate.
 func (r *rpcServer) WatchMarks(_ *directorypb.WatchRequest, stream directorypb.Directory_WatchMarksServer) error {
 	for {
 		holds, changed := r.ownHolds.ListHolds(time.Now())
-		if err := stream.Send(&directorypb.AdmissionHolds{RemainingNanoseconds: holds}); err != nil {
+		relayed, relayedChanged := r.heardHolds.ListHolds(time.Now())
+		if err := stream.Send(&directorypb.AdmissionHolds{RemainingNanoseconds: holds, RelayedNanoseconds: relayed}); err != nil {
 			return err
 		}
 		select {
 		case <-changed:
+		case <-relayedChanged:
 		case <-stream.Context().Done():
 			return nil
 		}
@@ -106,6 +108,8 @@ func (s *Service) receiveHolds(ctx context.Context, source cluster.NodeID) error
 			return err
 		}
 		s.knownHolds.MergeHolds(time.Now(), message.RemainingNanoseconds)
+		s.knownHolds.MergeHolds(time.Now(), message.RelayedNanoseconds)
+		s.heardHolds.MergeHolds(time.Now(), message.RemainingNanoseconds)
 		s.recordHoldSource(source)
 	}
 }

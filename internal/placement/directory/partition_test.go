@@ -2,31 +2,45 @@ package directory_test
 
 import (
 	"net/http"
-	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/token"
 )
 
+// refuseDisplacedViewer makes east-directory-0 hold the region east while isCut applies.
+func (f *fixture) refuseDisplacedViewer(isCut func(from, to cluster.NodeID) bool) {
+	f.setFreeRate(0)
+	f.isCut.Store(&isCut)
+	f.lookUp(chessURL+"?token="+f.signer.SignToken(token.Claims{
+		ViewerID: 1, Stream: "chess", Server: "lost-server", ExpiresAt: time.Now().Add(token.Lifetime),
+	}), http.StatusServiceUnavailable)
+	f.setFreeRate(capacityBps)
+	f.lookUp(chessURL, http.StatusServiceUnavailable)
+}
+
+func TestAdmissionHoldPassesACutBetweenTwoNodes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.refuseDisplacedViewer(func(from, to cluster.NodeID) bool {
+			return strings.HasPrefix(string(from), "west") && to == "east-directory-0"
+		})
+		f.lookUp("http://west-directory-0/v1/streams/chess/live?region=east", http.StatusServiceUnavailable)
+		f.checkWaitingViewers("east", true)
+		time.Sleep(placement.DisplacedPriorityDuration)
+		f.checkWaitingViewers("east", false)
+	})
+}
+
 func TestAdmissionHoldReachesADirectoryNodeAcrossAPartition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const cutOffID cluster.NodeID = "east-directory-1"
-		f.setFreeRate(0)
-		f.unreachableServer.Store(cutOffID) // It hears the servers, which dial it, but no other directory node.
-		f.lookUp(chessURL+"?token="+f.signer.SignToken(token.Claims{
-			ViewerID: 1, Stream: "chess", Server: "lost-server", ExpiresAt: time.Now().Add(token.Lifetime),
-		}), http.StatusServiceUnavailable)
-		f.setFreeRate(capacityBps)
-		f.lookUp(chessURL, http.StatusServiceUnavailable)
-
-		response := httptest.NewRecorder()
-		f.directories[cutOffID].mux.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/streams/chess/live", nil))
+		f.refuseDisplacedViewer(func(from, to cluster.NodeID) bool { return from[0] != to[0] })
 		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if response.Code != http.StatusServiceUnavailable {
-				t.Errorf("a join during the hold got status %d, expected 503", response.Code)
+			if !f.servers["west-server-0"].HasWaitingViewers("east") {
+				t.Error("a server of west admits new viewers of east during its hold")
 			}
 		})
 	})

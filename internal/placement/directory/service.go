@@ -84,8 +84,8 @@ type Service struct {
 	replicaListQueues sync.Map      // Region to *replicaListQueue.
 	takedowns         sync.Map      // Stream name to the last number of its takedown.
 	retries           retryLog
-	// ownHolds were set by this node. knownHolds also has those of other nodes.
-	ownHolds, knownHolds *admissionhold.Table
+	// ownHolds were set by this node. heardHolds have come straight from the nodes that set them. knownHolds has all.
+	ownHolds, heardHolds, knownHolds *admissionhold.Table
 
 	// mutex serializes the calls of the policy that need it, and guards the fields below and the
 	// state of each session. A lookup takes it only to send a command.
@@ -113,7 +113,8 @@ func New(options Options) *Service {
 		sessions:          make(map[cluster.NodeID]*session),
 		summaryTimes:      make(map[string]time.Time),
 
-		ownHolds: admissionhold.NewTable(), knownHolds: admissionhold.NewTable(), askedHoldSources: make(map[cluster.NodeID]bool),
+		ownHolds: admissionhold.NewTable(), heardHolds: admissionhold.NewTable(), knownHolds: admissionhold.NewTable(),
+		askedHoldSources: make(map[cluster.NodeID]bool),
 	}
 	s.forwarder = newForwarder(s)
 	s.metrics = newMetrics(s)

@@ -852,8 +852,10 @@ type AdmissionHolds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By region.
 	RemainingNanoseconds map[string]int64 `protobuf:"bytes,1,rep,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In WatchMarks: the holds that the sender has from the nodes that set them. The receiver does not pass these on.
+	RelayedNanoseconds map[string]int64 `protobuf:"bytes,2,rep,name=relayed_nanoseconds,json=relayedNanoseconds,proto3" json:"relayed_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AdmissionHolds) Reset() {
@@ -889,6 +891,13 @@ func (*AdmissionHolds) Descriptor() ([]byte, []int) {
 func (x *AdmissionHolds) GetRemainingNanoseconds() map[string]int64 {
 	if x != nil {
 		return x.RemainingNanoseconds
+	}
+	return nil
+}
+
+func (x *AdmissionHolds) GetRelayedNanoseconds() map[string]int64 {
+	if x != nil {
+		return x.RelayedNanoseconds
 	}
 	return nil
 }
@@ -1175,7 +1184,7 @@ type RegionSummary_Server struct {
 
 func (x *RegionSummary_Server) Reset() {
 	*x = RegionSummary_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1196,7 @@ func (x *RegionSummary_Server) String() string {
 func (*RegionSummary_Server) ProtoMessage() {}
 
 func (x *RegionSummary_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1243,7 @@ type EntryResponse_Server struct {
 
 func (x *EntryResponse_Server) Reset() {
 	*x = EntryResponse_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1255,7 @@ func (x *EntryResponse_Server) String() string {
 func (*EntryResponse_Server) ProtoMessage() {}
 
 func (x *EntryResponse_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,10 +1361,14 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\bcommands\x18\x05 \x03(\v2\x1a.bitlark.directory.CommandR\bcommands\x12%\n" +
 	"\x0estream_unknown\x18\x06 \x01(\bR\rstreamUnknown\x12!\n" +
 	"\fstream_ended\x18\a \x01(\bR\vstreamEnded\"\x0e\n" +
-	"\fWatchRequest\"\xcb\x01\n" +
+	"\fWatchRequest\"\xfe\x02\n" +
 	"\x0eAdmissionHolds\x12p\n" +
-	"\x15remaining_nanoseconds\x18\x01 \x03(\v2;.bitlark.directory.AdmissionHolds.RemainingNanosecondsEntryR\x14remainingNanoseconds\x1aG\n" +
+	"\x15remaining_nanoseconds\x18\x01 \x03(\v2;.bitlark.directory.AdmissionHolds.RemainingNanosecondsEntryR\x14remainingNanoseconds\x12j\n" +
+	"\x13relayed_nanoseconds\x18\x02 \x03(\v29.bitlark.directory.AdmissionHolds.RelayedNanosecondsEntryR\x12relayedNanoseconds\x1aG\n" +
 	"\x19RemainingNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aE\n" +
+	"\x17RelayedNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdc\x02\n" +
 	"\rRegionSummary\x12\x16\n" +
@@ -1406,7 +1419,7 @@ func file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP()
 	return file_internal_placement_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_placement_directory_directorypb_directory_proto_goTypes = []any{
 	(*ServerReport)(nil),         // 0: bitlark.directory.ServerReport
 	(*ServerLoad)(nil),           // 1: bitlark.directory.ServerLoad
@@ -1425,9 +1438,10 @@ var file_internal_placement_directory_directorypb_directory_proto_goTypes = []an
 	(*EntryRequest)(nil),         // 14: bitlark.directory.EntryRequest
 	(*EntryResponse)(nil),        // 15: bitlark.directory.EntryResponse
 	nil,                          // 16: bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
-	(*RegionSummary_Server)(nil), // 17: bitlark.directory.RegionSummary.Server
-	nil,                          // 18: bitlark.directory.ListResponse.ReplicasEntry
-	(*EntryResponse_Server)(nil), // 19: bitlark.directory.EntryResponse.Server
+	nil,                          // 17: bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
+	(*RegionSummary_Server)(nil), // 18: bitlark.directory.RegionSummary.Server
+	nil,                          // 19: bitlark.directory.ListResponse.ReplicasEntry
+	(*EntryResponse_Server)(nil), // 20: bitlark.directory.EntryResponse.Server
 }
 var file_internal_placement_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: bitlark.directory.ServerReport.load:type_name -> bitlark.directory.ServerLoad
@@ -1439,30 +1453,31 @@ var file_internal_placement_directory_directorypb_directory_proto_depIdxs = []in
 	8,  // 6: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
 	4,  // 7: bitlark.directory.RouteResponse.commands:type_name -> bitlark.directory.Command
 	16, // 8: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
-	17, // 9: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
-	18, // 10: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	13, // 11: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
-	19, // 12: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
-	2,  // 13: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 14: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 15: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 16: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 17: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	9,  // 18: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
-	12, // 19: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	14, // 20: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
-	4,  // 21: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 22: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 23: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	11, // 24: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	10, // 25: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
-	13, // 26: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	15, // 27: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 9: bitlark.directory.AdmissionHolds.relayed_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
+	18, // 10: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
+	19, // 11: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
+	13, // 12: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
+	20, // 13: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
+	2,  // 14: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 15: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 16: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 17: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 18: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	9,  // 19: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
+	12, // 20: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	14, // 21: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
+	4,  // 22: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 23: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 24: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	11, // 25: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	10, // 26: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
+	13, // 27: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	15, // 28: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_directory_directorypb_directory_proto_init() }
@@ -1476,7 +1491,7 @@ func file_internal_placement_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_directory_directorypb_directory_proto_rawDesc), len(file_internal_placement_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
