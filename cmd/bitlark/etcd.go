@@ -113,11 +113,18 @@ func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 		}
 	}
 	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
-		generation, err := etcd.RestoreBackup(ctx, time.Now(), backup)
+		result, err := etcd.RestoreBackup(ctx, time.Now(), backup)
 		if err == nil {
 			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start any stopped servers and directory nodes.\n"+
 				"Streams without a record get 503 until each former server has started or is removed, for %v at most.\n",
-				len(backup.KeyDigests), generation.NumberFloor, metadata.WriteBackTime)
+				len(backup.KeyDigests), result.NumberFloor, metadata.WriteBackTime)
+		}
+		if err == nil && len(backup.Servers) == 0 {
+			fmt.Printf("No backup names those servers. If all have lost their data-dir, `bitlark remove %s` ends that wait.\n", metadata.UnknownServers)
+		}
+		if len(result.AmbiguousStreams) > 0 {
+			fmt.Printf("etcd and the backup have different keys of unknown order for %d streams. Both keys are revoked, so run `bitlark key` for each:\n%s\n",
+				len(result.AmbiguousStreams), strings.Join(result.AmbiguousStreams, "\n"))
 		}
 		return err
 	})

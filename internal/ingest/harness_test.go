@@ -165,11 +165,7 @@ func (m serverMetadata) PublishWindows(_ context.Context, streams []string, _ ti
 	return nil
 }
 
-func (*fakeMetadata) RepublishServers(context.Context, []cluster.NodeID) error { return nil }
-
-func (*fakeMetadata) ReleaseAwaitedServer(context.Context, cluster.NodeID) (bool, error) {
-	return false, nil
-}
+func (*fakeMetadata) FinishWriteBack(context.Context) error { return nil }
 
 func (m *fakeMetadata) ListWindowServers(_ context.Context, stream string) ([]cluster.NodeID, error) {
 	m.mu.Lock()

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -53,8 +52,7 @@ func (s *Service) writeRecordsBack(ctx context.Context, numberFloor uint64) erro
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	_, err := s.options.Metadata.ReleaseAwaitedServer(ctx, s.options.Self.ID)
-	return err
+	return s.options.Metadata.FinishWriteBack(ctx)
 }
 
 // restoreRecord replaces only an absent record, or one of an earlier epoch. A restore gives each takedown a record.
@@ -74,8 +72,6 @@ func (s *Service) publishHints(ctx context.Context) {
 	var retainedStreams, pendingWindows []string
 	republished := make(map[string]uint64) // Epochs by stream.
 	var pendingTakedowns map[string]metadata.Takedown
-	var pendingServers []cluster.NodeID
-	servers := knownServers{}
 	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
 		s.useNode(func(node *ownership.Node, _ time.Time) {
 			for stream := range node.ListRetained() {
@@ -85,16 +81,12 @@ func (s *Service) publishHints(ctx context.Context) {
 			}
 		})
 		if current := store.GetFenceID(); current != fenceID {
-			fenceID, pendingTakedowns, pendingServers = current, s.listTakedowns(), servers.listIDs()
+			fenceID, pendingTakedowns = current, s.listTakedowns()
 			clear(republished)
 			s.useNode(func(node *ownership.Node, _ time.Time) {
 				pendingWindows = append(node.ListStreams(), retainedStreams...)
 			})
 			pendingWindows = slices.Compact(slices.Sorted(slices.Values(pendingWindows)))
-		}
-		servers.observeRoster(time.Now(), store.GetRoster())
-		if len(pendingServers) > 0 && store.RepublishServers(ctx, pendingServers) == nil {
-			pendingServers = nil
 		}
 		if len(pendingTakedowns) > 0 && store.RepublishTakedowns(ctx, pendingTakedowns) == nil {
 			pendingTakedowns = nil

@@ -47,8 +47,7 @@ type Metadata interface {
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
 	RepublishTakedowns(ctx context.Context, takedowns map[string]metadata.Takedown) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
-	RepublishServers(ctx context.Context, ids []cluster.NodeID) error
-	ReleaseAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error)
+	FinishWriteBack(ctx context.Context) error
 	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -16,8 +17,11 @@ import (
 const (
 	// awaitedPrefix has an empty value for each server that may still write records back after a restore.
 	awaitedPrefix = keyRoot + "awaited/"
-	// formerServersKey has, during a fence, the servers that running servers knew before the loss.
-	formerServersKey = keyRoot + "former-servers"
+	// writeBackPrefix has one key for the WriteBackTime of each restore, and below it one for each released server.
+	// They share the lease of the awaited servers.
+	writeBackPrefix = keyRoot + "write-back/"
+	// UnknownServers is awaited after a restore whose backup names no server, until a server has named the others.
+	UnknownServers cluster.NodeID = "unknown-servers"
 	// WriteBackTime is how long after a restore provisional records wait for the former servers.
 	WriteBackTime = segment.WindowDuration + 15*time.Second
 )
@@ -27,31 +31,34 @@ func getAwaitedPrefix(numberFloor uint64) string {
 	return fmt.Sprintf("%s%d/", awaitedPrefix, numberFloor)
 }
 
-// RepublishServers adds ids to the servers that the restore of a fenced etcd waits for.
-func (c *Client) RepublishServers(ctx context.Context, ids []cluster.NodeID) error {
-	for {
-		stored, revision, err := c.readRepublishedServers(ctx)
-		merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored, ids))))
-		if err != nil || len(merged) == len(stored) {
-			return err
-		}
-		write := newConditionalWrite(formerServersKey, revision, clientv3.OpPut(formerServersKey, encodeValue(merged)))
-		if err := c.endpoints.commitInGeneration(ctx, encodeValue(c.history.getHistory().fence), []clientv3.Op{write}); err != nil {
-			return fmt.Errorf("republish %d servers: %w", len(ids), err)
-		}
-	}
+func getWriteBackKey(numberFloor uint64) string {
+	return fmt.Sprintf("%s%d/", writeBackPrefix, numberFloor)
 }
 
-func (c *Client) readRepublishedServers(ctx context.Context) (ids []cluster.NodeID, revision int64, err error) {
-	response, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(formerServersKey))
-	if err != nil {
-		return nil, 0, fmt.Errorf("read the republished servers: %w", err)
+// getLease returns the lease of a read of one key, or clientv3.NoLease.
+func getLease(read *etcdserverpb.ResponseOp) clientv3.LeaseID {
+	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
+		return clientv3.LeaseID(entries[0].Lease)
 	}
-	ids, err = decodeRead[[]cluster.NodeID](response.Responses[0])
-	return ids, getModRevision(response.Responses[0]), err
+	return clientv3.NoLease
 }
 
-// listFormerServers returns the registered servers, and the recorded and republished ones that have not been removed, ascending.
+// buildAwaitedWrites returns writes that await each of ids that is neither released nor removed, or none after the WriteBackTime.
+func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID) (writes []clientv3.Op, err error) {
+	floor := c.GetPosition().Generation.NumberFloor
+	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getWriteBackKey(floor)))
+	if err != nil || getLease(current.responses[0]) == clientv3.NoLease {
+		return nil, err
+	}
+	for _, id := range ids {
+		key := getAwaitedPrefix(floor) + string(id)
+		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), compareRevision(removalPrefix+string(id), 0)}
+		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, "", clientv3.WithLease(getLease(current.responses[0])))}, nil))
+	}
+	return writes, nil
+}
+
+// listFormerServers returns the registered servers, and the recorded ones that have not been removed, ascending.
 func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeID) ([]cluster.NodeID, error) {
 	members, _, err := listValues[cluster.Member](ctx, c, memberPrefix)
 	if err != nil {
@@ -61,12 +68,8 @@ func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeI
 	if err != nil {
 		return nil, fmt.Errorf("list removed nodes: %w", err)
 	}
-	republished, _, err := c.readRepublishedServers(ctx)
-	if err != nil {
-		return nil, err
-	}
 	ids := make(map[cluster.NodeID]bool)
-	for _, id := range slices.Concat(recorded, republished) {
+	for _, id := range recorded {
 		ids[id] = true
 	}
 	for _, removal := range removals {
@@ -82,14 +85,11 @@ func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeI
 
 // awaitServers makes the records from before generation, and the absent ones, provisional until each of ids is released, or for WriteBackTime.
 func (c *Client) awaitServers(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
-	if len(ids) == 0 {
-		return nil
-	}
 	lease, err := c.endpoints.grantLease(ctx, WriteBackTime)
 	if err != nil {
 		return err
 	}
-	var writes []clientv3.Op
+	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), "", clientv3.WithLease(lease.ID))}
 	for _, id := range ids {
 		writes = append(writes, clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), "", clientv3.WithLease(lease.ID)))
 	}
@@ -103,11 +103,13 @@ func (c *Client) ReleaseAwaitedServer(ctx context.Context, id cluster.NodeID) (b
 	if floor == 0 {
 		return false, nil
 	}
-	key := getAwaitedPrefix(floor) + string(id)
-	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(key))
+	key, releasedKey := getAwaitedPrefix(floor)+string(id), getWriteBackKey(floor)+string(id)
+	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(key), clientv3.OpGet(getWriteBackKey(floor)))
 	isAwaited := err == nil && getModRevision(current.responses[0]) != 0
-	if isAwaited {
-		_, err = c.commitVerified(ctx, writeAccess, newConditionalWrite(key, getModRevision(current.responses[0]), clientv3.OpDelete(key)))
+	// Another server may name this one later.
+	if err == nil && getLease(current.responses[1]) != clientv3.NoLease && (isAwaited || id == c.self.Load().ID) {
+		_, err = c.commitVerified(ctx, writeAccess,
+			newConditionalWrite(releasedKey, 0, clientv3.OpDelete(key), clientv3.OpPut(releasedKey, "", clientv3.WithLease(getLease(current.responses[1])))))
 	}
 	if err != nil {
 		return false, fmt.Errorf("release awaited server %q: %w", id, err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -140,6 +141,13 @@ func (b Backup) checkContents(now time.Time) error {
 	return nil
 }
 
+// RestoreResult describes a successful restore.
+type RestoreResult struct {
+	Generation
+	// AmbiguousStreams have no key, because etcd and the backup had different ones of an unknown order. They are ascending.
+	AmbiguousStreams []string
+}
+
 // RestoreBackup starts a new generation. It replaces all stream records with the republished ones, and
 // adds the takedowns of backup, and its keys for the streams that have neither a later key nor a later takedown.
 // Unless etcd is fenced, it refuses while a node holds its lease, and deletes all members.
@@ -147,61 +155,71 @@ func (b Backup) checkContents(now time.Time) error {
 // The number floor is now in microseconds, and no stream uses a million numbers a second. So the
 // floor is above every earlier number without knowledge of any: also for streams that backup
 // lacks, and when one backup is restored twice. See journal/etcd-restore.md.
-func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup Backup) (Generation, error) {
+func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup Backup) (RestoreResult, error) {
 	if err := backup.checkContents(now); err != nil {
-		return Generation{}, err
+		return RestoreResult{}, err
 	}
 	if err := m.checkMembersAgree(ctx); err != nil {
-		return Generation{}, err
+		return RestoreResult{}, err
 	}
 	generation := Generation{ID: rand.Text(), NumberFloor: uint64(now.UnixMicro())}
 	current, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
 	if err != nil {
-		return Generation{}, err
+		return RestoreResult{}, err
 	}
 	// A generation that cannot be decoded is what an interrupted restore leaves.
 	previous, err := decodeRead[fence](current.Responses[0])
 	isFenced := err != nil || previous.Loss != ""
 	if previous.NumberFloor >= generation.NumberFloor {
-		return Generation{}, fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
+		return RestoreResult{}, fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
 	}
 	if isFenced {
 		if err := m.waitForRepublishing(ctx); err != nil {
-			return Generation{}, err
+			return RestoreResult{}, err
 		}
 	}
 	formerServers, err := m.client.listFormerServers(ctx, backup.Servers)
 	if err != nil {
-		return Generation{}, err
+		return RestoreResult{}, err
+	}
+	if len(backup.Servers) == 0 && !slices.Contains(formerServers, UnknownServers) {
+		formerServers = append(formerServers, UnknownServers)
 	}
 	restoringValue := newRestoringValue(generation)
 	if err := m.beginRestore(ctx, current.Responses[0], restoringValue, isFenced); err != nil {
-		return Generation{}, err
+		return RestoreResult{}, err
 	}
 	takedowns, err := m.client.mergeTakedowns(ctx, backup.Takedowns, restoringValue)
 	if err != nil {
-		return Generation{}, fmt.Errorf("restore takedowns; repeat the restore: %w", err)
+		return RestoreResult{}, fmt.Errorf("restore takedowns; repeat the restore: %w", err)
 	}
 	writes, err := m.buildRecordWrites(ctx, generation.NumberFloor, backup, takedowns)
 	if err != nil {
-		return Generation{}, fmt.Errorf("read stream records; repeat the restore: %w", err)
+		return RestoreResult{}, fmt.Errorf("read stream records; repeat the restore: %w", err)
 	}
-	writes = append(writes, buildKeyMerges(backup.listKeys(takedowns), func(string) []clientv3.Cmp { return nil })...)
+	keys := backup.listKeys(takedowns)
+	ambiguousStreams, err := m.revokeAmbiguousKeys(ctx, keys)
+	if err != nil {
+		return RestoreResult{}, fmt.Errorf("read stream keys; repeat the restore: %w", err)
+	}
+	for stream, key := range keys {
+		writes = append(writes, buildKeyMerge(stream, key))
+	}
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
-		return Generation{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
+		return RestoreResult{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
 	}
 	if err := m.client.awaitServers(ctx, generation, formerServers); err != nil {
-		return Generation{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
+		return RestoreResult{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),
-		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpDelete(formerServersKey))
+		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()))
 	if err == nil && !stored {
 		err = errGenerationChanged
 	}
 	if err != nil {
-		return Generation{}, fmt.Errorf("write the generation; repeat the restore: %w", err)
+		return RestoreResult{}, fmt.Errorf("write the generation; repeat the restore: %w", err)
 	}
-	return generation, nil
+	return RestoreResult{generation, ambiguousStreams}, nil
 }
 
 // replaceGeneration applies writes and stores the unique value in generationKey, if conditions hold. It reports
@@ -218,6 +236,8 @@ func (m *Maintenance) beginRestore(ctx context.Context, previous *etcdserverpb.R
 	writes := []clientv3.Op{
 		clientv3.OpDelete(writerPrefix, clientv3.WithPrefix()), // No node requires a checkpoint of an earlier generation.
 		clientv3.OpDelete(horizonKey),
+		clientv3.OpDelete(raidPrefix, clientv3.WithPrefix()),  // They may have been canceled since.
+		clientv3.OpDelete(endedPrefix, clientv3.WithPrefix()), // Servers write them back again.
 	}
 	if !isFenced {
 		conditions = append(conditions, compareRevision(leasePrefix, 0).WithPrefix())

@@ -26,7 +26,9 @@ func TestRestoreChecksItsInputAndKeepsNewerKeys(t *testing.T) {
 		}
 		return backup
 	}
-	if _, err := maintenance.RestoreBackup(t.Context(), now, newBackup(1, "a")); err != nil {
+	newer := newBackup(1, "a")
+	newer.KeyOrders = map[string]uint64{"stream-0": 1}
+	if _, err := maintenance.RestoreBackup(t.Context(), now, newer); err != nil {
 		t.Fatal(err)
 	}
 	for expected, backup := range map[string]metadata.Backup{

@@ -54,6 +54,8 @@ type Options struct {
 	Position Position
 	// RetainedKeys is the last result of ListRetainedKeys in an earlier process of this node, or nil.
 	RetainedKeys map[string]StreamKey
+	// RetainedHistory is the last result of GetRetainedHistory in an earlier process of this node, or zero.
+	RetainedHistory RetainedHistory
 	// IsRunning reports whether the process that registered member still answers. It may be nil.
 	IsRunning func(ctx context.Context, member cluster.Member) bool
 	// DialMember connects to the listener of protocol on member. With nil, the node uses no relay and need
@@ -91,6 +93,7 @@ type Client struct {
 	resigned      chan struct{} // Closed by RevokeLeaseOnExit.
 
 	alarm    alarmState
+	retained *historyKeeper
 	keys     *keyCache
 	keyReads *semaphore.Weighted // See readUnverifiedKey.
 	barrier  *watchBarrier
@@ -118,6 +121,7 @@ func NewClient(options Options) (*Client, error) {
 		resigned:      make(chan struct{}),
 		registered:    make(chan struct{}),
 		keyReads:      semaphore.NewWeighted(maxKeyReads),
+		retained:      newHistoryKeeper(options.RetainedHistory),
 		barrier:       newWatchBarrier(),
 	}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)

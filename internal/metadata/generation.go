@@ -201,7 +201,9 @@ func (c *Client) updateGeneration(ctx context.Context, replace func(current fenc
 		if next == nil || err != nil {
 			return current, err
 		}
-		write := clientv3.OpTxn(compareSameGeneration(response.Responses[0]), []clientv3.Op{clientv3.OpPut(generationKey, encodeValue(next))}, nil)
+		// The raids of an old etcd may have been canceled since. Running servers keep theirs; see followPrefix.
+		writes := []clientv3.Op{clientv3.OpPut(generationKey, encodeValue(next)), clientv3.OpDelete(raidPrefix, clientv3.WithPrefix())}
+		write := clientv3.OpTxn(compareSameGeneration(response.Responses[0]), writes, nil)
 		if _, err := c.endpoints.commitOperations(ctx, write); err != nil {
 			return fence{}, err
 		}

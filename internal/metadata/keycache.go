@@ -120,13 +120,16 @@ func (k *keyCache) listRetained() *map[string]StreamKey {
 }
 
 // listKnown returns the keys that are retained or in use.
-func (k *keyCache) listKnown() map[string]StreamKey {
+func (k *keyCache) listKnown() map[string]keyEntry {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	keys := maps.Clone(k.retained)
+	keys := make(map[string]keyEntry)
+	for stream, key := range k.retained {
+		keys[stream] = keyEntry{StreamKey: key}
+	}
 	for stream, entry := range k.entries {
 		if entry.isInUse && entry.Order >= keys[stream].Order {
-			keys[stream] = entry.StreamKey
+			keys[stream] = entry
 		}
 	}
 	return keys

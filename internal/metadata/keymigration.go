@@ -5,25 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// keyMigrationInterval applies if the last directory node of 074a7c2 is removed instead of upgraded.
-const keyMigrationInterval = 10 * time.Minute
-
-// RunKeyMigration gives each key and takedown that 074a7c2 has written an order of its own, until ctx ends. A
-// restore could otherwise not tell it from its predecessor. Several nodes may run it.
+// RunKeyMigration gives each key and takedown that 074a7c2 has written an order of its own, and then returns. A
+// restore could otherwise not tell it from its predecessor, and would revoke both. Each directory node runs it
+// at its start, so the upgrade of the last one orders all keys.
 func (c *Client) RunKeyMigration(ctx context.Context) error {
-	for delay := time.Duration(0); timing.SleepFor(ctx, delay); {
-		delay = keyMigrationInterval
-		if err := c.migrateKeys(ctx); err != nil {
-			delay = requestTimeout
-			c.logger.Debug("keys not migrated", "error", err)
+	for ok := true; ok; ok = timing.SleepFor(ctx, requestTimeout) {
+		err := c.migrateKeys(ctx)
+		if err == nil {
+			break
 		}
+		c.logger.Debug("keys not migrated", "error", err)
 	}
 	return nil
 }

@@ -1,10 +1,12 @@
 package metadata_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/testwait"
 )
 
@@ -24,16 +25,15 @@ func storeKeyWithoutOrder(t *testing.T, etcd *clientv3.Client, stream, key strin
 	requireSuccess(t, err)
 }
 
-// runKeyMigration returns once the order of stream is above previousOrder.
+// runKeyMigration requires that the migration returns, with an order of stream above previousOrder.
 func runKeyMigration(t *testing.T, client *metadata.Client, stream string, previousOrder uint64) {
 	t.Helper()
-	defer peertest.StartService(t, client.RunKeyMigration)()
-	testwait.WaitUntil(t, time.Minute, func() error {
-		if current, err := client.ReadRevocation(t.Context(), stream); err != nil || current.Key.Order <= previousOrder {
-			return errors.Join(err, errors.New("the key has no order of its own"))
-		}
-		return nil
-	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireSuccess(t, client.RunKeyMigration(ctx))
+	if current, err := client.ReadRevocation(ctx, stream); err != nil || current.Key.Order <= previousOrder {
+		t.Fatalf("key after the migration = %+v, %v; expected an order above %d", current.Key, err, previousOrder)
+	}
 }
 
 func TestKeyOfAnEarlierReleaseOutranksItsPredecessor(t *testing.T) {
@@ -57,5 +57,52 @@ func TestKeyOfAnEarlierReleaseOutranksItsPredecessor(t *testing.T) {
 		if actual := k.server.VerifyKey(t.Context(), "s", key); !errors.Is(actual, expected) {
 			t.Errorf("key %q = %v, expected %v", key, actual, expected)
 		}
+	}
+}
+
+func TestRestoreRevivesNeitherOfTwoKeysWithoutAnOrder(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// steps are those of keyLoss, and the keys "revoked" and "current" of 074a7c2.
+		steps       []string
+		isAmbiguous bool
+	}{
+		"the backup is newer":           {[]string{"revoked", "image", "current", "backup", "stop", "loss"}, true},
+		"etcd is newer":                 {[]string{"revoked", "backup", "current", "stop"}, true},
+		"both have the order of a key":  {[]string{"key", "revoked", "image", "current", "backup", "stop", "loss"}, true},
+		"both have the same key":        {[]string{"current", "backup", "stop"}, false},
+		"a running server uses the key": {[]string{"revoked", "backup", "image", "current", "upload", "loss", "fence", "stop"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
+			k.options = k.etcd.NewOptions(t, newMember("a"))
+			k.startServer()
+			for _, step := range test.steps {
+				if step == "revoked" || step == "current" {
+					storeKeyWithoutOrder(t, openMaintenance(t, k.etcd).GetEtcdClient(), "s", step)
+					k.keys = append(k.keys, step)
+				} else {
+					k.runStep(step)
+				}
+			}
+			for range 2 { // An interrupted restore is repeated. One of an unfenced etcd waits for the lease of the stopped server.
+				var result metadata.RestoreResult
+				maintenance := openMaintenance(t, k.etcd)
+				testwait.WaitUntil(t, time.Minute, func() (err error) {
+					result, err = maintenance.RestoreBackup(t.Context(), time.Now(), k.backup)
+					return err
+				})
+				if slices.Contains(result.AmbiguousStreams, "s") != test.isAmbiguous {
+					t.Errorf("ambiguous streams = %q, expected the stream: %v", result.AmbiguousStreams, test.isAmbiguous)
+				}
+			}
+			k.startServer()
+			for key, isValid := range map[string]bool{"revoked": false, "current": !test.isAmbiguous} {
+				if err := k.server.VerifyKey(t.Context(), "s", key); (err == nil) != isValid || (err != nil && !errors.Is(err, metadata.ErrInvalidKey)) {
+					t.Errorf("key %q = %v, expected it to be valid: %v", key, err, isValid)
+				}
+			}
+		})
 	}
 }

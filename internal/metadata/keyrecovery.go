@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -33,24 +35,48 @@ func (c *Client) isKeyRetained(stream string) bool {
 	return self.Role == cluster.RoleServer
 }
 
-// buildKeyMerge returns a write of key that applies unless etcd has the same or a later Order.
+// buildKeyMerge returns a write of key that applies unless etcd has the same or a later Order. One without
+// an Order applies only to a stream that has no key.
 func buildKeyMerge(stream string, key StreamKey) clientv3.Op {
 	isNotNewer := clientv3.Compare(clientv3.Value(orderPrefix+stream), ">", encodeValue(keyOrder(max(key.Order, 1)-1)))
-	return clientv3.OpTxn([]clientv3.Cmp{isNotNewer}, nil, buildKeyWrites(stream, key))
+	merge := clientv3.OpTxn([]clientv3.Cmp{isNotNewer}, nil, buildKeyWrites(stream, key))
+	if key.Order == 0 && key.Digest != nil {
+		return newConditionalWrite(digestPrefix+stream, 0, merge)
+	}
+	return merge
 }
 
-// buildKeyMerges returns a write for each of keys. One without an Order applies only to a stream that has no key
-// and meets conditions.
-func buildKeyMerges(keys map[string]StreamKey, listConditions func(stream string) []clientv3.Cmp) (writes []clientv3.Op) {
-	for stream, key := range keys {
-		if key.Order != 0 {
-			writes = append(writes, buildKeyMerge(stream, key))
-		} else if key.Digest != nil {
-			conditions := append(listConditions(stream), compareRevision(digestPrefix+stream, 0))
-			writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{buildKeyMerge(stream, key)}, nil))
+// buildKeyWriteBacks returns the writes of known keys to a fenced etcd. A key without an Order gets the lowest one, and
+// replaces only a key from before its read.
+func buildKeyWriteBacks(known map[string]keyEntry) (writes []clientv3.Op) {
+	for stream, entry := range known {
+		if entry.Order != 0 {
+			writes = append(writes, buildKeyMerge(stream, entry.StreamKey))
+		} else if entry.Digest != nil {
+			conditions := []clientv3.Cmp{compareRevision(takedownPrefix+stream, 0), compareNotChangedAfter(digestPrefix+stream, entry.revision)}
+			writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{buildKeyMerge(stream, StreamKey{Digest: entry.Digest, Order: 1})}, nil))
 		}
 	}
 	return writes
+}
+
+// revokeAmbiguousKeys replaces each of keys by a deletion if etcd has another key of the same Order, and returns their
+// streams. 074a7c2 changes a key without its order, so either may be the revoked one.
+func (m *Maintenance) revokeAmbiguousKeys(ctx context.Context, keys map[string]StreamKey) (streams []string, err error) {
+	digests, _, digestErr := listValues[[]byte](ctx, m.client, digestPrefix)
+	orders, _, orderErr := listValues[keyOrder](ctx, m.client, orderPrefix)
+	if err := errors.Join(digestErr, orderErr); err != nil {
+		return nil, err
+	}
+	for stream, key := range keys {
+		digest, order := digests[stream], uint64(orders[stream])
+		isRevokedByEarlierRestore := digest == nil && order == key.Order+1
+		if key.Digest != nil && (isRevokedByEarlierRestore || (order == key.Order && digest != nil && !bytes.Equal(digest, key.Digest))) {
+			keys[stream], streams = StreamKey{Order: key.Order + 1}, append(streams, stream)
+		}
+	}
+	slices.Sort(streams)
+	return streams, nil
 }
 
 // recoverKeys gives etcd the keys and revocations that it has lost and this node knows, until ctx ends.
@@ -59,8 +85,7 @@ func (c *Client) recoverKeys(ctx context.Context) {
 	for ok := true; ok; ok = timing.WaitForTick(ctx, retryDelay) {
 		switch current := c.history.getHistory().fence; {
 		case current.ID != republishedFenceID:
-			hasNoTakedown := func(stream string) []clientv3.Cmp { return []clientv3.Cmp{compareRevision(takedownPrefix+stream, 0)} }
-			if c.endpoints.commitInGeneration(ctx, encodeValue(current), buildKeyMerges(c.keys.listKnown(), hasNoTakedown)) == nil {
+			if c.endpoints.commitInGeneration(ctx, encodeValue(current), buildKeyWriteBacks(c.keys.listKnown())) == nil {
 				republishedFenceID = current.ID
 			}
 		case current.ID == "" && !areRestored:

@@ -1,9 +1,7 @@
 package metadata_test
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +11,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
@@ -223,23 +220,4 @@ func TestKnownRevokedKeyIsRefusedWithoutEtcd(t *testing.T) {
 	if err := client.VerifyKey(t.Context(), "s", revoked); !errors.Is(err, metadata.ErrInvalidKey) {
 		t.Errorf("revoked key with etcd stopped = %v, expected ErrInvalidKey", err)
 	}
-}
-
-func TestRestoreKeepsTheNewerOfTwoKeysWithoutAnOrder(t *testing.T) {
-	t.Parallel()
-	maintenance := openMaintenance(t, metadatatest.StartEtcd(t, 1))
-	revoked, current := bytes.Repeat([]byte{1}, sha256.Size), bytes.Repeat([]byte{2}, sha256.Size)
-	// The first restore leaves what a disk image of 074a7c2 has. The second has a later backup of that release.
-	for _, digest := range [][]byte{revoked, current} {
-		backup := metadata.Backup{Version: metadata.FormatVersion, CreatedAt: time.Now(), KeyDigests: map[string][]byte{"s": digest}}
-		_, err := maintenance.RestoreBackup(t.Context(), time.Now(), backup)
-		requireSuccess(t, err)
-	}
-	restored, err := maintenance.CreateBackup(t.Context(), time.Now())
-	requireSuccess(t, err)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if actual := restored.KeyDigests["s"]; !bytes.Equal(actual, current) {
-			t.Errorf("digest = %x, expected the later backup's %x", actual, current)
-		}
-	})
 }

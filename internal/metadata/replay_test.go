@@ -31,6 +31,8 @@ type replayHarness struct {
 	etcd        *metadatatest.Etcd
 	maintenance *metadata.Maintenance
 	direct      *clientv3.Client // Its writes are not recorded.
+	// retained is that of each node that starts.
+	retained metadata.RetainedHistory
 	// withholds makes each write fail without reaching etcd.
 	withholds atomic.Bool
 	// repeats makes each write reach etcd twice. Its sender gets only the second response.
@@ -69,7 +71,7 @@ func (h *replayHarness) startNode(id cluster.NodeID, position metadata.Position)
 	h.t.Helper()
 	options := h.etcd.NewOptions(h.t, newMember(id))
 	h.lastBootID++
-	options.Self.BootID, options.Position = h.lastBootID, position
+	options.Self.BootID, options.Position, options.RetainedHistory = h.lastBootID, position, h.retained
 	client, err := metadata.NewClient(options)
 	requireSuccess(h.t, err)
 	client.WrapKV(h.wrapKV)

@@ -7,7 +7,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
@@ -82,44 +81,4 @@ func TestAbsentRecordIsProvisionalUntilFormerServersAreBackOrRemoved(t *testing.
 	if getRecord(t, client, "s").IsProvisional {
 		t.Error("the record is provisional, expected it to be final without awaited servers")
 	}
-}
-
-// restoreAfterChange backs up one etcd, applies change to it, and returns a node of an empty etcd with that backup.
-func restoreAfterChange(t *testing.T, change func(*replayHarness, *metadata.Client)) *metadata.Client {
-	lost, empty := newReplayHarness(t), newReplayHarness(t)
-	client, _ := lost.startNode("a", metadata.Position{})
-	backup, err := lost.maintenance.CreateBackup(t.Context(), time.Now())
-	requireSuccess(t, err)
-	change(lost, client)
-	_, err = empty.maintenance.RestoreBackup(t.Context(), time.Now(), backup)
-	requireSuccess(t, err)
-	client, _ = empty.startNode("a", metadata.Position{})
-	_, err = client.ReleaseAwaitedServer(t.Context(), "a")
-	requireSuccess(t, err)
-	return client
-}
-
-func TestRestoreWaitsForAServerThatIsNewerThanItsBackup(t *testing.T) {
-	t.Parallel()
-	record := getRecord(t, restoreAfterChange(t, func(h *replayHarness, _ *metadata.Client) {
-		holder, _ := h.startNode("new", metadata.Position{})
-		swapRecord(t, holder, metadata.StreamRecord{Stream: "s", Epoch: 1, Owner: metadata.Holder{ID: "new"}, Live: true, BroadcastID: "first"})
-	}), "s")
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !record.IsProvisional {
-			t.Error("the absent record is final while its holder is stopped, so a retry would get a second number")
-		}
-	})
-}
-
-func TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup(t *testing.T) {
-	t.Parallel()
-	record := getRecord(t, restoreAfterChange(t, func(_ *replayHarness, client *metadata.Client) {
-		swapRecord(t, client, metadata.StreamRecord{Stream: "s", Epoch: 3, Retired: true, EndedBroadcasts: []uint64{7}})
-	}), "s")
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !slices.Contains(record.EndedBroadcasts, 7) {
-			t.Errorf("ended broadcasts = %v, expected 7", record.EndedBroadcasts)
-		}
-	})
 }

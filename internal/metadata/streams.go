@@ -27,7 +27,8 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if floor > 0 {
-		reads = append(reads, clientv3.OpGet(getAwaitedPrefix(floor), clientv3.WithPrefix(), clientv3.WithCountOnly()))
+		reads = append(reads, clientv3.OpGet(getAwaitedPrefix(floor), clientv3.WithPrefix(), clientv3.WithCountOnly()),
+			clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
 	}
 	cached, _ := c.keys.getEntry(stream)
 	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.
@@ -42,6 +43,9 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	}
 	record, err := c.decodeStreamReads(stream, result.responses[:2])
 	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor
+	if floor > 0 && record.Epoch <= floor {
+		record.addEndedBroadcasts(result.responses[3])
+	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
 	return record, err
 }
@@ -94,6 +98,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	}
 	response := result.responses[0].GetResponseTxn()
 	if response.Succeeded {
+		c.retained.observeRecord(record)
 		record.Revision, record.isStoredAsRetired, record.ExpiredHolders = result.revision, record.Retired, nil
 		record.IsProvisional, record.IsReadOnly = false, false
 		return record, true, nil
@@ -108,6 +113,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	}
 	// The conflict may be with another attempt of this same call.
 	if encodeValue(current) == encoded {
+		c.retained.observeRecord(current)
 		return current, true, nil
 	}
 	return StreamRecord{}, false, fmt.Errorf("swap stream %q: a repeated request conflicted at revision %d", record.Stream, current.Revision)

@@ -127,7 +127,6 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 	for epoch := range uint64(2) {
 		requireSuccess(t, witness.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "held", Epoch: epoch + 1}}))
 		requireSuccess(t, witness.RepublishTakedowns(t.Context(), map[string]metadata.Takedown{"removed": {Epoch: epoch + 1}}))
-		requireSuccess(t, witness.RepublishServers(t.Context(), []cluster.NodeID{cluster.NodeID(fmt.Sprint("former-", epoch))}))
 		h.checkReplay("a write-back")
 	}
 	stop()
@@ -139,8 +138,10 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 		h.withholdWrite(restore)
 		requireSuccess(t, restore())
 		h.checkReplay(step)
+		h.retained = metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "former"}, Ends: []metadata.EndedBroadcast{{Stream: "held", Hash: 7}}}
 		client, stop := h.startNode("a", position)
-		_, err := client.ReleaseAwaitedServer(t.Context(), "a")
+		requireSuccess(t, client.FinishWriteBack(t.Context()))
+		_, err := client.ReleaseAwaitedServer(t.Context(), "former")
 		requireSuccess(t, err)
 		for _, stream := range []string{"lost", "removed"} {
 			requireSuccess(t, listStreamCommands()["takedown"](t.Context(), client, stream))

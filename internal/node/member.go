@@ -115,18 +115,25 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	}
 	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
 	var retainedKeys map[string]metadata.StreamKey
-	keysPath := filepath.Join(own.dataDirectory, retainedKeysFileName)
+	var retainedHistory metadata.RetainedHistory
+	keysPath, historyPath := filepath.Join(own.dataDirectory, retainedKeysFileName), filepath.Join(own.dataDirectory, retainedHistoryFileName)
 	if own.role == cluster.RoleServer {
 		if retainedKeys, err = readState[map[string]metadata.StreamKey](keysPath); err != nil {
 			return err
 		}
+		if retainedHistory, err = readState[metadata.RetainedHistory](historyPath); err != nil {
+			return err
+		}
 		m.addServices(func(ctx context.Context) error {
 			return newStateFile(keysPath, m.metadata.ListRetainedKeys, m.Logger).saveChanges(ctx)
+		}, func(ctx context.Context) error {
+			return newStateFile(historyPath, m.metadata.GetRetainedHistory, m.Logger).saveChanges(ctx)
 		})
 	}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
-		Position: own.position, RetainedKeys: retainedKeys, IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
+		Position: own.position, RetainedKeys: retainedKeys, RetainedHistory: retainedHistory,
+		IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})
 	if err != nil {
 		return err

@@ -21,11 +21,12 @@ import (
 // With these files in data-dir, a server detects and outlasts an etcd that was emptied or rolled back
 // while it was stopped. See journal/etcd-rollback.md.
 const (
-	positionFileName     = "etcd-position.json"
-	heldStreamsFileName  = "held-streams.json"
-	takedownsFileName    = "takedowns.json"
-	retainedKeysFileName = "replaced-keys.json"
-	stateSaveInterval    = 500 * time.Millisecond
+	positionFileName        = "etcd-position.json"
+	heldStreamsFileName     = "held-streams.json"
+	takedownsFileName       = "takedowns.json"
+	retainedKeysFileName    = "replaced-keys.json"
+	retainedHistoryFileName = "retained-history.json"
+	stateSaveInterval       = 500 * time.Millisecond
 )
 
 // readState returns the zero State for a new data-dir. So it does for a damaged file, which is no

@@ -1,0 +1,140 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
+
+const (
+	// endedPrefix has an empty value for each EndedBroadcast that a server has written back. Only a restore deletes from it.
+	endedPrefix = keyRoot + "ended-before-restore/"
+	// retainedEndCount bounds the writes of each server after a restore.
+	retainedEndCount = 1024
+	// knownServerLifetime covers the time from the first roster of an etcd that has lost data to its fence.
+	knownServerLifetime = 30 * time.Second
+)
+
+// RetainedHistory is what a server keeps on disk because a backup may be too old to have it.
+type RetainedHistory struct {
+	// NumberFloor is that of the latest generation that has received this history.
+	NumberFloor uint64 `json:"number_floor,omitempty"`
+	// Servers are those that were recently in the roster of an intact etcd, ascending.
+	Servers []cluster.NodeID `json:"servers,omitempty"`
+	// Ends are the latest in the records that this server has stored, oldest first.
+	Ends []EndedBroadcast `json:"ends,omitempty"`
+}
+
+// EndedBroadcast is one element of the StreamRecord.EndedBroadcasts of Stream.
+type EndedBroadcast struct {
+	Stream string `json:"stream"`
+	Hash   uint64 `json:"hash"`
+}
+
+// historyKeeper maintains a RetainedHistory. It is safe for concurrent use.
+type historyKeeper struct {
+	mu          sync.Mutex // Guards the fields below.
+	numberFloor uint64
+	// serverExpiries has the time at which each server is forgotten unless it is in the roster.
+	serverExpiries map[cluster.NodeID]time.Time
+	ends           []EndedBroadcast
+}
+
+func newHistoryKeeper(retained RetainedHistory) *historyKeeper {
+	keeper := &historyKeeper{numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends)}
+	keeper.keepServers(retained.Servers, knownServerLifetime)
+	return keeper
+}
+
+// keepServers requires k.mu.
+func (k *historyKeeper) keepServers(ids []cluster.NodeID, lifetime time.Duration) {
+	expiry := time.Now().Add(lifetime)
+	for _, id := range ids {
+		k.serverExpiries[id] = expiry
+	}
+}
+
+func (k *historyKeeper) observeRecord(record StreamRecord) {
+	if len(record.EndedBroadcasts) == 0 {
+		return
+	}
+	end := EndedBroadcast{strings.Clone(record.Stream), record.EndedBroadcasts[len(record.EndedBroadcasts)-1]}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !slices.Contains(k.ends, end) {
+		k.ends = append(k.ends[max(len(k.ends)+1-retainedEndCount, 0):], end)
+	}
+}
+
+// GetRetainedHistory returns the value of Options.RetainedHistory for the next process. It also samples the
+// roster, so a server must call it regularly.
+func (c *Client) GetRetainedHistory() RetainedHistory {
+	k := c.retained
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if c.isRegistered() && !c.IsHistoryLost() && k.numberFloor == c.GetPosition().Generation.NumberFloor {
+		now := time.Now()
+		maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
+		for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
+			k.serverExpiries[server.ID] = now.Add(knownServerLifetime)
+		}
+	}
+	return RetainedHistory{NumberFloor: k.numberFloor, Servers: slices.Sorted(maps.Keys(k.serverExpiries)), Ends: slices.Clone(k.ends)}
+}
+
+// FinishWriteBack gives a restored etcd this server's RetainedHistory, and then states that the server has no more
+// records to write back.
+func (c *Client) FinishWriteBack(ctx context.Context) error {
+	retained, generation := c.GetRetainedHistory(), c.GetPosition().Generation
+	released := []cluster.NodeID{c.self.Load().ID}
+	if retained.NumberFloor != generation.NumberFloor {
+		writes, err := c.buildAwaitedWrites(ctx, retained.Servers)
+		if err != nil {
+			return fmt.Errorf("write back %d former servers: %w", len(retained.Servers), err)
+		}
+		for _, end := range retained.Ends {
+			key := getEndedPrefix(end.Stream) + strconv.FormatUint(end.Hash, 10)
+			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
+		}
+		if err := c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes); err != nil {
+			return fmt.Errorf("write back %d former servers and %d ended broadcasts: %w", len(retained.Servers), len(retained.Ends), err)
+		}
+		if len(retained.Servers) > 0 {
+			released = append(released, UnknownServers)
+		}
+	}
+	for _, id := range released {
+		if _, err := c.ReleaseAwaitedServer(ctx, id); err != nil {
+			return err
+		}
+	}
+	c.retained.mu.Lock()
+	defer c.retained.mu.Unlock()
+	if c.retained.numberFloor != generation.NumberFloor {
+		c.retained.numberFloor = generation.NumberFloor
+		c.retained.keepServers(retained.Servers, WriteBackTime) // Another loss may precede their return.
+	}
+	return nil
+}
+
+func getEndedPrefix(stream string) string { return endedPrefix + stream + "/" }
+
+// addEndedBroadcasts adds the result of a read of getEndedPrefix to r.
+func (r *StreamRecord) addEndedBroadcasts(read *etcdserverpb.ResponseOp) {
+	for _, entry := range read.GetResponseRange().Kvs {
+		hash, err := strconv.ParseUint(string(entry.Key[len(getEndedPrefix(r.Stream)):]), 10, 64)
+		if err == nil && !slices.Contains(r.EndedBroadcasts, hash) {
+			r.EndedBroadcasts = slices.Insert(r.EndedBroadcasts, 0, hash)
+		}
+	}
+}
