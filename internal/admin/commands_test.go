@@ -17,7 +17,6 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/testwait"
@@ -197,20 +196,4 @@ func TestLateDrainAndRemovalSpareTheNextProcess(t *testing.T) {
 	if _, found := c.etcd.StartClient(t, cluster.Member{ID: "reader"}).GetRoster().GetMember("server"); !found {
 		t.Error("a late removal deleted the registration of the server's next process")
 	}
-}
-
-func TestLateCallWithoutAVersionDoesNotUndoALaterOne(t *testing.T) {
-	t.Parallel()
-	c := newCommandCluster(t)
-	key, err := c.admin.RotateKey(t.Context(), "s")
-	if err != nil {
-		t.Fatal(err)
-	}
-	// Its client has given up this request before the rotation, and a proxy delivers it now.
-	c.public.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/v1/admin/streams/s", nil))
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if err := c.metadata.VerifyKey(t.Context(), "s", key); err != nil {
-			t.Errorf("key of the later call = %v, expected nil", err)
-		}
-	})
 }

@@ -19,13 +19,16 @@ const UnknownVersion = "unknown"
 // Command makes an admin call harmless when a copy of its request arrives late or twice.
 type Command struct {
 	ID, IfVersion string
+	// ConfirmVersion, unless nil, decides whether a call without IfVersion may apply to a version that was just read.
+	ConfirmVersion func(version string) error
 }
 
 type commandContextKey struct{}
 
 // AttachCommand returns a copy of request whose context has the Command of its headers.
 func AttachCommand(request *http.Request) *http.Request {
-	command := Command{ID: request.Header.Get(HeaderCommand), IfVersion: request.Header.Get(HeaderIfVersion)}
+	command := GetCommand(request.Context())
+	command.ID, command.IfVersion = request.Header.Get(HeaderCommand), request.Header.Get(HeaderIfVersion)
 	return request.WithContext(WithCommand(request.Context(), command))
 }
 
@@ -40,8 +43,11 @@ func GetCommand(ctx context.Context) Command {
 	return command
 }
 
-// CheckVersion returns a *Problem if c requires another version than current.
+// CheckVersion returns a *Problem if c requires another version than current, and any error of ConfirmVersion.
 func (c Command) CheckVersion(current string) error {
+	if c.IfVersion == "" && c.ConfirmVersion != nil {
+		return c.ConfirmVersion(current)
+	}
 	if c.IfVersion == "" || c.IfVersion == current {
 		return nil
 	}

@@ -38,6 +38,7 @@ type connection struct {
 	continuation     Continuation // Of the suspended request.
 	heldResponse     *response    // Complete, and not sent yet.
 	writeDeadline    time.Time
+	sentPrefixSize   int // The bytes of the next response that ConfirmClient has sent.
 	remoteAddress    string
 	tlsState         *tls.ConnectionState
 	unread           []byte // Bytes that were read before net/http adopted the connection.

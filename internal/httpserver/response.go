@@ -212,7 +212,7 @@ func (r *response) sendBytes(data []byte, isPrefix bool) {
 	}
 	r.hasDeadline = true
 	if writer, isPrefixWriter := r.connection.Conn.(prefixWriter); isPrefix && isPrefixWriter {
-		_, r.err = writer.WritePrefix(data)
+		_, r.err = writer.WritePrefix(r.connection.omitSentPrefix(data))
 	} else {
 		_, r.err = r.connection.Write(data)
 	}

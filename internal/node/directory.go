@@ -40,8 +40,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
-	pauses := new(admin.PauseGuard)
-	m.addServices(service.Run, pauses.Run, m.metadata.RunKeyMigration)
+	m.addServices(service.Run, m.metadata.RunKeyMigration)
 	m.waitUntilReady = service.WaitUntilReady
-	return m.runServices(ctx, pauses.WrapHandler(mux), func(context.Context) error { return nil })
+	return m.runServices(ctx, admin.ConfirmCallers(mux), func(context.Context) error { return nil })
 }
