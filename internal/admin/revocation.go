@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -114,23 +115,34 @@ func (r Revoker) informFormerHolder(ctx context.Context, stream string, id clust
 }
 
 func (r Revoker) waitForHolders(ctx context.Context, stream string, isTakedown bool) error {
-	var owner metadata.Holder
+	var cause error
 	for ok := true; ok; ok = timing.SleepFor(ctx, deliveryRetryDelay) {
 		revocation, err := r.ReadRevocation(ctx, stream)
 		if err != nil {
-			return fmt.Errorf("the earlier key is revoked, but its owner may not know that; repeat the request: %w", err)
+			return fmt.Errorf("the earlier key is revoked, but its owner may not know that; repeat the request: %w", cmp.Or(cause, err))
 		}
-		backup := revocation.Record.Backup
-		if owner = revocation.Record.Owner; isTakedown {
+		var owner, backup metadata.Holder
+		if isTakedown {
 			owner, backup = revocation.Takedown.Owner, revocation.Takedown.Backup
-		} else if !revocation.Record.Live {
-			return nil // The next broadcast needs a new record, with which its owner reads the key.
+		} else if revocation.Record.Live { // The next broadcast needs a new record, with which its owner reads the key.
+			owner, backup = revocation.Record.Owner, revocation.Record.Backup
 		}
-		if owner.ID == "" || r.informHolders(ctx, revocation, owner, backup, isTakedown) {
+		switch {
+		case revocation.MayHaveUnknownPair && !revocation.IsFirstKey && !r.isLiveProcess(owner):
+			cause = metadata.ErrServersAwaited
+		case owner.ID == "" || r.informHolders(ctx, revocation, owner, backup, isTakedown):
 			return nil
+		default:
+			cause = fmt.Errorf("the owner %q of stream %q has not confirmed that; remove that server if it is gone", owner.ID, stream)
 		}
 	}
-	return fmt.Errorf("the earlier key is revoked, but the owner %q of stream %q has not confirmed that; repeat the request, or remove that server if it is gone", owner.ID, stream)
+	return fmt.Errorf("the earlier key is revoked, but its owner may not know that; repeat the request: %w", cause)
+}
+
+// isLiveProcess reports whether holder is in contact with etcd. After a restore, it is then no holder of an earlier generation.
+func (r Revoker) isLiveProcess(holder metadata.Holder) bool {
+	member, _ := r.GetRoster().GetMember(holder.ID)
+	return member.Live && member.BootID == holder.BootID
 }
 
 // informHolders reports whether the owner has applied revocation, or the pair can no longer save.

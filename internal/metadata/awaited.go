@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,14 @@ const (
 	// WriteBackTime is how long after a restore provisional records wait for the former servers.
 	WriteBackTime = segment.WindowDuration + 15*time.Second
 )
+
+// ErrServersAwaited indicates that etcd may lack records which servers have not written back yet.
+var ErrServersAwaited = errors.New("some servers have not started since the restore of etcd; start or remove them")
+
+// buildAwaitedCount returns a read whose Count is the number of awaited servers.
+func buildAwaitedCount(numberFloor uint64) clientv3.Op {
+	return clientv3.OpGet(getAwaitedPrefix(numberFloor), clientv3.WithPrefix(), clientv3.WithCountOnly())
+}
 
 // getAwaitedPrefix is unique to one generation, so a late deletion cannot affect the next.
 func getAwaitedPrefix(numberFloor uint64) string {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,8 @@ func newWatchBarrier() *watchBarrier {
 }
 
 // WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
-// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost.
+// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost,
+// or ErrServersAwaited after a restore.
 // It fails at once if etcd has been silent for longer than ctx has left.
 func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	if deadline, found := ctx.Deadline(); found {
@@ -102,7 +104,15 @@ func (c *Client) serveBarrier(ctx context.Context) {
 func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	result, err := c.commitVerified(ctx, readAccess)
+	var reads []clientv3.Op
+	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
+		reads = append(reads, buildAwaitedCount(floor))
+	}
+	result, err := c.commitVerified(ctx, readAccess, reads...)
+	var incompleteErr error
+	if err == nil && len(reads) > 0 && result.responses[0].GetResponseRange().Count > 0 {
+		incompleteErr = ErrServersAwaited
+	}
 	if errors.Is(err, ErrHistoryLost) {
 		result, err = c.commitMembership(ctx, readAccess, clientv3.OpGet(generationKey))
 	}
@@ -111,7 +121,7 @@ func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	}
 	select {
 	case <-c.barrier.setTarget(result.revision):
-		return c.history.getHistory().loss
+		return cmp.Or(c.history.getHistory().loss, incompleteErr)
 	case <-ctx.Done():
 		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.revision, ctx.Err())
 	}

@@ -58,8 +58,13 @@ func TestRestoreWaitsForAServerThatIsNewerThanItsBackup(t *testing.T) {
 	returnServer(t, etcd, "early", metadata.RetainedHistory{})
 	client := returnServer(t, etcd, "a", retained)
 	checkProvisional(t, client, "the return of all servers of the backup", true)
+	watchRecords(t, client)
+	if err := client.WaitForStreamWatch(t.Context()); !errors.Is(err, metadata.ErrServersAwaited) {
+		t.Errorf("WaitForStreamWatch = %v, expected ErrServersAwaited, because an absent record proves nothing", err)
+	}
 	returnServer(t, etcd, "holder", retained)
 	checkProvisional(t, client, "the return of the holder", false)
+	requireSuccess(t, client.WaitForStreamWatch(t.Context()))
 }
 
 func TestRestoreWithoutAListOfServersWaitsForOneThatHasIt(t *testing.T) {

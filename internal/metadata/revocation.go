@@ -19,11 +19,19 @@ type Revocation struct {
 	Takedown     Takedown  `json:"takedown,omitzero"`
 	// Record is the stream's at Revision.
 	Record StreamRecord `json:"-"`
+	// IsFirstKey is true if Key has replaced no other.
+	IsFirstKey bool `json:"-"`
+	// MayHaveUnknownPair is true while a restore awaits enough servers to save a stream. They may be cut off from etcd.
+	MayHaveUnknownPair bool `json:"-"`
 }
 
 // ReadRevocation returns the current state of stream.
 func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation, error) {
 	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream))
+	floor := c.GetPosition().Generation.NumberFloor
+	if floor > 0 {
+		reads = append(reads, buildAwaitedCount(floor), clientv3.OpGet(getAwaitedPrefix(floor)+string(UnknownServers)))
+	}
 	result, err := c.reads.commitOperations(ctx, stream, reads...)
 	if err != nil {
 		return Revocation{}, fmt.Errorf("read stream %q: %w", stream, err)
@@ -31,8 +39,11 @@ func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation,
 	record, recordErr := c.decodeStreamReads(stream, result.responses[:2])
 	key, keyErr := decodeStreamKey(result.responses[2], result.responses[3])
 	takedown, err := decodeRead[Takedown](result.responses[4])
+	digests := result.responses[2].GetResponseRange().Kvs
 	return Revocation{
 		Stream: stream, GenerationID: c.GetPosition().Generation.ID, Revision: result.revision, Key: key, Takedown: takedown, Record: record,
+		IsFirstKey:         len(digests) > 0 && digests[0].Version == 1,
+		MayHaveUnknownPair: floor > 0 && (result.responses[5].GetResponseRange().Count >= 2 || getModRevision(result.responses[6]) != 0),
 	}, errors.Join(recordErr, keyErr, err)
 }
 

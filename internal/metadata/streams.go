@@ -27,8 +27,7 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if floor > 0 {
-		reads = append(reads, clientv3.OpGet(getAwaitedPrefix(floor), clientv3.WithPrefix(), clientv3.WithCountOnly()),
-			clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
+		reads = append(reads, buildAwaitedCount(floor), clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
 	}
 	cached, _ := c.keys.getEntry(stream)
 	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.

@@ -37,7 +37,7 @@ func (o streamObserver) RemoveStream(stream string) {
 // waitForStreams returns once the watch has loaded the stream records, even if etcd has failed since.
 func (s *Service) waitForStreams(ctx context.Context) {
 	for ok := true; ok; ok = timing.SleepFor(ctx, warmUpPollInterval) {
-		if err := s.options.Metadata.WaitForStreamWatch(ctx); err == nil || errors.Is(err, metadata.ErrHistoryLost) {
+		if err := s.options.Metadata.WaitForStreamWatch(ctx); err == nil || errors.Is(err, metadata.ErrHistoryLost) || errors.Is(err, metadata.ErrServersAwaited) {
 			return
 		}
 		for range s.locations.Range {
