@@ -90,10 +90,22 @@ func (s MemberState) CheckContinued(ctx context.Context, member clientv3.KV) err
 		return err
 	case other.ClusterID != s.ClusterID: // etcd refuses its raft messages.
 		return fmt.Errorf("the member belongs to cluster %x, expected %x", other.ClusterID, s.ClusterID)
-	case other.Generation.ModRevision <= s.Revision && other.Generation != s.Generation:
+	case s.excludesGeneration(other):
 		return fmt.Errorf("%w at revision %d", ErrDiverged, other.Generation.ModRevision)
 	}
 	return s.checkContained(clientv3.WithRequireLeader(ctx), member)
+}
+
+// excludesGeneration reports whether no history has both s and the generation or fence of other, which may lag behind s.
+func (s MemberState) excludesGeneration(other MemberState) bool {
+	if other.Generation == s.Generation || other.Generation.ModRevision > s.Revision {
+		return false
+	}
+	own, ownErr := decodeValue[fence]([]byte(generationKey), []byte(s.Generation.Value))
+	earlier, err := decodeValue[fence]([]byte(generationKey), []byte(other.Generation.Value))
+	// Only a restore follows a fence, and it raises the floor.
+	isFenceUnrestored := err == nil && ownErr == nil && earlier.Loss != "" && earlier.NumberFloor >= own.NumberFloor
+	return other.Revision >= s.Generation.ModRevision || isFenceUnrestored
 }
 
 // checkContained requires s in a linearizable read of target.

@@ -80,6 +80,42 @@ func TestQuorumOfTwoHistoriesServesNobody(t *testing.T) {
 	waitForServingMembers(t, etcd.Members[1:]...)
 }
 
+func TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	options := etcd.NewOptions(t, newMember("witness"))
+	options.Position.Generation = metadata.Generation{ID: "lost", NumberFloor: 100}
+	t.Run("fence", func(t *testing.T) { waitForFence(t, metadatatest.StartClient(t, options)) })
+	member := openMaintenance(t, etcd).GetEtcdClient()
+	_, err := member.Get(t.Context(), "/") // The member has now applied the fence.
+	requireSuccess(t, err)
+	fenced, err := metadata.ReadMemberState(t.Context(), member)
+	requireSuccess(t, err)
+	etcd.StopMember[1]()
+	etcd.StopMember[2]()
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if etcd.Members[0].Server.Leader() != 0 {
+			return errors.New("the member has a leader")
+		}
+		return nil
+	})
+	for name, test := range map[string]struct {
+		numberFloor, laterCount int64
+		isDiverged              bool
+	}{
+		"a restore that the member has missed":  {200, 1000, false},
+		"a restore at a revision that it has":   {200, 0, true},
+		"the generation whose loss it recorded": {100, 1000, true},
+	} {
+		own := fenced
+		own.Revision += test.laterCount
+		own.Generation.ModRevision, own.Generation.Value = own.Revision, fmt.Sprintf(`{"version":1,"value":{"id":"own","number_floor":%d}}`, test.numberFloor)
+		if err := own.CheckContinued(t.Context(), member); err == nil || errors.Is(err, metadata.ErrDiverged) != test.isDiverged {
+			t.Errorf("check against %s = %v, expected an error that is ErrDiverged: %v", name, err, test.isDiverged)
+		}
+	}
+}
+
 func TestRestoreRefusesEndpointsWithDifferentHistories(t *testing.T) {
 	t.Parallel()
 	etcd, other := metadatatest.StartEtcd(t, 1), metadatatest.StartEtcd(t, 1)
