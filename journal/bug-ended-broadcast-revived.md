@@ -15,9 +15,10 @@ broadcast, and both return. A wrong clock cannot reuse a number; it ends a broad
 **Cost.** Those two answers take up to 100 ms and a round trip longer. A record has up to 5 kB of IDs. A backup has one entry for each stream with a record.
 A restore after all holders were stopped for over 285 s ends their broadcasts; retries keep their numbers.
 
-**Remaining limit.** A record of bounded size cannot refuse every ID for ever: see below. IDs that ended after the
-backup are also forgotten if etcd loses them and no server holds the stream.
-The expected failures are `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes` and `TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup`.
+IDs that ended after the backup were also forgotten, if etcd lost them and no server held the stream. Now the server that stores an end keeps it in `retained-history.json`, and writes it back before
+a restore stops waiting for that server (`TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup`). It keeps the last 1,024, which bounds its writes after a restore.
+
+**Remaining limit.** A state of bounded size cannot refuse every ID for ever: see below. The expected failure is `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes`.
 
 ## The limit of 256
 

@@ -18,6 +18,9 @@ appended the wrong log to a right volume. [The comparison of members](bug-diverg
 Before it starts raft, it asks the running members for them. If one has another history and no majority has its own, it waits, unhealthy, and leaves its volume as it is. The reproduction passes.
 That costs up to 2 s at a start at which no majority answers, and one small synced write in each second with a change.
 
+My first rule took every other generation from before the member's own revision for a conflict. A further test restarted two members beside one that had only missed a restore, and both waited for ever.
+The rule now needs a revision that both have, or a fence that no restore has ended (`TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging`).
+
 **Open part.** etcd serves no client before its first quorum, and has no hook before raft's traffic. So members on right and wrong volumes that start together, or meet after a partition, can still spoil each other
 (`TestMixedVolumesThatStartWithoutAQuorumElectNoLeader`, an expected failure). The nodes fence the result, and a restore or a replacement follows. A proxy in front of raft could compare them earlier; I did not build it.
 It could not cover a majority on old copies that no node has fenced yet: until they elect a leader, they equal members that lag.

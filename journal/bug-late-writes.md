@@ -24,13 +24,25 @@ keeps the retry at a second node from having a second effect. An ID alone was no
 An interrupted restore now also sets `bitlark_node_etcd_history_lost`.
 
 For callers without these headers, `deploy/nginx.conf` cancels abandoned admin requests. I tried `option abortonclose` for HAProxy 2.6.12, which still kept the
-request for the 20 s of the test. So a node also refuses such calls for 1 s after it was paused.
+request for the 20 s of the test. The first fix therefore refused such calls for 1 s after a pause of the node, which did nothing about a link that delays a request and its FIN.
+
+The node now takes the client's part. It reads the version, writes the first byte of `HTTP/1.`, and commits at that version only once the byte is acknowledged. A closed socket answers with a reset, so the client
+was still waiting after the read, and any call that it makes later changes the version. The kernel also tells how long ago the request arrived. Above 2.5 s the call is refused, which replaces the detection of pauses.
+`deploy/haproxy.cfg` gives up an admin call after 10 s.
+
+| Option, compared by reasoning | Why it lost |
+|---|---|
+| A redirect that carries the version | `curl` does not follow it without `-L` |
+| An interim response | The client has not asked for one, and not every client or proxy skips it |
+| Refuse a call that closely follows another | A script's takedown and new key look the same |
 
 **Cost.** An admin change takes one more request and two more etcd reads. etcd keeps one more key for each stream. Raids and their cancellation get 503 while etcd is fenced.
+A call without a version waits for one acknowledgement, which TCP may delay by 40 ms.
 
-**Limits.** A call without the headers can still be applied late if a proxy's link delays it: its bytes are those of a new call, and requiring the headers would break every site's program.
-`TestLateCallWithoutAVersionDoesNotUndoALaterOne` is the expected failure. etcd's own membership changes take no condition; they are sent once.
+**Limits.** A call without the headers can still be applied late if a proxy keeps it open after its client has left: behind HAProxy for up to 10 s, or if the link from the client to the proxy delays it
+(`TestCallThatAProxyKeepsForItsClientDoesNotUndoALaterOne`, an expected failure). The node receives the same packets as for a client that sends that call now and waits, which it must apply. A 503 in both cases would
+refuse every call without the headers for ever, and so every script of 074a7c2. etcd's own membership changes take no condition; they are sent once.
 
 **Tests.** `TestLateCopiesOfAllWritesChangeNothing` records every write, replays all of them after each step, and fails if the package has a key that no step writes.
 `TestFailedCommandCannotFollowALaterOne`, `TestNoRaidFollowsATakedown`, `TestRepeatedAndLateCallsDoNotUndoLaterOnes`, `TestLateDrainAndRemovalSpareTheNextProcess`,
-`TestCallWithoutAVersionIsRefusedAfterAPause` and `TestNginxSettingsCancelAnAbandonedAdminCall` cover the rest.
+`TestLateCallWithoutAVersionDoesNotUndoALaterOne` and `TestNginxSettingsCancelAnAbandonedAdminCall` cover the rest.

@@ -16,9 +16,14 @@ Measured on an idle 32-core virtual machine with `BenchmarkIngestLoad/streams=10
 which has other fixes too. p99 was 55, 57 and 52 ms, and then 53, 53 and 53 ms. So the cost is within the noise on that disk; a disk with slow syncs was not measured.
 After a restore, offline streams get 503 for up to 315 s if a former server stays away.
 
-**Remaining limit.** The restore knows the servers in the backup, in etcd, and in the rosters of servers that ran during the loss
-(`TestRestoreWithoutABackupWaitsForStoppedServers`). If none of those names a holder, a retry before its start can get a second number
-(`TestRestoreWaitsForAServerThatIsNewerThanItsBackup`, an expected failure). Refusing every such stream for 315 s would cover it, at that cost in every restore.
+**Servers that the backup lacks.** At first only servers that ran during the loss named the others, from memory. If none ran, and both holders were newer than the backup, a retry got a second number.
+Each server now keeps the roster in `retained-history.json`, and adds it to the awaited servers before it releases itself. A backup without a list makes the restore wait for the first such server.
+That replaced the key of republished servers. `TestRestoreWaitsForAServerThatIsNewerThanItsBackup` and `TestRestoreWithoutAListOfServersWaitsForOneThatHasIt` show it.
+A holder stays unknown only if every server that has seen it has lost its disk or is unknown too. The cluster then has the state of one that never had it, and refusing every stream for 315 s in every restore was rejected as too costly.
+
+**Joins and revocations in that time.** An independent, model-run test got 404 for a broadcast whose holders were awaited, and a takedown that succeeded while they served its window. Only ingest had
+asked whether servers are awaited. Now a directory node confirms no absence then. A takedown or a replacement of a key gets 503 while two servers are awaited, unless its owner is in contact with etcd
+(`TestRevocationIsUnconfirmedWhileARestoreAwaitsAPair`). The cost is a 503 in place of each 404 for an offline stream, for up to 315 s.
 
 ## Later finds
 

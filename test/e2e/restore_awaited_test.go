@@ -11,7 +11,8 @@ import (
 func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 4})
-	saved := repeatUpload(t, c.DirectoryURLs[0], c.CreateKey("chess"), "a", 0)
+	key := c.CreateKey("chess") // The directory node writes it back.
+	saved := repeatUpload(t, c.DirectoryURLs[0], key, "a", 0)
 	holders := c.GetStream("chess")
 	for _, id := range []string{etcdID, holders.Owner, holders.Backup} {
 		c.KillNode(id)
@@ -28,7 +29,7 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	c.RunCommand("etcd", "restore", "--without-backup")
 	waitForHistoryLostGaugeOf(t, c, survivors, 0)
 
-	key := c.CreateKey("chess")
+	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.DirectoryURLs[0]+"/v1/streams/chess/live", "", "")
 	for range 5 {
 		if actual := uploadShortSegment(t, c.DirectoryURLs[0], key, "a", 0); actual.Status != http.StatusServiceUnavailable {
 			t.Fatalf("retry without its holders = %+v, expected 503", actual)
