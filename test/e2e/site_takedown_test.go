@@ -111,7 +111,10 @@ func TestTakedownEndsEveryKindOfPlayback(t *testing.T) {
 	}
 	c.SignalNode(status.Backup, syscall.SIGSTOP)
 	c.KillNode(status.Owner)
-	c.RunCommand("takedown", "show")
+	// No holder can confirm it, so it gets 503 until the owner's lease has ended. That can outlast one command.
+	killedAt := time.Now()
+	testwait.WaitUntil(t, progressTimeout, func() error { return c.Admin.TakeDownStream(t.Context(), "show") })
+	t.Logf("The takedown was confirmed after %v.", time.Since(killedAt))
 	c.SignalNode(status.Backup, syscall.SIGCONT)
 	resumedAt := time.Now()
 	c.RestartNodes(status.Owner)
