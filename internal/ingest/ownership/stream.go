@@ -37,6 +37,8 @@ type stream struct {
 
 	window window
 	repair repair
+	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
+	unresolvedSince map[uint64]time.Time
 	// receiptWriteCount is the number of receipts that are being written.
 	receiptWriteCount int
 
@@ -237,6 +239,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	if number := record.Tail.Number; mayHaveNewerSegment(previous, number) && !mayHaveNewerSegment(record, number) {
 		s.window.postponeExpiry(number, now.Add(Retention))
 	}
+	s.dateUnresolvedRanges()
 	s.repair.outdated = true
 	s.access.recheckAt = time.Time{}
 	if record.Epoch > s.closingEpoch {

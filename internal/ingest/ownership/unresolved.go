@@ -1,7 +1,9 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -16,6 +18,19 @@ type resolution struct {
 	witness cluster.NodeID
 	// tail is nil unless the witness stores an entry of the range.
 	tail *unsavedSegment
+	// isExpired closes the range without a report.
+	isExpired bool
+}
+
+// dateUnresolvedRanges follows each change of the epoch.
+func (s *stream) dateUnresolvedRanges() {
+	previous := s.unresolvedSince
+	s.unresolvedSince = make(map[uint64]time.Time)
+	for _, r := range s.record.Ranges {
+		if r.Unresolved {
+			s.unresolvedSince[r.Epoch] = cmp.Or(previous[r.Epoch], s.node.now)
+		}
+	}
 }
 
 // buildUnresolvedRange returns the numbers from first that the current epoch may have assigned.
@@ -62,6 +77,10 @@ func (s *stream) queryWitnesses() {
 	s.nextWitnessQueryAt = s.node.now.Add(tailQueryInterval)
 	for _, r := range s.record.Ranges {
 		if r.Unresolved && r.Last > s.window.expiredThrough {
+			// Numbers expire in ascending order, so a retry of a lower one can keep the range beyond its own expiry.
+			if s.node.now.Sub(s.unresolvedSince[r.Epoch]) > Retention+2*expiryScanInterval {
+				s.resolution = &resolution{epoch: r.Epoch, isExpired: true}
+			}
 			s.queryObservers(r)
 			for _, witness := range r.Witnesses {
 				s.sendTailQuery(witness, r.Epoch, 0)
@@ -115,6 +134,9 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 	var ranges []metadata.EpochRange
 	for _, current := range record.Ranges {
 		if current.Unresolved && current.Epoch == r.epoch {
+			if r.isExpired {
+				continue
+			}
 			if r.tail != nil {
 				ranges = append(ranges, metadata.EpochRange{Epoch: r.epoch, First: current.First, Last: r.tail.Number})
 				current.First = r.tail.Number + 1
