@@ -21,10 +21,11 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2 |
 | An abandoned broadcast stayed live beyond 95 s | Several runs with faults; two followed a change of holders |
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared |
-| A restart of one server during a fence stopped four of six broadcasts for at least 5 s | Twice |
 | Three joins got `stale-replica` while all directory nodes were paused | One run |
-| A joining metadata node whose peers were paused took 18 s to obey SIGTERM | Once |
 | A blocking reload takes 2.5 s on an ended broadcast | One probe at 074a7c2 |
+
+Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
+12 broadcasts each, exactly the 23 broadcasts of which that server was a holder stopped, and the other 13 paused for at most 0.6 s. A restarted holder needs a new epoch, which a fence must refuse; the manual now says so.
 
 Only read, not run:
 

@@ -13,3 +13,8 @@ The last two tests replace one that required the wrong answer. The status reques
 
 A later model-run test found that a playlist named `cam1.m3u8` still counted 90 dropped uploads, because ffmpeg goes from `cam19.ts` to `cam110.ts`. Health now subtracts
 the indexes that the encoder has not used (`TestUnusedIndexesAreNoDrops`).
+
+## Around a fence
+
+A later independent, model-run test found two more. A directory node that started on an old copy of etcd listed a stream as live that had been taken down since. The list now omits a record from before
+its stream's takedown (`TestRecordFromBeforeATakedownIsNotListed`). A restore just before the fence advised stopping all nodes. It now gives nodes with a lease 3 s to fence etcd (`TestRestoreWaitsForTheFenceOfRunningNodes`).

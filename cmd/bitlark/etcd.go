@@ -50,8 +50,7 @@ func (*InitCommand) Help() string {
 // Run fails for a cluster that has a history.
 func (*InitCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
-		// A node notices the loss of its connection to etcd at its next renewal.
-		err := etcd.InitializeCluster(ctx, metadata.LeaseRenewalInterval+metadata.FencingDelay)
+		err := etcd.InitializeCluster(ctx, metadata.DetectionTime)
 		if err == nil {
 			fmt.Println("Initialized the cluster. Servers and directory nodes that wait start now.")
 		}

@@ -17,6 +17,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // newRestoringValue returns the value of generationKey during one restore, on which all of its writes depend. It
@@ -162,6 +163,9 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := m.checkMembersAgree(ctx); err != nil {
 		return RestoreResult{}, err
 	}
+	if err := m.waitForPendingFence(ctx); err != nil {
+		return RestoreResult{}, err
+	}
 	generation := Generation{ID: rand.Text(), NumberFloor: uint64(now.UnixMicro())}
 	current, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
 	if err != nil {
@@ -220,6 +224,18 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return RestoreResult{}, fmt.Errorf("write the generation; repeat the restore: %w", err)
 	}
 	return RestoreResult{generation, ambiguousStreams}, nil
+}
+
+// waitForPendingFence gives running nodes the DetectionTime to fence an old copy of etcd, which still has their leases.
+func (m *Maintenance) waitForPendingFence(ctx context.Context) error {
+	leases, err := m.client.endpoints.readKey(ctx, leasePrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err != nil || leases.Count == 0 {
+		return err
+	}
+	if _, err := m.readIntactGeneration(ctx); err == nil {
+		timing.SleepFor(ctx, DetectionTime) // The next request fails if ctx has ended.
+	}
+	return nil
 }
 
 // replaceGeneration applies writes and stores the unique value in generationKey, if conditions hold. It reports

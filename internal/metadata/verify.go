@@ -19,6 +19,10 @@ import (
 // with an empty disk cannot detect a rollback itself, so no node uses an earlier result.
 const FencingDelay = time.Second
 
+// DetectionTime is the time in which a running node fences an etcd that has lost data. The node may notice the end of its
+// connection only at its next renewal.
+const DetectionTime = LeaseRenewalInterval + FencingDelay
+
 // ErrHistoryLost indicates that etcd lacks changes that some node has seen. Its records could assign
 // a segment number again, so no node reads or changes a record or a key until a restore.
 var ErrHistoryLost = errors.New("etcd was emptied, rolled back or restored, or belongs to another cluster; " +

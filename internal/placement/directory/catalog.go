@@ -15,7 +15,8 @@ func (s *Service) CheckLive(ctx context.Context, stream string) error {
 
 // GetLocation returns the zero value for a stream that is neither live nor in the window.
 func (s *Service) GetLocation(stream string) cluster.StreamLocation {
-	if location := s.findLocation(stream); location != nil {
+	// An old copy of etcd can have a record from before the takedown.
+	if location := s.findLocation(stream); location != nil && location.Epoch >= s.getTakedown(stream).Epoch {
 		return *location
 	}
 	return cluster.StreamLocation{}
@@ -23,8 +24,8 @@ func (s *Service) GetLocation(stream string) cluster.StreamLocation {
 
 // ListLiveStreams returns the names of the live streams of all regions, in no order.
 func (s *Service) ListLiveStreams() (names []string) {
-	for name, location := range s.locations.Range {
-		if location.(*cluster.StreamLocation).Live {
+	for name := range s.locations.Range {
+		if s.GetLocation(name.(string)).Live {
 			names = append(names, name.(string))
 		}
 	}

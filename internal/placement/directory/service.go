@@ -82,7 +82,7 @@ type Service struct {
 	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
 	locations         sync.Map      // Stream name to *cluster.StreamLocation.
 	replicaListQueues sync.Map      // Region to *replicaListQueue.
-	takedowns         sync.Map      // Stream name to the last number of its takedown.
+	takedowns         sync.Map      // Stream name to its metadata.Takedown.
 	retries           retryLog
 	// ownHolds were set by this node. heardHolds have come straight from the nodes that set them. knownHolds has all.
 	ownHolds, heardHolds, knownHolds *admissionhold.Table

@@ -66,14 +66,21 @@ func (s *Service) confirmLocation(ctx context.Context, stream string) (*cluster.
 
 func (s *Service) recordTakedowns(takedowns map[string]metadata.Takedown) {
 	for stream, takedown := range takedowns {
-		s.takedowns.Store(stream, takedown.LastNumber)
+		s.takedowns.Store(stream, takedown)
 	}
+}
+
+// getTakedown returns the zero Takedown if stream has none.
+func (s *Service) getTakedown(stream string) metadata.Takedown {
+	value, _ := s.takedowns.Load(stream)
+	takedown, _ := value.(metadata.Takedown)
+	return takedown
 }
 
 // checkNotTakenDown refuses the fetch of a segment that a server without etcd may still deliver.
 func (s *Service) checkNotTakenDown(stream, numberText string) error {
 	number, _ := strconv.ParseUint(numberText, 10, 63) // The server refuses a malformed one.
-	if lastNumber, found := s.takedowns.Load(stream); found && number > 0 && number <= lastNumber.(uint64) {
+	if number > 0 && number <= s.getTakedown(stream).LastNumber {
 		return api.ConvertReadError(segment.ErrExpired, number)
 	}
 	return nil
@@ -94,7 +101,7 @@ func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded
 	if err != nil {
 		return err
 	}
-	if lastNumber, isTakenDown := s.takedowns.Load(stream); isTakenDown && after != 0 && after <= lastNumber.(uint64) {
+	if after != 0 && after <= s.getTakedown(stream).LastNumber {
 		return api.NewEndedProblem(stream, after)
 	}
 	return api.NewOfflineProblem(stream)
