@@ -121,7 +121,7 @@ func NewClient(options Options) (*Client, error) {
 		resigned:      make(chan struct{}),
 		registered:    make(chan struct{}),
 		keyReads:      semaphore.NewWeighted(maxKeyReads),
-		retained:      newHistoryKeeper(options.RetainedHistory),
+		retained:      newHistoryKeeper(options.RetainedHistory, options.Position.Generation),
 		barrier:       newWatchBarrier(),
 	}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)

@@ -43,6 +43,9 @@ type EndedBroadcast struct {
 
 // historyKeeper maintains a RetainedHistory. It is safe for concurrent use.
 type historyKeeper struct {
+	// startGeneration is that of the position with which the process has started.
+	startGeneration Generation
+
 	mu          sync.Mutex // Guards the fields below.
 	numberFloor uint64
 	// serverExpiries has the time at which each server is forgotten unless it is in the roster.
@@ -50,8 +53,10 @@ type historyKeeper struct {
 	ends           []EndedBroadcast
 }
 
-func newHistoryKeeper(retained RetainedHistory) *historyKeeper {
-	keeper := &historyKeeper{numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends)}
+func newHistoryKeeper(retained RetainedHistory, startGeneration Generation) *historyKeeper {
+	keeper := &historyKeeper{
+		startGeneration: startGeneration, numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends),
+	}
 	keeper.keepServers(retained.Servers, knownServerLifetime)
 	return keeper
 }
@@ -109,7 +114,8 @@ func (c *Client) FinishWriteBack(ctx context.Context) error {
 		if err := c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes); err != nil {
 			return fmt.Errorf("write back %d former servers and %d ended broadcasts: %w", len(retained.Servers), len(retained.Ends), err)
 		}
-		if len(retained.Servers) > 0 {
+		// A data-dir of 074a7c2 has a position and no list, and waiting would bring none.
+		if start := c.retained.startGeneration; len(retained.Servers) > 0 || (start.ID != "" && start != generation) {
 			released = append(released, UnknownServers)
 		}
 	}
