@@ -1,0 +1,33 @@
+package playback
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/token"
+)
+
+func TestReloadOfAnEndedPlaylistDoesNotBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, hasBlocked := newFixture(t), false
+		f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, respond delivery.ReloadHandler) {
+			hasBlocked = true
+			respond(writer, false)
+		}
+		f.saveSegments(3, nil)
+		f.changeState(func() { f.hasEnded = true })
+		for _, isClosed := range []bool{false, false, true} { // The broadcaster may return while the playlist is open.
+			hasBlocked = false
+			playlist := f.sendGet(f.buildPath(1, playlistFile) + "?_HLS_msn=4").Body.String()
+			if strings.Contains(playlist, "#EXT-X-ENDLIST") != isClosed || hasBlocked == isClosed {
+				t.Errorf("the reload has blocked = %v with playlist %q, expected %v", hasBlocked, playlist, !isClosed)
+			}
+			time.Sleep(endListDelay * 2 / 3)
+		}
+	})
+}
