@@ -12,81 +12,89 @@ bitrate limit. Through a directory node, a slow file got 2 s instead of 8 s.
 
 A server guessed the run from the one file that it had seen last, and took every lower index for a restart and every higher one for a continuation.
 
+## The facts
+
+From `libavformat/hlsenc.c` of ffmpeg 5.1, and captures of 5.1.9:
+
+- Each file has its own connection, which is opened after the previous one has been written and closed. No response is awaited, and no header differs between processes.
+- Handlers ran out of order even on loopback, but accepts did not. A paused process also accepts in the original order.
+- The connection for `init.mp4` opens when ffmpeg starts, and its body ends directly before the first file's connection. A resent one follows each playlist.
+- MPEG-TS continuity counters continue across files. `mfhd` counts from 1 in each process, and `sidx` has a fragment's times without its section.
+- `-hls_start_number_source epoch_us` makes the file numbers unique, but not the name of `init.mp4`. A directory in the URL is part of every request.
+
 ## Fix
 
-Each run has a record in etcd, and its ID is the prefix of its broadcast IDs. A server reads that record and the window's uploads, so a failover loses nothing,
-and a late request can only name a broadcast that is over. A file that directly follows the server's own last save reads nothing.
+The documented command puts its start time in the URL. That names the run and orders the runs exactly. For commands without it, `decision.go` applies one rule:
 
-ffmpeg gives no identity to a run. A restart repeats numbers and timestamps, and on the same input also the bytes. What a stray request cannot imitate is a running encoder.
-So a file off the current timeline waits until the current run is silent, and, if a known run can have sent it, until its successors arrive (`decision.go`).
+1. A file belongs to the run whose index, timestamps and counters it continues. Among several, that is the one whose pace it keeps best.
+2. A file that a known run can have sent earlier has no effect without proof: the current run's pace, or a series of successors (`proof.go`).
+3. The current run's files are saved by index. Once it is silent, other runs follow in the order of their requests.
 
-The directory node's request ID now reaches the owner. A directory node announces a body that takes over 0.5 s, and repeats a file for 5 s when no server
-seems healthy, as after its own pause. `cam19.ts` is followed by `cam110.ts` without a discontinuity. Lost files are counted from the window, so also across servers.
+The first node stamps each request with the time of its accept, so a delay inside the cluster changes neither order nor pace. The stamp is part of the request ID, which the window keeps with
+each segment, so every server computes the same pace after a failover. Each run has a record in etcd, and its ID is the prefix of its broadcast IDs, so a late request can only name a broadcast
+that is over. The record also has the files that wait. A file that equals a segment can be answered and saved later, by any server, because the window has its bytes.
 
-## Wrong guesses
+A directory node announces a body that takes over 0.5 s, and repeats a file for 5 s when no server seems healthy, as after its own pause. `cam19.ts` is followed by `cam110.ts`
+without a discontinuity. Lost files are counted from the window, so also across servers.
 
-The seeded test found all of these.
+| Measured | First fix (9a9aa73) | This rule |
+|---|---|---|
+| Failing seeds of `TestRunsSurviveRandomFaults` | 14 of 5,000 | SEEDS |
+| The same with run names, and with faults only inside the cluster. Neither excludes any schedule | Not applicable | NAMED |
+| Three runs without `-re`, under a second apart | 3 of 18 files, in an independent test | All, also through a paused directory node |
+| Segments saved 5 s after a directory node's pause of 35 s, of 40 of 1 s | 9 to 28 | 35 to 40 |
+| Lines of `hlsupload`, without tests | 2,214 | LINES |
 
-- "A file that fits the current timeline belongs to it." The earlier run's lost files fit too. They need the right arrival time, or their playlist.
-- "The newest file shows the encoder's pace." If it was late, its successors look early and are dropped. Delays are never negative, so the earliest arrivals count.
-- "A listed file has just been sent." A slow link delays a file and its playlist together.
+The aim of fewer lines was missed: the decisions are about as long as before, and run names, stamps and the later save of a copy are new.
+
+## The first fix, and wrong guesses
+
+The first fix (99c2441 to 9a9aa73) judged each file alone, by its arrival at the server and its playlist. It gained a case with each of three rounds of independent, model-run tests, and each round found a
+regression. etcd held only one unclaimed section, so runs that overlapped in one queue lost most files. The rule above keeps what its failures had shown:
+
+- "A file that fits the current timeline belongs to it." The earlier run's lost files fit too.
+- "The newest file shows the encoder's pace." If it was late, its successors look early. Delays are never negative, so the earliest arrivals count.
+- "A listed file has just been sent." A slow link delays a file and its playlist together, and a backlog's playlist names only its last file.
 - "A silent run can take any `EXT-X-ENDLIST` that fits." An old one ended a run whose next file was 1.5 s late.
+- "Different content gives different bytes." Two broadcasts can share 2 s of black (`TestRunNearTheFilesOfAnEarlierRunLosesNothing`).
+- "A file that follows a waiting one belongs to that one's run." With two encoders 1 s apart this mixed their sections (`TestResentSectionAndSecondEncoder`).
+- "A run's successors come to the same server", and "within twice the file's duration" (`TestRestartOnTheSameInputLosesNothing`, `TestRestartOnTheSameInputWithLongFilesKeepsItsFirstFile`).
+  Accepting a lone file 0 would be simpler, but lets a proxy's repetition start a broadcast.
+- "Three paced files prove a new encoder." A backlog that one file has overtaken drains like that (`TestOvertakenBacklogDoesNotDisplaceItsRun`).
 
-An independent, model-run test of the fix then found three more, with no fault or only a stall. `TestRunNearTheFilesOfAnEarlierRunLosesNothing` and `TestResentSectionAndSecondEncoder` show them.
+The first version of the new rule failed 53 of 5,000 seeds. Most had one of two causes. A duplicate that was recorded before its original had been saved later passed for an unknown run's file.
+And a first file that fitted a gap of an earlier run was not proved by its own section.
 
-- "Different content gives different bytes." Two broadcasts can share 2 s of black. A copy that comes with its playlist now counts as a new file. A repeated request within 1 s of a lost file's time
-  has thereby become undecidable, and the seeded test moves it too.
-- "The newest playlist tells which file has just been sent." In a backlog it names only the last one. Each file now keeps the time of its own playlist.
-- "A file that follows a waiting one belongs to that one's run." With two encoders 1 s apart this mixed their files and sections. The better fit of the pace now decides.
-- "A run's successors come to the same server." Behind a round-robin proxy a restart on the same input was dropped whole, and a failover lost its first file. The files that wait
-  while the current run is silent are now in the record too (`TestRestartOnTheSameInputLosesNothing`). Accepting a lone file 0 would have been simpler, but lets a proxy's repetition start a broadcast.
-- "The successor comes within twice the file's duration." With libx264's default keyframe interval, or an irregular one, each restart on the same input lost its first file. A first file with its playlist now waits the full 10 s,
-  and not at all if the earlier run's second file lasted over 8 s. There, a proxy that repeats both file 0 and its playlist after the end starts a broadcast (`TestRestartOnTheSameInputWithLongFilesKeepsItsFirstFile`).
-- "Three paced files prove a new encoder." A backlog that one file has overtaken drains like that. It displaced its own run, and with fMP4 nothing was saved afterwards. Files in a gap of the
-  current run now prove nothing, and a fragment that the current run can have sent starts no run without a section (`TestOvertakenBacklogDoesNotDisplaceItsRun`).
+## What cannot be decided without a name
 
-## What cannot be decided
+A server's input is each request's name, bytes and arrival time. In each case, two histories give the same input and need different results, unless the server decodes the video.
 
-A server's input is each request's name, bytes and arrival time. In both cases below, two histories give the same input and need different results, unless the server decodes the video.
+| Two histories | Answer | Why not reject both |
+|---|---|---|
+| Run B's fragment 3 arrives on time. Or it is lost, and run A's fragment 3, which never arrived, comes at that instant | Saved. `TestLateFragmentOfAnUnnamedRunDoesNotReplaceALostOne` is the expected failure | After each kill, every file of the next run would be rejected for 5 minutes |
+| Run A stalls for 20 s. Or A is killed, and B loses its section and as many files as A had sent | Saved. `TestUnnamedRunThatLosesAsManyFilesAsAKilledRunHadDoesNotGetItsSection` is the expected failure | One stall early in a run would end it for good |
+| The same, but files are missing too | 400, until the run regains its pace or resends its section | It is rejected |
+| A restart on the same input sends one file. Or a proxy repeats file 0 | A repetition | It is not saved |
+| A restart on the same input sends two files in real time, or three. Or a proxy repeats those after the end | A restart | Every restart on the same input would be lost |
 
-- Run B's file 3 arrives on time. Or it is lost, and run A's file 3, which never arrived, comes at that instant. `TestLateFileDoesNotReplaceALostFileOfTheNextRun` is the expected failure.
-- Run A stalls for 20 s and loses files 2 and 3. Or A is killed, and B starts 20 s later and loses its section and files 0 to 3. Rejecting file 4 would end A for good, so it is saved.
-  `TestRunWhoseStartIsLostDoesNotGetTheSectionOfAKilledRun` is the expected failure.
+With MPEG-TS the first case needs equal counters on every PID too, which is one in 16 for each track.
 
 ## Cost
 
-A start and an end each write to etcd once more, and so does a file that waits while the run is silent. A restart without `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue. A restart on the same input starts one
-file later, and loses its first file if the client waits for each response. Of two encoders with one key, the first now keeps the stream.
+A start and an end each write to etcd once more, and so does a file that waits. A restart without a name or `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue, and one on the same input
+starts one file later. Of two unnamed encoders with one key, the first keeps the stream. Nodes of 074a7c2 answer 404 to a URL with a run name.
 
-## Open schedules
-
-Runs without `-re` that arrive within a second of each other overlap in one queue, and etcd holds only the latest unclaimed section. An independent test saw three such fMP4 runs save 3 of 18 files,
-where 074a7c2 saved all. With runs 150 ms apart, the test saves one or two files, with a later run's section. No fix was tried. `TestRunsThatArriveWithinASecondAreAllSaved` is the expected failure.
-
-The seeded test disturbs a quarter of all requests. Its generator excludes what cannot be decided, by postponing an earlier run's request that would arrive near the time of a later run's with the same
-position. For repeated files that exclusion was added after seed 119 had failed; the case "repeated file" of `TestLateFileDoesNotReplaceALostFileOfTheNextRun` covers it.
-The check also excuses the first six files of a run with a disturbed start, and a file that waits for its predecessor during a failover.
-
-With 1,200 seeds for each format instead of CI's 150, five MPEG-TS schedules fail. `TestRunsSurviveCoincidingFaults` has them as expected failures.
-
-| Seed | Result |
-|---|---|
-| 277 | After the last run has stopped, its late file 0 and two late files of earlier runs are saved behind it |
-| 519 | After the last run's last file, a late file of the previous run and one of its own are saved behind it |
-| 601 | After the last run, one late file of the previous run is saved behind it |
-| 843 | The previous run's late file 0 and the current run's late file 1 displace the current run, whose files 4 to 6 are not saved |
-| 947 | Two servers save files 9 and 10 of `cam1.m3u8` within 50 ms, which leaves a false discontinuity. Nothing is lost |
-
-fMP4 seed 792 fails in some runs only, because requests that wake at one instant have no fixed order: the last file of a run got 400. It was not traced, and cannot be an expected failure.
-MPEG-TS continuity counters would decide most such cases, but fMP4 has no equivalent; they were not tried.
-
-The fix stays despite the open regressions. The old bugs were worse: one late file put old video at the head of a live stream, and one failover could make a whole broadcast undecodable.
-But `decision.go` has grown into a set of timing rules, and each of three rounds of model-run tests found a regression in it.
+A node holds at most 64 requests of a stream. Ten runs of six files in one second exceeded that, and lost 1 to 22 files on three busy cores; 074a7c2 saved all 60. At intervals of 0.5 s all were saved.
 
 ## Tests
 
-`TestLateAndRepeatedFilesStartAndEndNothing`, `TestRunsSurviveRandomFaults`, `TestAnnouncedFileDelaysItsSuccessor`, `TestSlowFileIsAnnouncedToAServer`,
-`TestFileWaitsForTheReportsOfServers` and `TestLostFilesAreCountedAtTheStartAndAcrossServers`.
+`TestLateAndRepeatedFilesStartAndEndNothing`, `TestRunsThatArriveWithinASecondAreAllSaved`, `TestRunsSurviveRandomFaults`, `TestNamedRunsSurviveRandomFaults`, `TestRunsSurviveRandomFaultsInsideTheCluster`,
+`TestRunsSurviveCoincidingFaults`, `TestAnnouncedFileDelaysItsSuccessor`, `TestSlowFileIsAnnouncedToAServer`, `TestFileWaitsForTheReportsOfServers` and `TestLostFilesAreCountedAtTheStartAndAcrossServers`.
 
-Two cases of `TestUploadSequences` sent a restart on the same input one response at a time. They now send it at ffmpeg's pace, with the same expected result:
-a lone copy of file 0 must no longer start a broadcast. The old workload loses that file, and is the expected failure `TestRestartOnTheSameInputThatAwaitsResponsesKeepsItsFirstFile`.
+The seeded tests disturb a quarter of all requests. For unnamed runs the generator postpones an earlier run's request that would arrive near the time of a later run's with the same
+position. For repeated files that exclusion was added after seed 119 had failed. EXCLUSION
+The check also excuses the first six files of an unnamed run with a disturbed start, and a file that waits for its predecessor during a failover.
+
+Two tests changed with the new rule. `replaceFile` spliced one run's file into another's, which no muxer can produce; it now shifts the continuity counters to fit.
+And a run whose section is first resent with file 6 must now save that file too. Two cases of `TestUploadSequences` send a restart on the same input at ffmpeg's pace; their original workload is
+`TestRestartOnTheSameInputThatAwaitsResponsesKeepsItsFirstFile`.

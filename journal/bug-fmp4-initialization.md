@@ -15,8 +15,8 @@ and not to the key, which was checked only before the body.
 
 ## Fix
 
-The section is in etcd before its 204, as "unclaimed". The swap that [starts a run](bug-ffmpeg-runs.md) moves it into that run. Each ffmpeg process numbers its fragments from 1
-in `mfhd`, whatever its file numbers and timestamps, which identifies a run's first file. A section that has arrived with that file is taken at once. Any other must have
+The section is in etcd before its 204, among the latest eight that no run has claimed. The swap that [starts a run](bug-ffmpeg-runs.md) moves one into that run. Each ffmpeg process numbers its fragments from 1
+in `mfhd`, whatever its file numbers and timestamps, which identifies a run's first file. A named run takes the section with its name. Otherwise the section whose body has ended nearest to the start of that file is taken. One that is over 1 s away must have
 arrived after the previous run stopped and while the new one was sending. A run without a section is recorded too: its files would otherwise continue the previous run
 once their numbers had caught up.
 
@@ -30,12 +30,13 @@ A server's state is for one key, and the key is checked again after the body.
 - "A section that equals the stored one is no news." With `-hls_fmp4_init_resend` the stored one looked old and the next run was rejected, as an independent test found. Each arrival now counts.
 - "A file that a run has sent before is a repetition." One that was rejected for lack of a section then got 409 when it returned with it. `TestFragmentsGetTheInitializationOfTheirRun` showed this,
   and its first file was wrongly changed to make it pass. An independent review of the changed tests found that; the workload is restored, and `TestRejectedFileIsSavedWhenItReturnsWithItsSection` covers later files too.
-- "Eight seconds are enough for a section." After an etcd outage of 21 s, the waiting files got their turn before it and were rejected, as an independent test found. They now wait while a section is being stored.
+- "Eight seconds are enough for a section." After an etcd outage of 21 s, the waiting files got their turn before it and were rejected, as an independent test found. A server now also uses the sections that it has not stored yet.
+- "One unclaimed section is enough." Runs without `-re` send the next one before their first file is saved.
 
 ## Cost
 
 One more key for each stream in etcd, of about 3 KB with usual sections. A server limits each key's writes to 8 KiB/s after 512 KiB. A request for a `.mp4` file may be open
-for 2 minutes instead of 30 s. A new run whose section has not arrived with its first file waits 2 s, or 8 s if the section equals a known run's.
+for 2 minutes instead of 30 s. A new unnamed run whose section has not arrived within 1 s of its first file waits 2 s, or 8 s if the section equals a known run's.
 
 ## Tests
 

@@ -46,7 +46,7 @@ func parseFileName(file string) (resource string, number uint64) {
 func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Request) {
 	path, claims, err := parseSessionPath(request, s.options.Signer)
 	if err == nil && request.URL.RawQuery != "" && request.PathValue("file") == playlistFile {
-		// draft-pantos-hls-rfc8216bis, 6.2.5.2, makes a server ignore the parameter for a playlist with EXT-X-ENDLIST.
+		// A playlist with EXT-X-ENDLIST gets no further segment.
 		if number, err := strconv.ParseUint(request.URL.Query().Get(api.QueryAwaitedSegment), 10, 64); err == nil && !s.catalog.hasEndedPlaylist(path.stream) {
 			request := request.Clone(request.Context()) // The server reuses the original.
 			s.blockReload(request.Context(), writer, claims, number, func(writer http.ResponseWriter, isOutdated bool) {
