@@ -39,11 +39,11 @@ without a discontinuity. Lost files are counted from the window, so also across 
 
 | Measured | First fix (9a9aa73) | This rule |
 |---|---|---|
-| Failing seeds of `TestRunsSurviveRandomFaults` | 14 of 5,000 | SEEDS |
-| The same with run names, and with faults only inside the cluster. Neither excludes any schedule | Not applicable | NAMED |
+| Failing seeds of `TestRunsSurviveRandomFaults` | 14 of 5,000 | 0 of 10,000, with one exclusion fewer. fMP4 seed 792 passed 100 times |
+| The same with run names, and with faults only inside the cluster. Neither excludes any schedule | Not applicable | 0 of 3,000 each |
 | Three runs without `-re`, under a second apart | 3 of 18 files, in an independent test | All, also through a paused directory node |
 | Segments saved 5 s after a directory node's pause of 35 s, of 40 of 1 s | 9 to 28 | 35 to 40 |
-| Lines of `hlsupload`, without tests | 2,214 | LINES |
+| Lines of `hlsupload`, without tests | 2,214 | 2,400 |
 
 The aim of fewer lines was missed: the decisions are about as long as before, and run names, stamps and the later save of a copy are new.
 
@@ -77,7 +77,7 @@ A server's input is each request's name, bytes and arrival time. In each case, t
 | A restart on the same input sends one file. Or a proxy repeats file 0 | A repetition | It is not saved |
 | A restart on the same input sends two files in real time, or three. Or a proxy repeats those after the end | A restart | Every restart on the same input would be lost |
 
-With MPEG-TS the first case needs equal counters on every PID too, which is one in 16 for each track.
+With MPEG-TS the first case needs equal counters on every PID too, which is one in 16 for each track. A repeated fragment can replace a lost one only if both runs have one video format.
 
 ## Cost
 
@@ -92,7 +92,7 @@ A node holds at most 64 requests of a stream. Ten runs of six files in one secon
 `TestRunsSurviveCoincidingFaults`, `TestAnnouncedFileDelaysItsSuccessor`, `TestSlowFileIsAnnouncedToAServer`, `TestFileWaitsForTheReportsOfServers` and `TestLostFilesAreCountedAtTheStartAndAcrossServers`.
 
 The seeded tests disturb a quarter of all requests. For unnamed runs the generator postpones an earlier run's request that would arrive near the time of a later run's with the same
-position. For repeated files that exclusion was added after seed 119 had failed. EXCLUSION
+position. The first fix also needed that for repeated files, after seed 119; counters and the video format in the section now tell those apart.
 The check also excuses the first six files of an unnamed run with a disturbed start, and a file that waits for its predecessor during a failover.
 
 Two tests changed with the new rule. `replaceFile` spliced one run's file into another's, which no muxer can produce; it now shifts the continuity counters to fit.

@@ -1,5 +1,10 @@
 package media
 
+import (
+	"bytes"
+	"hash/crc32"
+)
+
 // maxCounterCount bounds the PIDs of ReadCounters. ffmpeg uses three for tables and one for each track.
 const maxCounterCount = 8
 
@@ -31,6 +36,13 @@ func CanContinueCounters(earlier, later map[uint16][2]byte) bool {
 		isContinuous = isContinuous && (!isKnown || counters[0] == (previous[1]+1)&0x0F)
 	}
 	return isReset || isContinuous
+}
+
+// HashVideoFormat returns a checksum of the sample description of the main track of initialization.
+// It omits the btrt box, which ffmpeg writes last, and which depends on the content.
+func HashVideoFormat(initialization []byte) uint32 {
+	description, _, _ := bytes.Cut(findBox(findMainTrack(initialization), "mdia", "minf", "stbl", "stsd"), []byte("btrt"))
+	return crc32.ChecksumIEEE(description)
 }
 
 // ReadSegmentIndex returns the presentation times in the first sidx box of fragments, which needs no

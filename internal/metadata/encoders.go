@@ -40,6 +40,8 @@ type EncoderRun struct {
 	Section []byte `json:"section,omitempty"`
 	// SectionHash is the marshaled state of SHA-256 after the section, or nil if the run has none.
 	SectionHash []byte `json:"section_hash,omitempty"`
+	// VideoFormat is media.HashVideoFormat of the section.
+	VideoFormat uint32 `json:"video_format,omitempty"`
 	// EndIndex is the last file of the run's playlist with EXT-X-ENDLIST, or nil.
 	EndIndex *uint64 `json:"end_index,omitempty"`
 }

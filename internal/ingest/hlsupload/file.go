@@ -121,7 +121,7 @@ func setSection(recorded *metadata.EncoderRun, section []byte) {
 	if section != nil {
 		hash := sha256.New()
 		hash.Write(section)
-		recorded.Section = bytes.Clone(section)
+		recorded.Section, recorded.VideoFormat = bytes.Clone(section), media.HashVideoFormat(section)
 		recorded.SectionHash, _ = hash.(encoding.BinaryMarshaler).MarshalBinary() // It cannot fail.
 	}
 }

@@ -27,7 +27,7 @@ func (h *history) listRivals(f *file, isContinuation bool) []*run {
 func (d *decision) proveCandidates(isContinuation bool) {
 	candidates := slices.DeleteFunc(slices.Clone(d.candidates), func(c *candidate) bool { return c.isObsolete || c.isContinuation != isContinuation })
 	findNext := func(c *candidate) *candidate {
-		if index := slices.IndexFunc(candidates, func(next *candidate) bool { return isSeriesLink(c, next) }); index >= 0 {
+		if index := slices.IndexFunc(candidates, func(next *candidate) bool { return d.isSeriesLink(c, next) }); index >= 0 {
 			return candidates[index]
 		}
 		return nil
@@ -58,7 +58,7 @@ func (d *decision) isOnTime(c *candidate) bool {
 	case !isNext && d.current.newestAt.Sub(d.current.dueAt) >= arrivalDelay: // The run has lost its pace.
 		return false
 	case c.isCopy:
-		return lag.Abs() <= paceTolerance && isNext && c.isListed && d.current.isSilent()
+		return lag.Abs() <= paceTolerance && isNext && c.isListed && d.current.isSilent() && !d.hasOtherFormat(c)
 	case lag < -paceTolerance:
 		return isNext && d.current.isSilent()
 	}
@@ -74,7 +74,7 @@ func (d *decision) isFirstOfNewRun(c *candidate) bool {
 }
 
 // isSeriesLink reports whether one running encoder can have sent next directly after c.
-func isSeriesLink(c, next *candidate) bool {
+func (d *decision) isSeriesLink(c, next *candidate) bool {
 	if countSteps(c.Index, next.Index) != 1 || !c.precedes(next.file) {
 		return false
 	}
@@ -83,7 +83,7 @@ func isSeriesLink(c, next *candidate) bool {
 	case c.isCopy && next.isCopy: // Their encoder may stall.
 		return interval >= -paceTolerance && lag <= saveTimeout
 	case c.isCopy || next.isCopy: // Two inputs can share a file, such as a black one.
-		return lag.Abs() <= paceTolerance
+		return lag.Abs() <= paceTolerance && !d.hasOtherFormat(c) && !d.hasOtherFormat(next)
 	default:
 		return interval >= -paceTolerance && lag <= paceTolerance
 	}

@@ -196,6 +196,7 @@ func listReplacements(t *testing.T, isMP4 bool, runNames [2]int) map[string]scen
 func TestLateFileDoesNotReplaceALostFileOfTheNextRun(t *testing.T) {
 	runScenarios(t, listReplacements(t, false, [2]int{})) // The continuity counters differ.
 	runScenarios(t, listReplacements(t, true, [2]int{1, 2}))
+	runScenarios(t, map[string]scenario{"other video format": listReplacements(t, true, [2]int{})["repeated file"]})
 }
 
 func TestLateFragmentOfAnUnnamedRunDoesNotReplaceALostOne(t *testing.T) {
@@ -396,6 +397,21 @@ func TestRestartOnTheSameInputLosesNothing(t *testing.T) {
 				processes: repeat(process{encodedRun: first.encodedRun, fileCount: 3, hasEnd: true, resendsSection: isMP4}), expected: "a0 a1 a2 | a0 a1 a2 end",
 			},
 		})
+	}
+}
+
+func TestRestartOnTheSameInputWithAnotherCodecTagLosesNothing(t *testing.T) {
+	first := encodeRun(t, 'a', true)
+	second := first
+	second.name, second.section = "b", strings.Replace(first.section, "avc1", "avc3", 1)
+	cluster := &fakeCluster{}
+	synctest.Test(t, func(*testing.T) {
+		drawn := schedule{requests: slices.Concat(process{encodedRun: first, fileCount: 4, hasEnd: true}.listRequests(),
+			process{encodedRun: second, startAt: 9 * time.Second, fileCount: 4}.listRequests())}
+		drawn.sendRequests(cluster)
+	})
+	if actual, expected := strings.Join(labelSaved(cluster, []encodedRun{second}), " "), "b0! b1! b2! b3! b0 b1 b2 b3"; actual != expected {
+		t.Errorf("saved %q, expected %q", actual, expected)
 	}
 }
 

@@ -115,9 +115,6 @@ func (s schedule) isUndecidable(late encoderRequest) bool {
 			return late.sentAt > later.startAt-margin && late.sentAt < later.startAt+3*margin
 		}
 		dueAt := later.startAt + time.Duration(index+1)*fileDuration
-		if err == nil && s.disturbed[later.name+late.label[1:]] && (late.sentAt-dueAt).Abs() < paceTolerance {
-			return true // The later process may have had the same picture.
-		}
 		return err == nil && (s.disturbed[late.label] || s.disturbed[late.label[:1]+"-init"]) && (late.sentAt-dueAt).Abs() < margin
 	})
 }

@@ -100,6 +100,16 @@ func (d *decision) hasSectionAt(instant time.Time) bool {
 	})
 }
 
+// hasOtherFormat reports whether c equals a fragment whose video format is not that of any section that c can get.
+func (d *decision) hasOtherFormat(c *candidate) bool {
+	return c.needsSection() && slices.ContainsFunc(d.listRuns(), func(source *run) bool {
+		hasFormat := func(section metadata.InitializationSection) bool {
+			return media.HashVideoFormat(section.Body) == source.VideoFormat
+		}
+		return source.hasCopyOf(c.file) && ((c.isContinuation && source.VideoFormat != d.current.VideoFormat) || (!c.isContinuation && !slices.ContainsFunc(d.sections, hasFormat)))
+	})
+}
+
 // hasSectionOfNextRun reports whether f, which is late for the current run, can belong to a section that has arrived since.
 func (d *decision) hasSectionOfNextRun(f *file) bool {
 	isRetry := f.Digest == d.current.Last.Digest && d.hasSectionAt(f.StartedAt) // Of a file that was rejected for lack of it.
