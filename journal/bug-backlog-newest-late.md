@@ -16,12 +16,18 @@ All 16 cases share the link again, and passed 80 runs with the race detector.
 
 **Cost.** On a busy server, viewers skip more segments that are not owed.
 
-## A link near the bitrate: open
-
-Three segments of 2 s are saved at once, and then none. On a link of exactly the bitrate the second is owed, so the third ends after 6 s plus the responses' headers: 6.03 s in the test.
-An adequate link may not be refused, and no later segment carries a marker. No choice meets all three clauses.
+## A link below the bitrate: fixed
 
 At 0.85 times the bitrate the server sends a second segment that arrives after 4.0 to 4.2 s, because it allows 0.2 s for errors of measurement. Without that allowance, schedule 113 of
-`TestViewersOnShapedLinksMeetEveryDeadline` passed, but schedule 1 skipped an owed segment on the same link. Of 200 schedules, only 113 fails with the allowance, by 10 ms.
+`TestViewersOnShapedLinksMeetEveryDeadline` passed, but schedule 1 skipped an owed segment. The newest was then late, because a link that carries it within 2 s was never refused.
+But such a link is not adequate. If the server has measured it over 10% below the bitrate, and the newest segment would end after 5.8 s, it now refuses. With a limit of 6 s, schedule 113 was still 10 ms late.
 
-**Test.** `TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate`, an expected failure for both links.
+**Cost.** That viewer gets the segment a second later, as a first body.
+
+## A link at the bitrate: no fix exists
+
+Three segments of 2 s are saved at once, and then none. On a link of exactly the bitrate the second is owed, so the third ends after 6 s plus the responses' headers: 6.03 s in the test.
+Skipping the second breaks `order/skipped`, a 503 breaks `overload/dropped`, and no later segment carries a marker. So no answer meets all three clauses.
+A link up to 10% slower could be refused, but one measurement does not tell it from an adequate link that a busy server has slowed.
+
+**Test.** `TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate`, an expected failure for the link at the bitrate.

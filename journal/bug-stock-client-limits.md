@@ -1,14 +1,29 @@
-# Stock clients get late or wrong outcomes (open)
+# Stock clients get late or wrong outcomes (partly open)
 
 **Found by** fault runs with clients that follow only the basic rules, and with real players.
 
-| What happens | Why the server cannot prevent it | Expected failure |
-|---|---|---|
-| After a reset, a viewer without a token gets another body from a new address, and another viewer at the old address is refused once | A join has no identity but its address. Dropping the address would fix the second case and widen the first | `TestResetBodyIsRefusedOnlyToItsOwnViewer` |
-| A drain ends ffmpeg and VLC after 20 s | They send each playlist request to their first server for ever. A longer wait only postpones their end, and the drain's | `TestDrainOutlastsPlayersThatReturnToTheirFirstServer` |
-| A held poll gets 503 after a half-close | A half-close and a close are the same FIN. Answering both would let each canceled attempt take the viewer's slot from another server | `TestHeldPollIsAnsweredAfterHalfClose` |
-| A body is late behind a buffering proxy, or a 102 hangs behind nginx without `X-Forwarded-For` | The proxy acknowledges the bytes, and looks like a direct client | None |
-| A response is late because the client waits at paused nodes | [No running node hears from it](remaining-violations.md#what-no-server-can-prevent) | None |
-| A server that is paused just before its write sends an outdated response | No system call makes the check and the write atomic | None |
+## Fixed
 
-These were reasoned, and no change was built.
+| What happened | Fix | Cost | Test |
+|---|---|---|---|
+| A half-close after a live or HLS request counted as a disconnect | A close sends the same FIN, but answers data with a reset. So the FIN of a `GET` sends the response's first byte early, and only the reset cancels. A request whose FIN precedes its start waits for that byte's acknowledgement | A canceled request ends one round trip later | `TestHeldPollIsAnsweredAfterHalfClose`, `TestRequestIsAnsweredAfterHalfClose`, `TestRequestThatWasGivenUpBeforeItsStartHasAnEndedContext` |
+| nginx without `X-Forwarded-For` took a 102 for the response | The Go viewer asks with `Keep-Alive`, which a proxy removes. `Prefer: processing` still works, and still needs that header | It gets no 102 from a server of 074a7c2 | The case "hop by hop" in `internal/delivery/shortage_test.go` |
+| After a reset, a join of another program at the same address was refused | The key of a join includes its `User-Agent` | | `TestResetBodyIsNotRefusedToAnotherProgramAtItsAddress` |
+
+An interim 100 would be a simpler probe than one byte, but scripts that half-close rarely parse one. The shipped proxy settings are for directory nodes, which send neither a live body nor a 102.
+
+## No fix exists
+
+Each row has two executions that look the same to every running node, and an expected failure.
+
+| What happens | The other execution | Why 503 in both is no way out | Test |
+|---|---|---|---|
+| After a reset, a viewer that drops the response's token gets another body at a new address | A new viewer joins | One slow link would stop all joins of its stream | `TestResetBodyIsRefusedOnlyToItsOwnViewer` |
+| A new viewer with that address and `User-Agent` is refused once | The slow viewer repeats its join | It is the answer today, and this row is its cost | The same |
+| A body is late behind a proxy that buffers it, if the client ignores `Bitlark-Body-Timeout` | A fast link acknowledges the same bytes | It would refuse every fast link | `TestBodyBehindABufferingProxyIsInTimeOrRefused` |
+| After a reset, the refusal is late because the client waits at paused nodes | The client has left | No request arrives that could get it. A verdict before 2 s would reset adequate links | `TestRefusalAfterAResetIsInTimeIfTheClientAsksPausedNodes` |
+| A redirect has no answer in time, because its region pauses | The region runs | No viewer could be moved. Another order of standbys only changes which nodes must pause | `TestRedirectIsAnsweredInTimeIfItsRegionPauses` |
+| A server that is paused between its last check and its write sends a late body | It is not paused | It would refuse every request | `TestServerThatIsPausedJustBeforeItsWriteSendsNoLateBody` |
+| A slow viewer's server restarts just after its first body, and the next one is reset too late | A fast viewer resumes in a broadcaster's stall. Neither token has a measurement | It would tell an adequate link `slow-link`, and the slow one would get the same body a second later | `TestSlowViewerWhoseOnlyMeasurementIsLostIsRefusedInTime` |
+
+The last row is schedule 22 of the 30 of `TestStockViewersMeetEveryDeadline`, 51 ms late, when that test charges such viewers. No other schedule failed.

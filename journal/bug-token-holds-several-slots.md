@@ -19,7 +19,7 @@ every server with every other, so 12 bits of a new ID name the region of its joi
 **A regression of the first version.** Arbiters ended the older slot themselves, and dated each by the age in its message. An independent, model-run test paused an idle arbiter during a drain: queued
 messages made ended slots look young, and 7 to 20 of 110 HLS players lost their only slot and were forwarded in a cycle for good. With two concurrent resumes, the token's server and the arbiters
 disagreed, and 15 of 60 sessions looped. Now no third server's word ends a committed slot. It only makes the two servers compare ranks, which are wall-clock times that never change in transit.
-A server that forwards a request also tells the target, which deletes a forward that leads back. No request waits for an arbiter.
+A server that forwards a request also tells the target, which deletes a forward that leads back, or names its own target, so that any cycle shrinks. No request waits for an arbiter.
 
 **Cost.** Up to six messages for each resume or move, one for each forwarded request, about 60 bytes for each slot in 10 s, and two records for each viewer. One small synced write every 5 s on each server.
 074a7c2 ignores the new file and messages, so its servers neither register nor arbitrate during an upgrade.

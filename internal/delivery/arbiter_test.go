@@ -3,6 +3,7 @@ package delivery
 import (
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -114,13 +115,23 @@ func TestConcurrentResumesLeaveOneSlot(t *testing.T) {
 }
 
 func TestForwardsFormNoLastingCycle(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		f.servers["a"].relocateViewer(1, "b")
-		f.servers["b"].relocateViewer(1, "a")
-		forwarded := f.expectStatus(f.formatResumeURL("a", 1, "a"), http.StatusTemporaryRedirect).next
-		time.Sleep(time.Millisecond)
-		f.expectStatus(forwarded, http.StatusNoContent)
-	})
+	for _, cycle := range [][]cluster.NodeID{{"a", "b"}, {"a", "b", "c"}} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			for index, server := range cycle {
+				f.servers[server].relocateViewer(1, cycle[(index+1)%len(cycle)])
+			}
+			url := f.formatResumeURL("a", 1, "a")
+			for range 2 * len(cycle) {
+				response := f.sendRequest(http.MethodGet, url)
+				if response.Code == http.StatusNoContent {
+					return
+				}
+				url, _, _ = strings.Cut(response.next, "&hops=") // An HLS player's forwards count no hops.
+				time.Sleep(time.Millisecond)
+			}
+			t.Errorf("the cycle %v has forwarded %d requests, expected a 204", cycle, 2*len(cycle))
+		})
+	}
 }
 
 func TestArbitersAreInTheRegionOfTheJoin(t *testing.T) {

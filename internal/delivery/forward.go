@@ -39,16 +39,26 @@ func (s *Session) followForward() error {
 // handleRelocated applies a deliverypb.Relocated that the server from has sent.
 func (s *Service) handleRelocated(viewerID uint64, from, server cluster.NodeID) {
 	switch {
-	case server == s.options.Self.ID: // Crossing claims have ended both slots if each server forwards to the other.
-		s.slots.mu.Lock()
-		defer s.slots.mu.Unlock()
-		if s.slots.forwards[viewerID].target == from {
-			delete(s.slots.forwards, viewerID)
-		}
+	case server == s.options.Self.ID:
+		s.shortenForward(viewerID, from)
 	case s.isOutdatedArrival(viewerID, server):
 	case server != "" && server != from && s.contestSlot(viewerID, server): // A third server's word may be outdated.
 	default:
 		s.relocateViewer(viewerID, server)
+	}
+}
+
+// shortenForward follows a request that the server from has forwarded here. Crossing claims can leave a cycle of
+// forwards without a slot. Each use removes one server from it, and the last deletes the forward.
+func (s *Service) shortenForward(viewerID uint64, from cluster.NodeID) {
+	s.slots.mu.Lock()
+	target := s.slots.forwards[viewerID].target
+	if target == from {
+		delete(s.slots.forwards, viewerID)
+	}
+	s.slots.mu.Unlock()
+	if target != "" && s.slots.getSlot(viewerID) == nil {
+		s.sendRelocated(viewerID, target, from)
 	}
 }
 

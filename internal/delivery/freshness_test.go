@@ -119,7 +119,7 @@ func (v *shapedViewer) injectFault(link string) string {
 	case 0:
 		_, signed, _ := strings.Cut(link, "token=")
 		if claims, _ := v.f.servers["a"].options.Signer.VerifyToken(signed, time.Now()); claims.TransferBytes == 0 {
-			v.owedNumber = 0 // The only measurement is lost, and an unmeasured link must get a body.
+			v.owedNumber = 0 // TestSlowViewerWhoseOnlyMeasurementIsLostIsRefusedInTime has this case.
 		}
 		return link
 	case 1: // Promise 4 bounds the time to resume only for the client package.
@@ -261,7 +261,7 @@ func TestViewersOnShapedLinksMeetEveryDeadline(t *testing.T) {
 
 // TestStockViewersMeetEveryDeadline varies the links, segment sizes, stalls, egress queues, moves and faults.
 func TestStockViewersMeetEveryDeadline(t *testing.T) {
-	for seed := range uint64(max(*scheduleCount, 6)) {
+	for seed := range uint64(max(*scheduleCount, 30)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			const capacityBps = 100 * shapedBitrateBps
 			runScenarioWithCapacity(t, capacityBps, func(t *testing.T, f *fixture) {

@@ -40,11 +40,16 @@ func TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate(t *testing.T) {
 				if viewers.Wait(); viewer.deliveryCount < 2 {
 					t.Fatalf("the viewer got %d segments, expected a part of the backlog: %v", viewer.deliveryCount, viewer.trace)
 				}
-				knownissue.ExpectFailure(t, func(t testing.TB) {
+				assertPromise := func(t testing.TB) {
 					for _, failure := range failures {
 						t.Error(failure)
 					}
-				})
+				}
+				if testCase.ratio < 1 {
+					assertPromise(t)
+				} else {
+					knownissue.ExpectFailure(t, assertPromise)
+				}
 			})
 		})
 	}

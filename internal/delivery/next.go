@@ -126,7 +126,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	newest := proven.GetNewest()
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
-		Estimate: p.estimate, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
+		Estimate: p.estimate, BitrateBps: proven.Location.BitrateBps, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
 	}
 	if p.after > 0 && p.after == p.history.GetHighestNumber() { // The measured body was complete.
 		state.Estimate = p.estimate.BoundExtrapolation(p.previousEstimate, findLargestAbove(proven.Snapshot, after))

@@ -35,6 +35,8 @@ type State struct {
 	IsBehind          bool
 	Successor, Newest Candidate
 	Estimate          Estimate
+	// BitrateBps is the stream's declared bitrate, or 0.
+	BitrateBps int64
 	// FollowsJump is true if the numbers jump before Successor. Segments of any age may have those in between.
 	FollowsJump bool
 	// QueueDelay is how long a body would wait for the server's link.
@@ -97,7 +99,7 @@ func ChooseSegment(state State) Choice {
 }
 
 // chooseByDeadline returns the successor if it is in time, and is owed or leaves time for the newest. Otherwise
-// it returns the newest. It never refuses a link that carries that within timeouts.SegmentDuration.
+// it returns the newest. It refuses a link that carries that within timeouts.SegmentDuration only below the bitrate.
 func chooseByDeadline(state State) Choice {
 	newestTime := state.predictTransferTime(state.Newest)
 	mayBeAdequate := newestTime <= timeouts.SegmentDuration+timeouts.PathAllowance
@@ -128,6 +130,9 @@ func chooseByDeadline(state State) Choice {
 		deadline = state.computeFirstDeadline()
 	}
 	isAdequate := newestTime <= timeouts.SegmentDuration || mayBeAdequate && (state.IsFirst || state.Now.Before(lastNewestStart))
+	if busyDelay == 0 && state.isBelowBitrate() && state.Now.Add(newestTime).After(state.Newest.SavedAt.Add(timeouts.FreshnessBound-timeouts.PathAllowance/2)) {
+		isAdequate = false // The segment is small enough, but it may be late, and this link may be refused.
+	}
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
 		choice := state.planBody(SendNewest, state.Newest, deadline)
 		// At the end of a backlog the queue can be empty while the bodies that it has started still share the link.
@@ -174,6 +179,12 @@ func (s State) predictTransferTime(sent Candidate) time.Duration {
 		return max(transferTime, timeouts.ResumeAllowance)
 	}
 	return transferTime
+}
+
+// isBelowBitrate reports whether this server has measured the link below the bitrate by more than an error of measurement.
+func (s State) isBelowBitrate() bool {
+	declaredSize := int(s.Newest.Duration.Seconds() * float64(s.BitrateBps) / 8)
+	return !s.IsFirst && !s.IsNewPath && s.Estimate.Size > 0 && declaredSize > 0 && s.Estimate.PredictTransferTime(declaredSize) > s.Newest.Duration+timeouts.PathAllowance/2
 }
 
 // computeFirstDeadline returns the deadline of the segment that will follow Newest. It assumes a save
