@@ -27,3 +27,8 @@ Each row has two executions that look the same to every running node, and an exp
 | A slow viewer's server restarts just after its first body, and the next one is reset too late | A fast viewer resumes in a broadcaster's stall. Neither token has a measurement | It would tell an adequate link `slow-link`, and the slow one would get the same body a second later | `TestSlowViewerWhoseOnlyMeasurementIsLostIsRefusedInTime` |
 
 The last row is schedule 22 of the 30 of `TestStockViewersMeetEveryDeadline`, 51 ms late, when that test charges such viewers. No other schedule failed.
+
+## A drain
+
+A drain ends ffmpeg and VLC after 20 s, because they send each playlist request to their first server for ever. A longer wait only postpones their end, and the drain's.
+`TestDrainOutlastsPlayersThatReturnToTheirFirstServer` shows it.

@@ -30,15 +30,13 @@ func ConfirmClient(ctx context.Context, maxAge time.Duration) error {
 	if !isTCP {
 		return nil
 	}
-	if c.sentPrefixSize == len(responsePrefix) {
-		return fmt.Errorf("the client was confirmed %d times", c.sentPrefixSize)
-	}
 	c.writeDeadline = time.Now().Add(writeTimeout)
 	_ = c.SetWriteDeadline(c.writeDeadline) // A closed socket fails the write.
-	if _, err := c.Conn.Write([]byte{responsePrefix[c.sentPrefixSize]}); err != nil {
+	c.events.fin.mu.Lock()
+	err := c.sendPrefixByte()
+	if c.events.fin.mu.Unlock(); err != nil {
 		return err
 	}
-	c.sentPrefixSize++
 	for {
 		_, pendingBytes, _, progressErr := socket.ReadSendProgress()
 		inputAge, err := socket.readInputAge()
@@ -57,10 +55,25 @@ func ConfirmClient(ctx context.Context, maxAge time.Duration) error {
 	}
 }
 
-// omitSentPrefix returns the part of data, which continues a response, that ConfirmClient has not sent.
+// sendPrefixByte requires finState.mu.
+func (c *connection) sendPrefixByte() error {
+	if c.sentPrefixSize == len(responsePrefix) {
+		return fmt.Errorf("the client was confirmed %d times", c.sentPrefixSize)
+	}
+	if _, err := c.Conn.Write([]byte{responsePrefix[c.sentPrefixSize]}); err != nil {
+		return err
+	}
+	c.sentPrefixSize++
+	return nil
+}
+
+// omitSentPrefix precedes each write of a response. It returns the part of data that sendPrefixByte has not sent.
 func (c *connection) omitSentPrefix(data []byte) []byte {
-	if c.sentPrefixSize == 0 {
-		return data
+	fin := &c.events.fin
+	fin.mu.Lock()
+	defer fin.mu.Unlock()
+	if fin.reaction == finSendsPrefix && len(data) > 0 {
+		fin.reaction = finIgnored
 	}
 	size := min(c.sentPrefixSize, len(data))
 	c.sentPrefixSize -= size

@@ -69,7 +69,7 @@ func (p *poller) watchDisconnect(c *connection) error {
 	p.connections[c.pollerID] = c
 	p.mu.Unlock()
 	err := p.setEvents(c, unix.EPOLL_CTL_ADD, unix.EPOLLRDHUP)
-	if err == nil { // Until then no goroutine waits for I/O, which would stop virtual time.
+	if c.events.fin.isWatched = err == nil; err == nil { // Until then no goroutine waits for I/O, which would stop virtual time.
 		p.firstWorker.Do(func() { go p.workers.runWorker() })
 	}
 	return err
@@ -127,6 +127,8 @@ func (p *poller) dispatchEvents(events []unix.EpollEvent) {
 	for _, reported := range events {
 		if c := p.connections[reported.Fd]; c != nil && reported.Events == unix.EPOLLIN {
 			c.signalEvents(eventInput)
+		} else if c != nil && reported.Events&(unix.EPOLLHUP|unix.EPOLLERR) == 0 {
+			c.handleFIN()
 		} else if c != nil {
 			c.cancelConnection()
 		}
@@ -143,12 +145,16 @@ func getRawSocket(socket net.Conn) (syscall.RawConn, error) {
 	return nil, errors.ErrUnsupported
 }
 
-// isDisconnected is false if it cannot tell.
-func isDisconnected(socket net.Conn) bool {
+// isDisconnected and isReset are false if they cannot tell. The former includes a half-close.
+func isDisconnected(socket net.Conn) bool { return hasEvent(socket, unix.POLLRDHUP) }
+func isReset(socket net.Conn) bool        { return hasEvent(socket, 0) }
+
+// hasEvent is also true after a hang-up or an error.
+func hasEvent(socket net.Conn, events int16) bool {
 	eventCount := 0
 	if rawSocket, err := getRawSocket(socket); err == nil {
 		_ = rawSocket.Control(func(descriptor uintptr) {
-			eventCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+			eventCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
 		})
 	}
 	return eventCount > 0

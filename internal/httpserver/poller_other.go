@@ -18,3 +18,4 @@ func (*poller) waitForEvents() bool                { return false }
 func (*poller) Close()                             {}
 
 func isDisconnected(net.Conn) bool { return false }
+func isReset(net.Conn) bool        { return false }

@@ -22,8 +22,8 @@ type exchange struct {
 
 var exchanges = sync.Pool{New: func() any { return &exchange{response: response{header: make(http.Header)}} }}
 
-// AllowHalfClose returns request with a context that never ends. Any other ends at the client's FIN, because only a write
-// shows whether the client still reads. The handler needs timeouts of its own, and must end at a write error.
+// AllowHalfClose returns request with a context that never ends. Any other ends at the client's FIN or, for a GET,
+// at its reset. The handler needs timeouts of its own, and must end at a write error.
 func AllowHalfClose(request *http.Request) *http.Request {
 	return request.WithContext(context.WithoutCancel(request.Context()))
 }
@@ -100,6 +100,7 @@ func (c *connection) serveRequest(writer *response, request *http.Request) (isOp
 	} else {
 		*request = *request.WithContext(c.ctx) // The copy stays on the stack.
 		request.RemoteAddr, c.isLastRequest = c.remoteAddress, request.Close
+		c.beginRequest(request)
 		c.callHandler(writer, request)
 	}
 	return c.continuation != nil || writer.holdResponse() || c.finishRequest(writer)

@@ -75,6 +75,7 @@ func (r *response) WriteHeader(status int) {
 	}
 	if status < http.StatusOK {
 		r.sendBytes(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n\r\n", status, http.StatusText(status)), false)
+		r.connection.renewFINReaction()
 		return
 	}
 	r.status, r.buffers = status, responseBufferPool.Get().(*responseBuffers)

@@ -28,7 +28,12 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 				http.Error(writer, fmt.Sprintf("request line and headers have %d bytes, expected at most %d", size, maxHeaderBytes), http.StatusRequestHeaderFieldsTooLarge)
 				return
 			}
-			getConnection(request.Context()).callHandler(writer, request)
+			c := getConnection(request.Context())
+			if c.events.fin.isWatched && isHalfCloseAllowed(request) { // net/http ends its context at the FIN.
+				request = request.WithContext(c.ctx)
+			}
+			c.beginRequest(request)
+			c.callHandler(writer, request)
 		}),
 		// An upload stays readable after its sender has closed the connection.
 		ConnContext: func(_ context.Context, accepted net.Conn) context.Context {

@@ -39,12 +39,14 @@ func (s *server) completeTLSConfig() *tls.Config {
 		if isDisconnected(c.socket) {
 			return nil, net.ErrClosed
 		}
+		defer c.setFINReaction(finIgnored)
 		return nil, s.handshakes.waitForAdmission(c.ctx, c.acceptedAt.Add(readHeaderTimeout))
 	}
 	return config
 }
 
 func newTLSConn(owner *connection) *tlsConn {
+	owner.events.fin.reaction = finCancels // Until the handshake is admitted.
 	transport := &batchingConn{Conn: owner.socket, owner: owner}
 	encrypted := &tlsConn{Conn: tls.Server(transport, owner.server.TLSConfig), transport: transport}
 	encrypted.writer = writerFunc(encrypted.writeBatches)

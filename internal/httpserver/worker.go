@@ -13,10 +13,21 @@ const (
 	eventInput  eventSet = 1 << iota // The socket is readable.
 	eventResume                      // The suspended request may continue.
 	eventEnd                         // The connection's context has ended. This event is never cleared.
+	eventFIN                         // It is never cleared either, and counts as eventInput.
 )
+
+// addLastingEvents returns the events that end a wait for e.
+func (e eventSet) addLastingEvents() eventSet {
+	if e == eventInput {
+		return e | eventEnd | eventFIN
+	}
+	return e | eventEnd
+}
 
 // connectionEvents lets a connection wait without a goroutine.
 type connectionEvents struct {
+	fin finState
+
 	mu      sync.Mutex
 	pending eventSet
 	awaited eventSet // Empty while a goroutine serves the connection.
@@ -32,22 +43,22 @@ func (c *connection) signalEvents(events eventSet) {
 	}
 }
 
-// takeEvent clears event, and reports whether it or eventEnd was pending.
+// takeEvent clears event, and reports whether it or a lasting event was pending.
 func (c *connection) takeEvent(event eventSet) bool {
 	c.events.mu.Lock()
 	defer c.events.mu.Unlock()
-	wasPending := c.events.pending&(event|eventEnd) != 0
+	wasPending := c.events.pending&event.addLastingEvents() != 0
 	c.events.pending &^= event
 	return wasPending
 }
 
-// parkConnection returns false if event or eventEnd is pending. Otherwise the caller must not use c
+// parkConnection returns false if event or a lasting one is pending. Otherwise the caller must not use c
 // again: a worker continues with it after one of them.
 func (c *connection) parkConnection(event eventSet) bool {
 	c.events.mu.Lock()
 	defer c.events.mu.Unlock()
-	if c.events.pending&(event|eventEnd) == 0 {
-		c.events.awaited = event | eventEnd
+	if c.events.pending&event.addLastingEvents() == 0 {
+		c.events.awaited = event.addLastingEvents()
 	}
 	return c.events.awaited != 0
 }

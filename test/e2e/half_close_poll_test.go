@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 )
 
@@ -33,13 +32,11 @@ func TestHeldPollIsAnsweredAfterHalfClose(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = socket.SetDeadline(time.Now().Add(30 * time.Second)) // A failure appears in the read.
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
-		if err != nil {
-			t.Fatalf("the poll ended with %v, expected 204", err)
-		}
-		if response.Body.Close(); response.StatusCode != http.StatusNoContent {
-			t.Errorf("the poll got status %d, expected 204", response.StatusCode)
-		}
-	})
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	if err != nil {
+		t.Fatalf("the poll ended with %v, expected 204", err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
+		t.Errorf("the poll got status %d, expected 204", response.StatusCode)
+	}
 }
