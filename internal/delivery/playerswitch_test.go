@@ -35,3 +35,17 @@ func TestPlayerWhoseSwitchIsRedirectedFollowsNoEarlierRaid(t *testing.T) {
 		}
 	})
 }
+
+func TestFullServerAsksWhetherAPlayersBroadcastHasEnded(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 88)
+		for _, needsLiveBroadcast := range []bool{true, false} {
+			f.takeRoutes()
+			request := SessionRequest{Stream: testStream, IsPlayer: true, NeedsLiveBroadcast: needsLiveBroadcast}
+			_, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+			if routes := f.takeRoutes(); err == nil || len(routes) != 1 || routes[0].AcceptsEnded == needsLiveBroadcast {
+				t.Errorf("%+v ended with %v after the lookups %+v, expected a refusal and AcceptsEnded = %t", request, err, routes, !needsLiveBroadcast)
+			}
+		}
+	})
+}

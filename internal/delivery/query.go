@@ -24,6 +24,8 @@ type SessionRequest struct {
 	FollowsStale bool
 	// IsPlayer is true for an HLS player.
 	IsPlayer bool
+	// NeedsLiveBroadcast is true for a player's request to which the window of an ended broadcast is no answer.
+	NeedsLiveBroadcast bool
 	// after is the viewer's last segment, or 0.
 	after uint64
 	// skipsBacklog is api.QueryNewest.

@@ -80,7 +80,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	// It also knows whether a stream without a replica here is offline.
 	isHeld := reason == causeFull && request.Kind == placement.ViewerDisplaced
 	request.IsRefused = !mayRedirect && (isHeld || reason == causeFull && !service.options.Hub.HasReplica(s.Stream))
-	request.AcceptsEnded = s.IsPlayer || s.after > 0
+	request.AcceptsEnded = s.IsPlayer && !s.NeedsLiveBroadcast || s.after > 0
 	var target cluster.Member
 	var retryAfter time.Duration
 	if mayRedirect || request.IsRefused {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"bitlark.example/bitlark/internal/admin"
@@ -31,7 +32,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 		ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads,
 		AdminToken: files.adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
-	mux := newMux(m.Metrics, m.checkPublicCertificate)
+	mux := newMux(m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
 	service.RegisterRoutes(mux)
 	playback.RegisterSteering(mux, m.metadata, m.signer)
 	web.RegisterRoutes(mux, m.self, m.metadata)

@@ -43,6 +43,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 	}
 	viewer := newSessionRequest(stream, api.TrimSignature(query.Get(api.QueryToken)), path.region, query)
 	isRewind := request.Pattern == api.RouteHLSRewind
+	viewer.NeedsLiveBroadcast = !isRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
 		snapshot, infos, err := s.waitForStart(request.Context(), session, stream, isRewind, holdUntil)

@@ -39,6 +39,8 @@ func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Req
 		for round := 1; ; round++ {
 			err := f.forwardRequest(writer, request, stream, body)
 			isLastRound := round >= maxForwardRounds && !api.MayBeInitializationSection(request)
+			// A proxy can try another node, which helps only before the next file.
+			isLastRound = isLastRound || request.Header.Get("X-Forwarded-For") != "" && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay
 			if err == nil || isLastRound || !timing.SleepFor(ctx, forwardRoundDelay) || time.Since(receivedAt) > api.InitializationSectionTimeout {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -84,6 +85,7 @@ type Service struct {
 	replicaListQueues sync.Map      // Region to *replicaListQueue.
 	takedowns         sync.Map      // Stream name to its metadata.Takedown.
 	retries           retryLog
+	cutOffTickCount   atomic.Int64 // Consecutive calls of recordReachability without a server.
 	// ownHolds were set by this node. heardHolds have come straight from the nodes that set them. knownHolds has all.
 	ownHolds, heardHolds, knownHolds *admissionhold.Table
 
@@ -176,6 +178,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	for timing.WaitForTick(groupContext, placement.PlanInterval) {
 		s.planReplicas()
+		s.recordReachability()
 	}
 	server.Stop()
 	return group.Wait()
