@@ -26,3 +26,9 @@ expired numbers of an epoch whose holders both ran 074a7c2 when they stopped.
 
 **Tests.** `TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders` in `internal/ingest/ownership`, and
 `TestSegmentThatNoServerHasBlocksNoDrainAndReservesNoBandwidth` in `internal/ingest`.
+
+## An old disk
+
+A further model-run test returned the owner with a disk from 370 s earlier. It then counted over 200 expired segments as unrepaired. An owner adopted a source's expired number only below all
+that it stored, because a retry may have extended those. An entry from before the start now counts only if a retry has done so. The test is the case with an old disk in
+`TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders`.

@@ -51,7 +51,7 @@ Measured on three full servers of 10 Mbit/s, with a window of 110 s, sampled eve
 | Drain of a healthy pair | 43 segments missing after 81 s | Complete after 53 and 67 s, without an eviction. The free bandwidth is the limit |
 | Drain of the only copy | The drained server's other stream was incomplete after 80 s, in 3 of 3 runs; 12 to 16 evictions | All complete after 54, 54 and 59 s; 18 to 21 evictions |
 
-The first version evicted 28 to 33 viewers in the second case: a few fetches waited at the partner, which then evicted for the whole required rate. The sources now
+The first version evicted 29 to 33 viewers in the second case: a few fetches waited at the partner, which then evicted for the whole required rate. The sources now
 divide that rate by their pending fetches. The reproduction with two disk losses lost nothing in 3 of 3 runs.
 
 **Test.** `TestRepairOfADrainUsesTheSourceThatIsNotBusy`. In `TestHandoverRequiresNoRepairWhileTheDrainingHolderRuns` both sources are now busy, because the repair would otherwise end.
@@ -67,4 +67,23 @@ The deadline counts from its last answer.
 
 **Cost.** One more ping for each such repair. A pause of over about 5 s still evicts until it ends, because it looks like a crash.
 
-**Test.** `TestRepairHasNoDeadlineWhileAReplacedHolderHasTheWindow`.
+**Test.** `TestRepairHasNoDeadlineWhileAReplacedHolderHasTheWindow`. The reproduction then evicted nobody, in one run.
+
+## A pause of the new backup began the repair again
+
+**Found by** the same test, without any viewer. The owner's link carried the window in 47 s. The new backup paused after 29 s and was replaced, and the owner lost its disk after 65 s.
+Of 59 segments, 10 or 11 were lost.
+
+**Cause.** Each new backup fetched the newest first. The owner's link sent again what the replaced backup still had, while the segments with one copy waited.
+
+**Fix.** A holder reports its missing numbers in its pongs. Its partner keeps those that every successive holder has lacked, and a new one fetches them before any other.
+
+| Attempt | Result of the reproduction |
+|---|---|
+| Resume at the first number that the replaced holder lacked | Lost segments in 2 of 2 runs. One fetch that a busy source had passed over kept that number near the start |
+| Report the whole set, and only order the queue by it | Lost segments in 2 of 2 runs. The last urgent fetches shared the link with up to 15 others |
+| Also start no other fetch while an urgent one is pending | Nothing lost in 2 of 2 runs |
+
+**Cost.** Two fields in the pongs of a repair. A holder has only one fetch in flight until its partner's first pong, for at most 1 s.
+
+**Test.** `TestReplacementsOfTheNewBackupDoNotRestartTheRepair`.

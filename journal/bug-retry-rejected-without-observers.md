@@ -17,6 +17,9 @@ the upload, so its assignment never shows that an upload is unsaved.
 The timer for repeated uploads and the announcement of an epoch without uploads are deleted. The simulation no longer excuses any 409 for a saved upload.
 Letting each save wait for an observer was not built: it adds a round trip, and the loss of the observers would stop the broadcast.
 
+Seed 6780 of the simulation then found a wait of over 690 s: numbers expire in ascending order, so each retry of a saved upload kept the range above it too. The owner now closes
+a range 317 s after it has learned of it (`TestRetryOfASavedUploadDoesNotProlongTheUnresolvedRangeAboveIt`).
+
 **Cost.** A publisher that only repeats 503 is offline until both holders answer, or for 315 s after the jump, and not for about 23 s. Publishers that start a new broadcast
 on `broadcast-interrupted` never used the 409. With both holders killed, on nine servers on one machine, the longest time between two segments was 12.5 s for `bitlark publish`,
 which uses the Go publisher, and 12.6 s for ffmpeg, in one run each.

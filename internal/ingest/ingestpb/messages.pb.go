@@ -1028,8 +1028,12 @@ type StreamStatus struct {
 	CopyLossNanos int64 `protobuf:"varint,11,opt,name=copy_loss_nanos,json=copyLossNanos,proto3" json:"copy_loss_nanos,omitempty"`
 	// True if the sender is no holder of the epoch, and its disk or one of its entries of the stream has failed.
 	HasFailedCopy bool `protobuf:"varint,12,opt,name=has_failed_copy,json=hasFailedCopy,proto3" json:"has_failed_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The numbers that the sender lacks, as the first and last number of each ascending range.
+	MissingRanges []uint64 `protobuf:"varint,13,rep,packed,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	// The same for the numbers that the receiver, and the holders that it has replaced, have all lacked. It fetches those first.
+	UncopiedRanges []uint64 `protobuf:"varint,14,rep,packed,name=uncopied_ranges,json=uncopiedRanges,proto3" json:"uncopied_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamStatus) Reset() {
@@ -1137,6 +1141,20 @@ func (x *StreamStatus) GetHasFailedCopy() bool {
 		return x.HasFailedCopy
 	}
 	return false
+}
+
+func (x *StreamStatus) GetMissingRanges() []uint64 {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
+func (x *StreamStatus) GetUncopiedRanges() []uint64 {
+	if x != nil {
+		return x.UncopiedRanges
+	}
+	return nil
 }
 
 // Append asks the backup to store a segment that is durable on the owner.
@@ -1998,7 +2016,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"&\n" +
 	"\bJumpVote\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"\x8e\x03\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"\xde\x03\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2011,7 +2029,9 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\fis_repairing\x18\n" +
 	" \x01(\bR\visRepairing\x12&\n" +
 	"\x0fcopy_loss_nanos\x18\v \x01(\x03R\rcopyLossNanos\x12&\n" +
-	"\x0fhas_failed_copy\x18\f \x01(\bR\rhasFailedCopy\";\n" +
+	"\x0fhas_failed_copy\x18\f \x01(\bR\rhasFailedCopy\x12%\n" +
+	"\x0emissing_ranges\x18\r \x03(\x04R\rmissingRanges\x12'\n" +
+	"\x0funcopied_ranges\x18\x0e \x03(\x04R\x0euncopiedRanges\";\n" +
 	"\x06Append\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"9\n" +
 	"\tAppendAck\x12\x14\n" +

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -21,6 +22,8 @@ type copyLoss struct {
 
 	// formerPartner had the whole window at partnerLacksSince.
 	formerPartner metadata.Holder
+	// uncopiedRanges has the numbers that every partner since partnerLacksSince has lacked. It is nil until one reports.
+	uncopiedRanges numberRanges
 	// spareAt is the send time of the newest ping that found formerPartner running with an intact copy.
 	spareAt time.Time
 	// The fields below describe the partner at the last call of trackPartner.
@@ -80,6 +83,7 @@ func (s *stream) handleFormerStatus(sender metadata.Holder, status *ingestpb.Str
 // describeRepair fills the fields of status that handleRepairStatus reads.
 func (s *stream) describeRepair(status *ingestpb.StreamStatus) {
 	status.IsRepairing = s.repair.countFetchable() > 0
+	status.MissingRanges, status.UncopiedRanges = newNumberRanges(s.repair.listNumbers()), s.repair.loss.uncopiedRanges
 	since := s.repair.loss.partnerLacksSince
 	if status.IsRepairing {
 		since = timing.GetEarlierNonzero(since, s.repair.loss.inheritedSince)
@@ -89,10 +93,16 @@ func (s *stream) describeRepair(status *ingestpb.StreamStatus) {
 	}
 }
 
+// handleRepairStatus precedes the update of confirmedAt.
 func (s *stream) handleRepairStatus(status *ingestpb.StreamStatus) {
 	loss := &s.repair.loss
+	if s.confirmedAt.IsZero() {
+		s.repair.urgentRanges = status.UncopiedRanges
+		slices.SortFunc(s.repair.queue, s.repair.compareKeys)
+	}
+	loss.uncopiedRanges = loss.uncopiedRanges.intersectRanges(status.MissingRanges)
 	if !status.IsRepairing {
-		loss.partnerLacksSince, loss.formerPartner = time.Time{}, metadata.Holder{}
+		loss.partnerLacksSince, loss.formerPartner, loss.uncopiedRanges = time.Time{}, metadata.Holder{}, nil
 	} else if loss.partnerLacksSince.IsZero() {
 		loss.partnerLacksSince = s.node.now
 	}

@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,11 @@ func TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders(t *testing.T) {
 			backup.killProcess(time.Second)
 			owner.disk, owner.heldStreams = disk{}, nil
 		},
+		"restart with an old disk of the owner": func(owner, backup *server) {
+			owner.killProcess(time.Second)
+			backup.killProcess(time.Second)
+			owner.disk, owner.heldStreams = owner.snapshot, nil
+		},
 		"restart after the end of the broadcast": func(owner, backup *server) {
 			owner.sim.stopped = true
 			owner.sim.runFor(200 * time.Second)
@@ -42,7 +48,11 @@ func TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim := newSimulation(1, 3, 6)
 			sim.startBroadcaster(0, false)
-			sim.runFor(3 * ownership.Retention)
+			sim.runFor(10 * time.Second)
+			for _, s := range sim.servers {
+				s.snapshot = maps.Clone(s.disk)
+			}
+			sim.runFor(3*ownership.Retention - 10*time.Second)
 			expiredNumber := sim.newestNumber / 2
 			fail(sim.findServer(sim.record.Owner.ID), sim.findServer(sim.record.Backup.ID))
 			sim.runFor(20 * time.Second)

@@ -168,11 +168,11 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 		}
 		s.partnerNeedsSuccessor = status.NeedsSuccessor
 		s.handlePartnerRevision(status.Revision)
+		s.handleRepairStatus(status)
 		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
 		if status.Verified {
 			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)
 		}
-		s.handleRepairStatus(status)
 		if s.role == roleOwner && s.pending != nil && s.pending.Number == status.SavedNumber {
 			s.commitPending()
 		}

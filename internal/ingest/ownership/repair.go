@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,12 +20,14 @@ const (
 	RepairConnectionCount = 4
 )
 
-// repair makes a holder fetch the segments of the window that it lacks, newest first.
+// repair makes a holder fetch the segments of the window that it lacks, in the order of compareKeys.
 type repair struct {
 	// outdated is true if queue must be computed again.
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
+	// urgentRanges is the partner's StreamStatus.UncopiedRanges.
+	urgentRanges numberRanges
 	// retries precede queue. Each goes to the next source, or to that of findSpareSource.
 	retries []fetch
 	// isStalled is true from the failure of one segment at all sources until a source shows that it has another.
@@ -116,11 +119,15 @@ func (s *stream) advanceRepair() {
 		}
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
 		r.retries, r.isStalled = nil, false
-		slices.Reverse(r.queue)
+		slices.SortFunc(r.queue, r.compareKeys)
+	}
+	fetchLimit := maxFetchesPerStream
+	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
+		fetchLimit = 1
 	}
 	// Every stream may have one fetch, because a source reserves bandwidth only while it gets requests.
-	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < maxFetchesPerStream && (n.fetchCount < maxFetchesPerNode || len(r.fetches) == 0) &&
-		!n.now.Before(r.pausedUntil) && n.canHold() {
+	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit && (n.fetchCount < maxFetchesPerNode || len(r.fetches) == 0) &&
+		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() {
 		next := r.takeNextFetch()
 		key := next.key
 		if !s.isMissing(key) || r.findFetch(key.number) >= 0 {
@@ -137,6 +144,34 @@ func (s *stream) advanceRepair() {
 		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
+}
+
+// compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.
+func (r *repair) compareKeys(a, b entryKey) int {
+	switch isUrgent := r.urgentRanges.containsNumber(a.number); {
+	case isUrgent == r.urgentRanges.containsNumber(b.number):
+		return cmp.Compare(b.number, a.number)
+	case isUrgent:
+		return -1
+	}
+	return 1
+}
+
+// isAwaitingUrgentFetch reports whether the next fetch would compete with an urgent one for the source's link.
+func (r *repair) isAwaitingUrgentFetch() bool {
+	return len(r.retries) == 0 && !r.urgentRanges.containsNumber(r.queue[0].number) &&
+		slices.ContainsFunc(r.fetches, func(pending fetch) bool { return r.urgentRanges.containsNumber(pending.key.number) })
+}
+
+// listNumbers returns the missing numbers in any order.
+func (r *repair) listNumbers() (numbers []uint64) {
+	for _, key := range r.queue {
+		numbers = append(numbers, key.number)
+	}
+	for _, pending := range slices.Concat(r.fetches, r.retries) {
+		numbers = append(numbers, pending.key.number)
+	}
+	return numbers
 }
 
 func (r *repair) takeNextFetch() (next fetch) {
@@ -251,8 +286,10 @@ func (s *stream) adoptExpiry(number uint64) {
 	if s.role != roleOwner || number <= s.window.expiredThrough {
 		return
 	}
-	for stored := range s.window.byNumber { // A retry may have extended its retention.
-		number = min(number, stored-1)
+	for _, stored := range s.window.byNumber {
+		if !stored.restored || stored.isPostponed { // A retry may have extended its retention. An old disk shows nothing.
+			number = min(number, stored.Number-1)
+		}
 	}
 	s.expireThrough(min(number, s.tail.Number))
 }

@@ -43,6 +43,8 @@ type entry struct {
 	expiresAt time.Time // Applies only to a saved entry.
 	// maxExpiresAt bounds what retries add to the retention.
 	maxExpiresAt time.Time
+	// isPostponed is true once postponeExpiry has covered the entry.
+	isPostponed bool
 }
 
 func newEntry(now time.Time, record metadata.SegmentRecord, saved bool) *entry {
@@ -163,7 +165,7 @@ func (w *window) extendRetention(now time.Time, number uint64) {
 func (w *window) postponeExpiry(number uint64, expiresAt time.Time) {
 	for _, e := range w.byNumber {
 		if e.Number >= number {
-			e.expiresAt = timing.GetLater(e.expiresAt, expiresAt)
+			e.expiresAt, e.isPostponed = timing.GetLater(e.expiresAt, expiresAt), true
 		}
 	}
 	for index, mark := range w.marks {
