@@ -13,7 +13,7 @@ import (
 // stall and lie. The black-box check compares the streams' times from the encoder, and judges every honest viewer.
 func TestSlowStalledAndLyingViewersDelayNoSaveAndNoViewer(t *testing.T) {
 	command := exec.CommandContext(t.Context(), "go", "run", "../blackbox", "local",
-		"--binary", testcluster.BuildUninstrumented(t, "bitlark"), "--output-directory", filepath.Join(t.TempDir(), "run"),
+		"--binary", testcluster.GetBinaryPath("bitlark"), "--output-directory", filepath.Join(t.TempDir(), "run"),
 		"--faults=", "--control-stream", "--viewers=2", "--bitrate-bps=6000000", "--server-capacity-mbps=2000",
 		"--upload-stall=12s", "--duration=32s", "--adversaries=slow,very-slow,visiting,pausing,stalled,lying")
 	output, err := command.CombinedOutput()
