@@ -95,6 +95,7 @@ func TestOperatorCertificatesAndExternalEtcd(t *testing.T) {
 			"--tls-cert-file="+public.certPath, "--tls-key-file="+public.keyPath, "--public-url=https://"+c.GetFlag(id, "listen"))
 		startExternalProgram(t, testcluster.GetBinaryPath("bitlark"), c.GetNode(id).Argv[1:]...)
 	}
+	c.RunCommand(append([]string{"etcd", "init"}, etcdFlags...)...)
 	address := c.GetFlag("directory-0-0", "listen")
 	c.DirectoryURLs = []string{"https://" + address}
 	testwait.WaitUntil(t, progressTimeout, func() error { return c.NewCommand("status").Run() })
