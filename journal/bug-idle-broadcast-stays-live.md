@@ -15,4 +15,6 @@ crashes 40 s apart, the simulated broadcast ended after 177 s (owners) and 111 s
 A failover now stores the idle time too. Only the time since the partner was last heard does not count, and 6 s for a new owner, in which the publisher finds it. After the loss of both holders no
 server knows the idle time, so the 90 s begin again.
 
-**Tests.** `TestFailuresExtendAnAbandonedBroadcastOnlyByTheirDuration` and `TestBroadcastOutlastsAFailoverThatWaitsForTheMetadataStore`.
+A new owner also made the next broadcast wait 6 s and two segment durations for one that had long been abandoned. It now uses the stored idle time for that too.
+
+**Tests.** `TestChangeOfOwnerDoesNotProtectAnAbandonedBroadcast`, `TestSlowHandoverDoesNotLetACompetitorReplaceTheBroadcast`, `TestFailuresExtendAnAbandonedBroadcastOnlyByTheirDuration` and `TestBroadcastOutlastsAFailoverThatWaitsForTheMetadataStore`.

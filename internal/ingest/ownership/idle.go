@@ -15,13 +15,13 @@ func (s *stream) getTimeoutAt() time.Time {
 	return s.inheritedTimeoutAt
 }
 
-// getIdleTime returns the IdleTime for the successor of the epoch. The time of a failure does not count, because
-// it may have kept uploads from the owner.
+// getIdleTime returns the IdleTime for the successor of the epoch. The time of a failure or of the change does not
+// count, because it may have kept uploads from this server.
 func (s *stream) getIdleTime(reason Reason) time.Duration {
 	if s.role == roleNone || reason == ReasonBroadcast {
 		return 0
 	}
-	idleUntil := s.node.now
+	idleUntil := s.transition.startedAt
 	if reason == ReasonFailover {
 		if idleUntil = timing.GetEarlier(s.silentSince, timing.GetEarlier(idleUntil, s.getTimeoutAt())); s.role == roleBackup {
 			idleUntil = idleUntil.Add(-publisherFailoverTime)
@@ -38,6 +38,9 @@ func (s *stream) restartIdleTimers(previous metadata.StreamRecord, previousRole 
 		s.idleSince = now
 	} else if previousRole == roleBackup && s.role == roleOwner {
 		s.idleSince = now.Add(publisherFailoverTime)
+	}
+	if previousRole != roleOwner && record.IdleTime > s.getBusyTime() { // Another broadcast could replace it before the change.
+		s.idleSince = now.Add(-record.IdleTime)
 	}
 	s.idleSince = timing.GetLater(s.idleSince, now.Add(resumeGrace-broadcastTimeout))
 	switch {

@@ -228,13 +228,18 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 	return nil
 }
 
+// getBusyTime returns how long an upload protects the current broadcast from a competitor.
+func (s *stream) getBusyTime() time.Duration {
+	if s.tail.BroadcastID == s.record.BroadcastID {
+		return 2 * s.tail.Duration
+	}
+	return 2 * DefaultDuration
+}
+
 // checkReplacement returns the reason why the current broadcast must not be replaced yet, or nil.
 // Only an upload that has arrived justifies 409. One that may be waiting for this server gives 503.
 func (s *stream) checkReplacement() *api.Problem {
-	now, busyTime := s.node.now, 2*DefaultDuration
-	if s.tail.BroadcastID == s.record.BroadcastID {
-		busyTime = 2 * s.tail.Duration
-	}
+	now, busyTime := s.node.now, s.getBusyTime()
 	wait := s.idleSince.Add(busyTime).Sub(now)
 	switch {
 	case s.record.BroadcastID == "" || wait <= 0:
