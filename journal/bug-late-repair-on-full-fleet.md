@@ -87,3 +87,15 @@ Of 59 segments, 10 or 11 were lost.
 **Cost.** Two fields in the pongs of a repair. A holder has only one fetch in flight until its partner's first pong, for at most 1 s.
 
 **Test.** `TestReplacementsOfTheNewBackupDoNotRestartTheRepair`.
+
+## A small repair evicted a viewer
+
+**Found by** the lab's test of a full cluster, which failed in about 1 of 15 runs. A server evicted one viewer 8 s after a kill, for a repair that ended after 13.5 s.
+
+**Cause.** That repair required less than one segment in 4 s, so one interval without a segment made it late.
+
+**Fix.** An interval also lasts until the repair has required 0.1 s of the whole link. That changes nothing from 2.5% of the link. An excuse in the checker was the alternative, and would have hidden a real drop.
+
+**Cost.** A small repair without any progress is found late after more than 4 s: 0.6% of the link takes about 13 s.
+
+**Test.** `TestSmallRepairIsLateOnlyOnceItsAverageRateMissesTheDeadline`.

@@ -2,8 +2,13 @@ package admission
 
 import "time"
 
-// repairCheckInterval covers two live bursts, and gives planned moves the time to free the link.
-const repairCheckInterval = 4 * time.Second
+const (
+	// repairCheckInterval covers two live bursts, and gives planned moves the time to free the link.
+	repairCheckInterval = 4 * time.Second
+	// An interval also lasts until the repair has required minRepairLinkTime of the whole link. Less is only a few
+	// segments, which give no rate. A repair without progress requires ever more, so its interval ends in time.
+	minRepairLinkTime = 100 * time.Millisecond
+)
 
 // RepairSample is the state of the repairs that a server feeds.
 type RepairSample struct {
@@ -38,7 +43,7 @@ func (b *Budget) ObserveRepair(now time.Time, sample RepairSample) {
 		late.waitingCount++
 	}
 	elapsed := now.Sub(late.startedAt)
-	if elapsed < repairCheckInterval {
+	if elapsed < repairCheckInterval || float64(sample.RequiredBps)*elapsed.Seconds() < float64(b.capacityBps)*minRepairLinkTime.Seconds() {
 		return
 	}
 	sentBps := 8 * float64(sample.SentBytes-late.startBytes) / elapsed.Seconds()
