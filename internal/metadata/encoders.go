@@ -69,6 +69,8 @@ type EncoderFile struct {
 	Duration time.Duration `json:"duration"`
 	// FragmentNumber is the sequence number of the first MP4 fragment, or 0.
 	FragmentNumber uint32 `json:"fragment_number,omitempty"`
+	// FirstStartedAt is StartedAt of the first fragment of its encoder, if the file is known to follow that.
+	FirstStartedAt time.Time `json:"first_started_at,omitzero"`
 	// Counters has the first and the last continuity counter of the MPEG-TS packets, by PID.
 	Counters map[uint16][2]byte `json:"counters,omitempty"`
 }

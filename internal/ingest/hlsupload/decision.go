@@ -51,8 +51,10 @@ type decision struct {
 	candidates []*candidate
 	// sections has the initialization sections that no run has claimed.
 	sections []metadata.InitializationSection
-	changed  <-chan struct{} // Identifies the state of the queue.
-	madeAt   time.Time
+	// open is the latest playlist without EXT-X-ENDLIST at this server.
+	open    openPlaylist
+	changed <-chan struct{} // Identifies the state of the queue.
+	madeAt  time.Time
 }
 
 // getDecision returns the decision for the present history and queue. The requests that wait share it for a moment,
@@ -62,24 +64,25 @@ func (e *encoder) getDecision() *decision {
 	if cached := e.decision; cached != nil && cached.history == e.history && cached.changed == changed && time.Since(cached.madeAt) < pollInterval/2 {
 		return cached
 	}
-	d := &decision{history: e.history, backlog: e.queue.copyBacklog(), sections: e.listSections(), changed: changed, madeAt: time.Now()}
+	d := &decision{history: e.history, backlog: e.queue.copyBacklog(), sections: e.listSections(), open: e.listings.getOpenPlaylist(), changed: changed, madeAt: time.Now()}
 	e.decision = d
-	for _, local := range d.backlog.files {
-		e.listings.markFile(local)
-		local.updateSavedDigest(d.listRuns())
-		d.addCandidate(local, true)
-	}
+	files := slices.Clone(d.backlog.files)
 	for _, recorded := range d.record.Waiting {
-		if !isForgotten(recorded) {
-			d.addCandidate(&file{EncoderFile: recorded}, false)
+		if !isForgotten(recorded) && !slices.ContainsFunc(d.backlog.files, func(local *file) bool { return local.isRequest(recorded) }) {
+			files = append(files, &file{EncoderFile: recorded})
 		}
 	}
-	slices.SortFunc(d.candidates, func(first, second *candidate) int {
+	slices.SortFunc(files, func(first, second *file) int {
 		return cmp.Or(cmp.Compare(first.Index, second.Index), first.StartedAt.Compare(second.StartedAt))
 	})
+	for _, f := range files {
+		e.listings.markFile(f)
+		d.addCandidate(f)
+	}
 	d.proveCandidates(false)
 	for _, c := range d.candidates {
-		if d.followsOtherRun(c) {
+		if previous := d.findPredecessorInOtherRun(c); previous != nil {
+			c.FirstStartedAt = cmp.Or(c.FirstStartedAt, previous.FirstStartedAt)
 			c.isContinuation, c.isProved, c.isObsolete = false, true, d.isOutlasted(c.file)
 		}
 	}
@@ -87,13 +90,17 @@ func (e *encoder) getDecision() *decision {
 	return d
 }
 
-func (d *decision) addCandidate(f *file, isLocal bool) {
-	if _, isSaved := d.findRequest(f); isSaved || (!isLocal && d.findCandidate(func(c *candidate) bool { return c.isRequest(f.EncoderFile) }) != nil) {
+func (d *decision) addCandidate(f *file) {
+	if _, isSaved := d.findRequest(f); isSaved {
 		return
 	}
-	c := &candidate{file: f, isLocal: isLocal, isContinuation: d.isContinuation(f)}
+	c := &candidate{file: f, isLocal: f.body != nil}
+	if c.isLocal {
+		f.updateSavedDigest(d.listRuns())
+	}
+	c.isContinuation = d.isContinuation(f)
 	_, c.isCopy = d.findOriginal(f)
-	c.isSuspect = len(d.listRivals(f, c.isContinuation)) > 0
+	c.isSuspect = d.isSuspect(f, c.isContinuation)
 	c.isProved = !c.isSuspect && (!c.isContinuation || !d.mayNeedLostSection(f))
 	c.isObsolete = (c.isSuspect || !c.isContinuation) && (d.isOutlasted(f) || (c.isCopy && d.current.dueAt.After(f.StartedAt)))
 	if f.RunName != 0 && !c.isContinuation {
@@ -122,13 +129,20 @@ func (d *decision) isContinuation(f *file) bool {
 		return false
 	}
 	lag := current.measureLag(f)
-	if current.hasEnded() {
+	follows := func(isContinuation bool) bool {
+		return d.findCandidate(func(c *candidate) bool {
+			return c.isContinuation == isContinuation && !c.isObsolete && countSteps(c.Index, f.Index) == 1 && c.precedes(f)
+		}) != nil
+	}
+	switch {
+	case (current.hasEnded() || current.isEnding) && follows(false):
+		return false
+	case current.hasEnded():
 		return f.Index > *current.EndIndex && lag.Abs() <= paceTolerance
+	case lag.Abs() > paceTolerance && current.countMissing(f.Index) > 0 && d.findDisplacedRun(f) != nil && !follows(true):
+		return false
 	}
-	if lag < -paceTolerance {
-		return current.countMissing(f.Index) == 0 || d.findDisplacedRun(f) == nil
-	}
-	return lag <= paceTolerance || (d.findDisplacedRun(f) == nil && !d.hasSectionOfNextRun(f))
+	return lag <= paceTolerance || !d.hasSectionOfNextRun(f)
 }
 
 // findDisplacedRun returns an earlier run whose section the fragment f needs, because it continues that run at its pace, or nil.
@@ -141,13 +155,13 @@ func (d *decision) findDisplacedRun(f *file) *run {
 	return nil
 }
 
-// followsOtherRun reports whether c fits a proved file of a run that has not started better than the current run.
-func (d *decision) followsOtherRun(c *candidate) bool {
+// findPredecessorInOtherRun returns a proved file of a run that has not started, which c fits better than the current run, or nil.
+func (d *decision) findPredecessorInOtherRun(c *candidate) *candidate {
 	deviation := paceTolerance
 	if c.isContinuation {
 		deviation = min(d.current.measureLag(c.file).Abs(), arrivalDelay)
 	} else if c.isObsolete || (c.isCopy && !c.isProved) {
-		return false
+		return nil
 	}
 	return d.findCandidate(func(other *candidate) bool {
 		if other.isContinuation || !other.isProved || !other.precedes(c.file) {
@@ -160,7 +174,7 @@ func (d *decision) followsOtherRun(c *candidate) bool {
 		// The files of two encoders can coincide, so one short interval does not outweigh the current run's pace.
 		c.isInBurst = interval >= 0 && (d.current == nil || other.StartedAt.After(d.current.newestAt)) && (other.isInBurst || deviation > paceTolerance/2)
 		return c.isInBurst
-	}) != nil
+	})
 }
 
 // selectNext returns the file that is saved or rejected next, or nil if none is ready.
@@ -190,16 +204,17 @@ func (d *decision) computeDelay(c *candidate) time.Duration {
 	if c.isContinuation {
 		firstIndex = current.getNextIndex()
 	}
-	isAtOtherServer := func(other *candidate) bool { return other.isProved && !other.isObsolete && other.precedes(c.file) }
-	isQueueFilling := len(d.backlog.files) >= maxWaitingCount
+	isPending := func(other *candidate) bool { // It is at another server, or its turn has not come.
+		return (other.isProved || (other.isContinuation && other.isListed)) && !other.isObsolete && other.precedes(c.file)
+	}
 	switch {
 	case c.isContinuation && current.countMissing(c.Index) == 0:
 		return 0
-	case !c.isContinuation && current != nil && !current.isSilent() && !current.isReplacedBy(c.file) && !isQueueFilling:
+	case !c.isContinuation && current != nil && !d.hasOutwaitedCurrentRun(c) && !current.isReplacedBy(c.file):
 		return arrivalDelay
 	case !c.isContinuation && c.isFirst():
 		return pollInterval // The handlers of a burst start in any order.
-	case d.backlog.isArriving(firstIndex, c.Index), d.findCandidate(isAtOtherServer) != nil:
+	case d.backlog.isArriving(firstIndex, c.Index), d.findCandidate(isPending) != nil:
 		return arrivalDelay
 	case c.isContinuation && time.Since(d.advancedAt) < listingTimeout: // Another server may have the next file of a backlog.
 		return arrivalDelay
@@ -207,12 +222,24 @@ func (d *decision) computeDelay(c *candidate) time.Duration {
 	return reorderDelay
 }
 
+// hasOutwaitedCurrentRun reports whether c has left the current run enough time for its next file. Short files would fill the queue.
+func (d *decision) hasOutwaitedCurrentRun(c *candidate) bool {
+	return d.current.isSilent() || len(d.backlog.files) >= maxWaitingCount || (c.isLocal && time.Since(c.receivedAt) >= arrivalDelay)
+}
+
+func (d *decision) isRecorded(c *candidate) bool {
+	return slices.ContainsFunc(d.record.Waiting, c.isRequest)
+}
+
 // isExpired reports whether the request of c gets its answer without a save.
 func (d *decision) isExpired(c *candidate) bool {
 	timeout := arrivalDelay + reorderDelay
-	if c.isCopy && c.isRecorded { // Any server can save it later, from the window.
+	if c.isCopy && d.isRecorded(c) && !c.isContinuation { // Any server can save it later, from the window.
 		timeout = min(timeout, c.getDuration()+paceTolerance/2)
 	}
 	// While a backlog is being saved, the successors of c can pass for files of the current run.
-	return c.isObsolete || (!c.isProved && time.Since(c.receivedAt) >= timeout && time.Since(d.advancedAt) >= listingTimeout)
+	isAhead := func(other *candidate) bool {
+		return other.isLocal && other.isProved && !other.isObsolete && other.StartedAt.Before(c.StartedAt)
+	}
+	return c.isObsolete || (!c.isProved && time.Since(c.receivedAt) >= timeout && d.findCandidate(isAhead) == nil)
 }

@@ -116,9 +116,9 @@ func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, erro
 	decided := e.getDecision()
 	own, next := decided.findCandidate(func(c *candidate) bool { return c.file == f }), decided.selectNext()
 	switch {
-	case next == own:
+	case next == own && (own.isContinuation || !isRoutine):
 		return e.applyFile(ctx, decided, own, isRoutine)
-	case next != nil && !next.isLocal && own.isProved:
+	case next != nil && !next.isLocal && next.precedes(f) && !isRoutine:
 		if err := e.restoreFile(ctx, decided, next, f); errors.Is(err, errChanged) {
 			return ingest.Result{}, err
 		}
@@ -126,8 +126,9 @@ func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, erro
 		e.lastSave = savedFile{} // The next step reads the cluster's state.
 	case decided.isExpired(own):
 		return e.dropFile(decided, own)
+	case next == nil:
+		e.recordWaitingFiles(ctx, decided)
 	}
-	e.recordWaitingFiles(ctx, decided)
 	return ingest.Result{}, errUndecided
 }
 
@@ -189,9 +190,8 @@ func (e *encoder) recordWaitingFiles(ctx context.Context, decided *decision) {
 	var added []metadata.EncoderFile
 	var waitingCount int
 	for _, c := range decided.candidates {
-		c.isRecorded = c.isRecorded || slices.ContainsFunc(e.history.record.Waiting, c.isRequest)
 		if c.isLocal && !c.isObsolete && (!c.isProved || !c.isContinuation) && time.Since(c.receivedAt) > pollInterval {
-			if waitingCount++; !c.isRecorded && waitingCount <= maxWaitingCount {
+			if waitingCount++; !decided.isRecorded(c) && waitingCount <= maxWaitingCount {
 				added = append(added, c.EncoderFile)
 			}
 		}
@@ -285,8 +285,10 @@ func (e *encoder) submitFile(ctx context.Context, f *file, isRoutine bool) (inge
 		}
 		saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: f.Index, RequestID: f.RequestID}
 		saved.Number, saved.Duration, saved.Digest = result.Number, upload.Duration, f.computeSavedDigest(current)
-		current.Last = f.EncoderFile
+		e.listings.markFile(f)
+		current.Last, current.isEnding = f.EncoderFile, f.isListedLast
 		current.addSegment(saved)
+		e.history.record.Waiting = slices.DeleteFunc(slices.Clone(e.history.record.Waiting), f.isRequest)
 		e.history.advancedAt = time.Now()
 		if result.Created { // Another server may be ahead otherwise.
 			e.lastSave = savedFile{number: result.Number, isListed: isListed}

@@ -29,7 +29,7 @@ func (e *encoder) endRun(ctx context.Context, end playlistEnd) error {
 		}
 		current := e.history.current
 		if current == nil || current.ID != endedRunID || !current.hasEnded() {
-			if isOwn, err := e.getDecision().isEndOfCurrentRun(end, e.listings.getOpenPlaylist()); !isOwn {
+			if isOwn, err := e.getDecision().isEndOfCurrentRun(end); !isOwn {
 				return err
 			}
 		}
@@ -57,7 +57,7 @@ func (e *encoder) endRun(ctx context.Context, end playlistEnd) error {
 
 // isEndOfCurrentRun returns errUndecided while end must wait. The rule is that for a file: unless only
 // the current run can have sent it, it must arrive at the right time, and that run must be silent.
-func (d *decision) isEndOfCurrentRun(end playlistEnd, open openPlaylist) (bool, error) {
+func (d *decision) isEndOfCurrentRun(end playlistEnd) (bool, error) {
 	current, waitTime := d.current, time.Since(end.receivedAt)
 	mayPrecede := func(c *candidate) bool {
 		return c.isLocal && c.RunName == end.RunName && c.Index <= end.lastIndex && (c.isContinuation || !c.StartedAt.After(end.StartedAt) || c.Index == end.lastIndex) &&
@@ -76,7 +76,7 @@ func (d *decision) isEndOfCurrentRun(end playlistEnd, open openPlaylist) (bool, 
 		return true, nil
 	case waitTime < reorderDelay: // The playlist may have overtaken the only file of a run.
 		return false, errUndecided
-	case !isPossible, isSuspect && !current.mayEndAt(end, open):
+	case !isPossible, isSuspect && !current.mayEndAt(end, d.open):
 		return false, nil
 	case !current.isSilent() && waitTime < arrivalDelay:
 		return false, errUndecided

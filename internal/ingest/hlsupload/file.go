@@ -50,8 +50,8 @@ type file struct {
 	isListed bool
 	// isListedFirst is true if that playlist has no other file.
 	isListedFirst bool
-	// isRecorded is true once metadata.EncoderRecord.Waiting has had the file.
-	isRecorded bool
+	// isListedLast is true if that playlist has EXT-X-ENDLIST.
+	isListedLast bool
 	// savedDigests caches the result of computeSavedDigest, by run ID.
 	savedDigests map[string]segment.Digest
 }
@@ -67,6 +67,9 @@ func newFile(request metadata.EncoderRequest, index uint64, body []byte) *file {
 	} else {
 		f.Digest, f.Counters = sha256.Sum256(body), media.ReadCounters(body)
 		timing, _ = media.MeasureMPEGTS(body)
+	}
+	if f.FragmentNumber == 1 {
+		f.FirstStartedAt = f.StartedAt
 	}
 	f.Start, f.Duration = timing.Start, timing.Duration
 	return f

@@ -166,7 +166,7 @@ func (e *encoder) describeNewestFile(ctx context.Context, current, known *run) {
 			setSection(&current.EncoderRun, known.Section)
 		}
 		if known.Last.Index >= current.Last.Index {
-			current.Last = known.Last
+			current.Last, current.isEnding = known.Last, known.isEnding
 		}
 		current.addSegment(known.newest)
 	}

@@ -40,9 +40,9 @@ type listing struct {
 	duration time.Duration
 	listedAt time.Time // The start of the request.
 	position uint64    // In the playlist.
-	// lastAt is listedAt of the latest playlist that has ended with the file, and isOnly whether that had no other.
-	lastAt time.Time
-	isOnly bool
+	// lastAt is listedAt of the latest playlist that has ended with the file, isOnly whether that had no other, and isEnd whether it had EXT-X-ENDLIST.
+	lastAt        time.Time
+	isOnly, isEnd bool
 }
 
 func newListings() *listings {
@@ -58,7 +58,7 @@ func (l *listings) addPlaylist(files []listedFile, hasEnded bool, startedAt time
 		if index, hasIndex := parseFileIndex(listed.uri); hasIndex && listed.duration >= media.MinSegmentDuration && listed.duration <= media.MaxSegmentDuration {
 			entry := l.byIndex[index]
 			if entry.duration, entry.listedAt, entry.position = listed.duration, startedAt, uint64(position); position == len(files)-1 {
-				entry.lastAt, entry.isOnly = entry.listedAt, position == 0
+				entry.lastAt, entry.isOnly, entry.isEnd = entry.listedAt, position == 0, hasEnded
 			}
 			l.byIndex[index], l.lastDuration = entry, listed.duration
 		}
@@ -92,7 +92,7 @@ func (l *listings) markFile(f *file) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if listed := l.byIndex[f.Index]; f.StartedAt.Sub(listed.lastAt).Abs() < listingTimeout {
-		f.isListed, f.isListedFirst = true, listed.isOnly
+		f.isListed, f.isListedFirst, f.isListedLast = true, listed.isOnly, listed.isEnd
 	}
 }
 

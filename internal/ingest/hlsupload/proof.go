@@ -9,21 +9,26 @@ import (
 // provingFileCount consecutive files are too many to be late or repeated requests.
 const provingFileCount = 3
 
-// listRivals returns the known runs of which f can be a late or repeated file. For a continuation it omits
-// the current run, and a run whose output the current one repeats, because their files are interchangeable.
-func (h *history) listRivals(f *file, isContinuation bool) []*run {
-	return slices.DeleteFunc(h.listRuns(), func(other *run) bool {
-		if !isContinuation {
-			return !other.mayHaveSent(f)
-		}
-		previous, isSaved := other.inWindow[h.current.newest.Index]
-		isRepeated := (other.First.Digest == h.current.First.Digest && other.hasCopyOf(f)) || (isSaved && previous.Digest == h.current.newest.Digest)
-		return other == h.current || isRepeated || !other.mayHaveSent(f)
-	})
+// isSuspect reports whether f can be a late or repeated file of a known run. For a continuation only earlier runs
+// count, and none if the current run repeats the output of one that has f, because their files are interchangeable.
+func (h *history) isSuspect(f *file, isContinuation bool) bool {
+	current := h.current
+	if current == nil {
+		return false
+	} else if !isContinuation {
+		// Such a file may have lost its index to a late one.
+		isDisplaced := f.Index == current.newest.Index && !f.isFirst() && current.hasFormatOf(f) && f.StartedAt.Sub(current.newestAt).Abs() <= paceTolerance
+		return isDisplaced || slices.ContainsFunc(h.listRuns(), func(other *run) bool { return other.mayHaveSent(f) })
+	}
+	isRepeated := func(other *run) bool {
+		previous, isSaved := other.inWindow[current.newest.Index]
+		return other.hasCopyOf(f) && (other.First.Digest == current.First.Digest || (isSaved && previous.Digest == current.newest.Digest))
+	}
+	return !slices.ContainsFunc(h.earlier, isRepeated) && slices.ContainsFunc(h.earlier, func(other *run) bool { return other.mayHaveSent(f) })
 }
 
 // proveCandidates proves the continuations of the current run, or the other files. What a late or repeated
-// request cannot imitate is a running encoder: the pace of the current run, or a series of consecutive files.
+// request cannot imitate is a running encoder: its playlists, its pace, or a series of consecutive files.
 func (d *decision) proveCandidates(isContinuation bool) {
 	candidates := slices.DeleteFunc(slices.Clone(d.candidates), func(c *candidate) bool { return c.isObsolete || c.isContinuation != isContinuation })
 	findNext := func(c *candidate) *candidate {
@@ -33,7 +38,7 @@ func (d *decision) proveCandidates(isContinuation bool) {
 		return nil
 	}
 	for _, c := range candidates {
-		c.isProved = c.isProved || (isContinuation && d.isOnTime(c)) || (!isContinuation && d.isFirstOfNewRun(c))
+		c.isProved = c.isProved || (isContinuation && d.isOfCurrentRun(c)) || (!isContinuation && d.isFirstOfNewRun(c))
 	}
 	for _, first := range candidates {
 		series := []*candidate{first}
@@ -48,21 +53,23 @@ func (d *decision) proveCandidates(isContinuation bool) {
 	}
 }
 
-// isOnTime reports whether the continuation c has arrived when the current run should send it. One that is
-// early or equals a rival's file first leaves time for another file with its index.
-func (d *decision) isOnTime(c *candidate) bool {
-	lag, isNext := d.current.measureLag(c.file), d.current.countMissing(c.Index) == 0
+// isOfCurrentRun reports whether the current run has sent its continuation c. The next file counts unless it is off pace and lacks
+// the playlist that the run sends after each. One that is early or equals a rival's file first leaves time for another with its index.
+func (d *decision) isOfCurrentRun(c *candidate) bool {
+	current := d.current
+	lag := current.measureLag(c.file)
+	isOnTime := lag >= -paceTolerance && lag <= c.getDuration()+reorderDelay // Until then, its successor waits for it.
+	lacksPlaylist := !c.isListed && d.open.startedAt.After(current.First.StartedAt.Add(-paceTolerance))
 	switch {
-	case !d.current.hasSaved() && c.Index == d.current.First.Index:
+	case !current.hasSaved() && c.Index == current.First.Index:
 		return true
-	case !isNext && d.current.newestAt.Sub(d.current.dueAt) >= arrivalDelay: // The run has lost its pace.
-		return false
+	case current.countMissing(c.Index) > 0:
+		hasPace := current.newestAt.Sub(current.dueAt) < arrivalDelay
+		return isOnTime && hasPace && !c.isCopy && !d.mayNeedLostSection(c.file)
 	case c.isCopy:
-		return lag.Abs() <= paceTolerance && isNext && c.isListed && d.current.isSilent() && !d.hasOtherFormat(c)
-	case lag < -paceTolerance:
-		return isNext && d.current.isSilent()
+		return !lacksPlaylist && d.hasOutwaitedCurrentRun(c) && !d.hasOtherFormat(c)
 	}
-	return lag <= c.getDuration()+reorderDelay && !d.mayNeedLostSection(c.file) // Until then, its successor waits for it.
+	return isOnTime || (d.hasOutwaitedCurrentRun(c) && (lag < 0 || !lacksPlaylist))
 }
 
 // isFirstOfNewRun reports whether c is a first file that has come with a section, or at the pace of a later file that fits no known run.
@@ -79,14 +86,11 @@ func (d *decision) isSeriesLink(c, next *candidate) bool {
 		return false
 	}
 	interval := next.StartedAt.Sub(c.StartedAt)
-	switch lag := interval - next.getDuration(); {
-	case c.isCopy && next.isCopy: // Their encoder may stall.
-		return interval >= -paceTolerance && lag <= saveTimeout
-	case c.isCopy || next.isCopy: // Two inputs can share a file, such as a black one.
-		return lag.Abs() <= paceTolerance && !d.hasOtherFormat(c) && !d.hasOtherFormat(next)
-	default:
-		return interval >= -paceTolerance && lag <= paceTolerance
+	lag, isListed := interval-next.getDuration(), c.isListed && next.isListed
+	if c.isCopy != next.isCopy { // Two inputs can share a file, such as a black one.
+		return (lag.Abs() <= paceTolerance || (isListed && interval >= 0)) && !d.hasOtherFormat(c) && !d.hasOtherFormat(next)
 	}
+	return interval >= -paceTolerance && (lag <= paceTolerance || isListed || (c.isCopy && lag <= saveTimeout))
 }
 
 // provesEncoder reports whether series shows a running encoder although all of its files are suspect.
@@ -96,14 +100,16 @@ func (d *decision) provesEncoder(series []*candidate) bool {
 	if first.isContinuation {
 		return len(series) >= provingFileCount && !d.mayNeedLostSection(last.file)
 	}
-	if len(series) == 1 || (d.current != nil && d.current.hasGapFor(last.file)) {
+	if d.current != nil && d.current.hasGapFor(last.file) {
 		return false
 	}
 	hasFirst := first.isFirst() || slices.ContainsFunc(d.listRuns(), func(source *run) bool { return source.First.Index == first.Index })
 	advance, interval := measureAdvance(first.EncoderFile, last.EncoderFile), last.StartedAt.Sub(first.StartedAt)
-	if len(series) < provingFileCount {
+	if hasFirst && first.isListed && last.isListed && (len(series) > 1 || last.isListedLast) {
+		return true
+	} else if len(series) < provingFileCount {
 		original, _ := d.findOriginal(last.file)
-		return hasFirst && first.isCopy && (interval-cmp.Or(original.Duration, advance)).Abs() <= paceTolerance
+		return len(series) > 1 && hasFirst && first.isCopy && (interval-cmp.Or(original.Duration, advance)).Abs() <= paceTolerance
 	}
 	return hasFirst || interval >= advance/time.Duration(provingFileCount)
 }

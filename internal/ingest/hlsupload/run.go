@@ -16,6 +16,8 @@ import (
 const (
 	// broadcastPrefix marks the broadcasts that any server's HLS ingest may continue or end.
 	broadcastPrefix = health.HLSBroadcastPrefix
+	// maxRequestDelay bounds how late a request can reach its first node. nginx spends 60 s on each of three.
+	maxRequestDelay = 210 * time.Second
 	// maxAdvance keeps the arithmetic on timestamps from overflowing.
 	maxAdvance = 1000 * time.Hour
 )
@@ -31,6 +33,8 @@ type run struct {
 	newestAt time.Time
 	// dueAt is the earliest time at which the encoder can have sent newest, which may have been late.
 	dueAt time.Time
+	// isEnding is true if Last has come with EXT-X-ENDLIST, which may still wait for its proof.
+	isEnding bool
 	// broadcastID names the run's latest known broadcast, or is empty.
 	broadcastID string
 }
@@ -146,7 +150,7 @@ func (r *run) hasCopyOf(f *file) bool {
 func (r *run) mayHaveSent(f *file) bool {
 	_, isSaved := r.inWindow[f.Index]
 	switch {
-	case !r.isRecent() || !r.hasFormatOf(f) || (r.hasEnded() && f.Index > *r.EndIndex):
+	case !r.isRecent() || r.hasPassedLongBefore(f) || !r.hasFormatOf(f) || (r.hasEnded() && f.Index > *r.EndIndex):
 		return false
 	case isSaved:
 		return r.hasCopyOf(f) || (f.needsSection() && r.SectionHash == nil)
@@ -158,6 +162,17 @@ func (r *run) mayHaveSent(f *file) bool {
 		return canFollow(f.EncoderFile, r.First)
 	}
 	return canFollow(r.First, f.EncoderFile) && (r.Last.Index < r.newest.Index || f.Index == r.Last.Index || canFollow(f.EncoderFile, r.Last))
+}
+
+// hasPassedLongBefore reports whether the run has reached the index of f, or stopped, too long before f for any delay.
+func (r *run) hasPassedLongBefore(f *file) bool {
+	passedAt, passedIndex := r.newestAt, r.newest.Index
+	for index, saved := range r.inWindow {
+		if f.Index <= index && index < passedIndex {
+			passedAt, passedIndex = decodeStartTime(saved.RequestID), index
+		}
+	}
+	return !passedAt.IsZero() && f.StartedAt.Sub(passedAt) > maxRequestDelay
 }
 
 // hasGapFor reports whether f fits between two of the run's saved files, in the position of a missing one.

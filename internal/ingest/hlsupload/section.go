@@ -2,6 +2,7 @@ package hlsupload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -90,7 +91,8 @@ func claimSection(record *metadata.EncoderRecord, section *metadata.Initializati
 // hasNewSection reports whether a section has arrived since the current run's newest file, and isEqual tells how it compares with that run's.
 func (d *decision) hasNewSection(isEqual bool) bool {
 	return slices.ContainsFunc(d.sections, func(section metadata.InitializationSection) bool {
-		return section.RunName == d.current.First.RunName && !d.current.hasSentSince(section.CompletedAt) && bytes.Equal(section.Body, d.current.Section) == isEqual
+		isNew := section.CompletedAt.After(d.current.First.StartedAt) && !d.current.hasSentSince(section.CompletedAt)
+		return isNew && section.RunName == d.current.First.RunName && bytes.Equal(section.Body, d.current.Section) == isEqual
 	})
 }
 
@@ -133,7 +135,7 @@ func (d *decision) selectSection(c *candidate, timeout time.Duration) (*metadata
 	var selected *metadata.InitializationSection
 	var selectedDelay time.Duration
 	earlierCount := uint64(max(c.FragmentNumber, 1) - 1)
-	firstAt := c.StartedAt.Add(-multiplyDuration(c.Duration, earlierCount))
+	firstAt := cmp.Or(c.FirstStartedAt, c.StartedAt.Add(-multiplyDuration(c.Duration, earlierCount)))
 	for _, section := range d.sections {
 		distance, delay := section.CompletedAt.Sub(firstAt).Abs(), time.Duration(0)
 		switch {
