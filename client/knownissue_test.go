@@ -24,6 +24,9 @@ func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {
 		"after a 102":          {0, map[string]fakeNode{"a": pauseAfterProcessing, "near": newRedirectingNode("b")}},
 		"after late responses": {2, map[string]fakeNode{"a": hangHandshake, "near": newRedirectingNode("b")}},
 		"with silent standbys": {0, map[string]fakeNode{"a": hangHandshake, "near": hangHandshake, "far": hangHandshake, "farther": hangHandshake}},
+		"with a silent entry too": {0, map[string]fakeNode{
+			"a": hangHandshake, "near": hangHandshake, "far": hangHandshake, "farther": hangHandshake, "d": hangHandshake, "e": newRedirectingNode("b"),
+		}},
 		"through distant redirects": {0, map[string]fakeNode{
 			"a": hangHandshake, "near": newDistantNode(40*time.Millisecond, newRedirectingNode("far")),
 			"far": newDistantNode(130*time.Millisecond, newRedirectingNode("b")), "b": newDistantNode(40*time.Millisecond, newDelayedNode(600*time.Millisecond, serveNextSegment)),
@@ -33,7 +36,7 @@ func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				viewer, transport := startViewer(t, map[string]fakeNode{
 					"d": newRedirectingNode("a"), "a": addHeaders(serveNextSegment, api.HeaderStandby, "http://near, http://far, http://farther"), "b": serveNextSegment,
-				}, "d")
+				}, "d", "e")
 				expectDelivery(t, viewer, "a", 10)
 				transport.setNode("d", hangHandshake)
 				transport.setNode("a", func(request *http.Request) (*http.Response, error) {
@@ -53,7 +56,7 @@ func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {
 						t.Errorf("the resume took %v, expected at most %v", elapsed, resumeBound)
 					}
 				}
-				if name == "after a 102" {
+				if name != "with a silent entry too" && name != "through distant redirects" {
 					assertPromise(t)
 				} else {
 					knownissue.ExpectFailure(t, assertPromise)

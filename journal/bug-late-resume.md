@@ -1,17 +1,37 @@
-# The Go viewer can resume late (open)
+# The Go viewer can resume late (partly open)
 
-**Found by** reading the retry policy and by fault runs. The promise is another server's answer within 4 s of the last byte. These times are from virtual time.
+**Found by** reading the retry policy and by fault runs. The promise is another server's answer within 4 s of the last byte. Resume times are from virtual time.
 
-| The server fails | Resume | Change tried | Result |
+| The server fails | Before | Change | Now |
 |---|---|---|---|
-| After a 102 | 5.8 s | The ordinary timeout after a 102 | In time, but the viewer opens connections whenever its server lacks CPU time. Two tests of that fail |
-| After two late responses | 5.8 s | No doubling of the timeout | In time, but it removes the brake of [packet-shortage.md](packet-shortage.md), whose test fails |
-| With all three standbys | 55 s | A budget of four attempts | In time, but at least four tests of the load in an outage fail. It adds a handshake for each viewer at the few directory nodes |
-| And two distant standbys redirect | 4.13 s | None | 2.9 s of silence, three handshakes and 0.6 s for a replica add up to more than 4 s |
+| After a 102 | 5.8 s | The server repeats its 102 every 2.1 s, and the viewer keeps its ordinary timeout | In time |
+| After two late responses | 5.8 s, up to 11.6 s | Late responses no longer double the timeout | In time |
+| With all three standbys | 55 s | The last standby's timeout starts no backoff, so one entry is asked at once | In time |
+| And the first entry | | None kept; see below | Late by the backoff of 10 to 40 s for each further attempt |
+| And two distant standbys redirect | 4.13 s | None | 4.13 s |
 
-In the first three, the viewer cannot tell a failure from a shortage of CPU time or packets, in which further connections keep the cluster overloaded
-([mass-resume.md](mass-resume.md)). None of the changes was kept, or measured on real processes.
+Three earlier attempts had only removed a wait, and were dropped because tests of that wait failed. None had been measured. The waits were brakes for a [shortage of packets](packet-shortage.md), so these
+were: `scripts/packet-shortage.sh` with a deep queue, 60% of the packets for 6 s and 110% afterwards, at scale 0.002 on three cores.
 
-At 40 kbit/s a refusal can also be late: the body's deadline leaves 1 s, and a new connection takes up to 1.5 s. That has no test.
+| Viewer | Deliveries recover after | Timeouts of viewers |
+|---|---|---|
+| Unchanged, two runs | 36, 38 s | 63,000, 63,000 |
+| No doubling, one run | 36 s | 73,000 |
+| **And the first entry at once**, two runs | 40, 41 s | 82,000, 80,000 |
+| And one pass over all entries, 2 to 4 s apart, while no connection has broken, two runs | Not in 64 s | 142,000, 142,000 |
 
-**Test.** `TestViewerResumesInTimeAfterAnyFailureOfItsServer`, an expected failure for each row.
+**Cost.** About 3 s more for that recovery, and twice as many 102s. Toward a server of 074a7c2 that lacks CPU time, the viewer dials after 2.9 s. The effect on a CPU shortage was not measured.
+
+## Open
+
+- **More silent nodes.** The last row is the attempt. The viewer cannot tell silent nodes from a congested path, on which those dials keep the cluster down. It has no 503 to give.
+- **Redirects.** 2.9 s of silence, three handshakes and 0.6 s for a replica exceed 4 s. The first standby cannot know that its target will be full. Refusing instead of redirecting would meet the bound, but
+  deny a viewer for a second or more a segment that it gets 0.13 s late. That was not built.
+
+## A refusal on a link that collapses
+
+The body's deadline leaves 1 s, and a new connection takes up to 1.5 s at 40 kbit/s. Only clients without a report of their own had the early reset, so a Go viewer whose link had been fast got its
+refusal after 6.7 s in the test. Every body is now measured, at the cost of four system calls. A link that collapses late in a body is still refused late. Up to the collapse it is the same as one that does not,
+and after it no refusal can arrive in time. Refusing both would refuse every link.
+
+**Tests.** `TestViewerResumesInTimeAfterAnyFailureOfItsServer` and `TestMeasuringViewerWhoseLinkCollapsesIsRefusedInTime`, with expected failures for the open cases, and `TestSaturatedServerRepeatsIts102WithinTheViewersTimeout`.

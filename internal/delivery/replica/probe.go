@@ -110,7 +110,7 @@ func (h *Hub) handleProbe(from cluster.NodeID, stream string, isGateway bool) {
 		reply = &replicapb.Status{}
 	}
 	h.updateReplica(stream, func(r *Replica) {
-		if r.isStarted() && r.canServe(from) {
+		if r.isStarted() && r.canServe(from) && r.hasCapacityFor(from) {
 			reply = r.encodeStatus(link, true)
 		} else if r.IsDraining() {
 			reply = nil

@@ -34,8 +34,15 @@ func (r *Replica) canServe(id cluster.NodeID) bool {
 	return r.isOrigin || !r.IsDraining() && len(ancestors) < maxDepth && !slices.Contains(ancestors, id)
 }
 
+// hasCapacityFor is false if copies alone would exceed this server's link, which would make all of them and its saves
+// late. A stream's first subscriber is exempt, because it may have no other source.
+func (r *Replica) hasCapacityFor(id cluster.NodeID) bool {
+	self, _ := r.hub.options.Roster.GetRoster().GetMember(r.hub.options.Self)
+	return len(r.subscribers) == 0 || r.subscribers[id] != nil || self.CapacityBps == 0 || r.hub.GetCopyBps()+r.location.BitrateBps <= self.CapacityBps
+}
+
 func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, now time.Time) {
-	if !r.canServe(from) {
+	if !r.canServe(from) || !r.hasCapacityFor(from) {
 		r.rejectSubscriber(from)
 		return
 	}

@@ -31,14 +31,14 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 	// On a congested path, retransmissions multiply the packets of a handshake. An open connection detects the recovery too.
 	hasConnection := p.node != *new(Node) || slices.ContainsFunc(p.attempts, func(other attempt[Node]) bool { return !other.isQueued() })
 	if hasConnection && dialing.state == stateSearching {
-		dialing.abortAt = max(now+p.silence.base/2, dialing.overdueAt+1)
+		dialing.abortAt = max(now+p.silenceTimeout/2, dialing.overdueAt+1)
 	}
 }
 
 // RecordConnect notes the end of a TCP handshake, which measures the round trip. Of several, the last counts.
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
-		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silence.getTimeout())
+		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
 		dialing.stage, dialing.abortAt, dialing.overdueAt = stageConnected, Never, max(dialing.startedAt+timeout, p.minOverdueAt)
 	}
 }
@@ -96,7 +96,6 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 	if winner == nil {
 		return
 	}
-	p.silence.recordResponse(now - max(winner.startedAt, winner.answeredAt))
 	if winner.stage == stageConfirmed && winner.overdueAt == Never {
 		p.budget.restoreBalance(handshakeCost) // It pays for the failure of one region.
 	} else if !p.hasLostBody {
@@ -110,7 +109,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 // RecordProgress notes that bytes of a body have arrived, and cancels the other attempts.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
-		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silence.getTimeout()
+		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silenceTimeout
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
 		p.ClearUnansweredTime()
 		p.slotServer, p.attempts = winner.node, append(p.attempts[:0], *winner)
@@ -139,7 +138,6 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	if !isFound {
 		return
 	}
-	p.silence.recordResponse(now - max(refused.startedAt, refused.answeredAt))
 	p.ClearUnansweredTime()
 	// A refusal costs about as much CPU time as a segment, so waiting viewers could sustain an overload.
 	// A displaced viewer that lacks capacity keeps asking, because that keeps new viewers out.
@@ -208,13 +206,13 @@ func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
 func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
 	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
 		if sent.node == p.unansweredNode {
-			return now + max(p.silence.getTimeout()-p.unansweredTime, p.getPathAllowance())
+			return now + max(p.silenceTimeout-p.unansweredTime, p.getPathAllowance())
 		}
-		return now + p.silence.getTimeout()
+		return now + p.silenceTimeout
 	}
 	return max(now+p.getPathAllowance(), p.minOverdueAt)
 }
 
 func (p *Policy[Node]) getPathAllowance() time.Duration {
-	return max(p.silence.getTimeout()-timeouts.HeaderDeadline, timeouts.PathAllowance)
+	return max(p.silenceTimeout-timeouts.HeaderDeadline, timeouts.PathAllowance)
 }

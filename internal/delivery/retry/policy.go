@@ -84,9 +84,9 @@ type Step[Node comparable] struct {
 // Policy is the retry state of one viewer. The zero value of Node must not be a node. A Policy is
 // not safe for concurrent use. Its methods ignore an attempt that is not in flight.
 type Policy[Node comparable] struct {
-	silence    adaptiveTimeout
-	candidates rotation[Node]
-	budget     budget
+	silenceTimeout time.Duration
+	candidates     rotation[Node]
+	budget         budget
 
 	state state
 	// node is the last node that answered, or zero if it has failed since. server is the last that sent a 200 or 204.
@@ -113,7 +113,7 @@ type Policy[Node comparable] struct {
 // ListCandidates. silenceTimeout is timeouts.SilenceTimeout, or more on a very long path.
 func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration, seed uint64) *Policy[Node] {
 	return &Policy[Node]{
-		silence: adaptiveTimeout{base: silenceTimeout}, candidates: rotation[Node]{entries: candidates},
+		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
 		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
 	}
 }
@@ -128,7 +128,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 		}
 		if now >= current.overdueAt {
 			// The silence of the viewer's server leaves the budget for the resume.
-			if p.avoidNode(&current); current.state != stateServed && current.overdueAt > p.minOverdueAt {
+			if p.avoidNode(&current); current.state != stateServed && current.overdueAt > p.minOverdueAt && !p.precedesFirstEntry(current.node) {
 				p.budget.spendTime(now, p.computeTimeoutCost(now, &current))
 			}
 			p.attempts[index].overdueAt = Never
@@ -185,7 +185,7 @@ func (p *Policy[Node]) RecordUnansweredTime(now time.Duration, includesPoll bool
 		if p.unansweredNode != waiting.node {
 			p.unansweredNode, p.unansweredTime = waiting.node, 0
 		}
-		if p.unansweredTime += now - max(waiting.startedAt, waiting.answeredAt); p.unansweredTime >= p.silence.getTimeout()+p.getPathAllowance() {
+		if p.unansweredTime += now - max(waiting.startedAt, waiting.answeredAt); p.unansweredTime >= p.silenceTimeout+p.getPathAllowance() {
 			p.avoidNode(waiting)
 		}
 		return
@@ -227,7 +227,7 @@ func (p *Policy[Node]) ReturnToServer(now, notBefore time.Duration) {
 // EndSession cancels the attempts after a final response, such as 404. The next one is a new join.
 func (p *Policy[Node]) EndSession(now time.Duration) {
 	lastID, slotServer := p.lastID, p.slotServer
-	*p = *NewPolicy(p.candidates.entries, p.silence.base, p.budget.random.Uint64())
+	*p = *NewPolicy(p.candidates.entries, p.silenceTimeout, p.budget.random.Uint64())
 	p.lastID, p.slotServer, p.notBefore = lastID, slotServer, now+timeouts.ResumeAllowance
 }
 
@@ -263,6 +263,13 @@ func (p *Policy[Node]) computeTimeoutCost(now time.Duration, overdue *attempt[No
 	return 2 * min(max(now-other.startedAt, queueCost), 2*queueCost) // The whole audience is probably resuming.
 }
 
+// precedesFirstEntry reports whether the timeout of node, the last standby, would start the first backoff. That waits
+// until one entry has been asked, because the standbys are only a few of the running servers.
+func (p *Policy[Node]) precedesFirstEntry(node Node) bool {
+	standbys := p.candidates.standbys
+	return len(standbys) > 0 && standbys[len(standbys)-1] == node && p.budget.balance < handshakeCost && !p.budget.hasBackedOff()
+}
+
 // addAttempt replaces one of two attempts that are not polls: the older, unless it has answered last.
 func (p *Policy[Node]) addAttempt(added attempt[Node]) {
 	if index := len(p.attempts) - 2; index >= 0 && p.attempts[index].state != stateServed {
@@ -279,7 +286,7 @@ func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duratio
 	awaitedUntil := -Never
 	for _, other := range p.attempts {
 		if other.node == node && other.id != ignored {
-			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.silence.getTimeout())
+			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.silenceTimeout)
 		}
 	}
 	return awaitedUntil

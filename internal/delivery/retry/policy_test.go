@@ -424,23 +424,15 @@ func TestResumeKeepsTwoQueuePositionsUntilTheyFail(t *testing.T) {
 	}
 }
 
-func TestRepeatedLateResponsesPostponeTheResume(t *testing.T) {
+func TestRepeatedLateResponsesDoNotPostponeTheResume(t *testing.T) {
 	p, poll := newServedPolicy(t)
-	answerPoll := func(responseTime, expectedTimeout time.Duration) {
-		t.Helper()
-		p.now += responseTime
+	for range 4 {
+		p.now += timeouts.SilenceTimeout + millisecond
 		p.RecordHeaders(p.now, poll, Never)
 		p.RecordCompletion(p.now, poll, false)
-		if poll = p.expectAttempt("own", p.now); p.GetWakeTime()-p.now != expectedTimeout {
-			t.Fatalf("timeout after a response in %v = %v, expected %v", responseTime, p.GetWakeTime()-p.now, expectedTimeout)
-		}
+		poll = p.expectAttempt("own", p.now)
 	}
-	for _, factor := range []time.Duration{1, 2, 4, 4} {
-		answerPoll(timeouts.SilenceTimeout+millisecond, factor*timeouts.SilenceTimeout)
-	}
-	for promptCount := 1; promptCount <= 16; promptCount++ {
-		answerPoll(timeouts.SegmentDuration, 4*timeouts.SilenceTimeout>>(promptCount/8))
-	}
+	p.expectAttempt("near", p.now+timeouts.SilenceTimeout)
 }
 
 func TestLastingRefusalsSlowAllButADisplacedViewerWithoutCapacity(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/placement/admissionhold"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -65,6 +66,7 @@ type Agent struct {
 	routeCalls    chan *routeCall
 	routed        chan struct{}             // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
 	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
+	heardAt       atomic.Pointer[time.Time] // The newest heartbeat.
 	holds         *admissionhold.Table
 	fallbackCount prometheus.Counter
 }
@@ -93,7 +95,13 @@ func New(options Options) *Agent {
 // LocateStream returns the location of stream and the servers to pull it from, best first. Its
 // error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
 func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
-	response, err := a.askForLocation(ctx, stream, true)
+	timeout := callTimeout
+	if heardAt := a.heardAt.Load(); heardAt != nil && time.Since(*heardAt) > heartbeatTimeout { // A join must have time left for etcd.
+		timeout = timeouts.PathAllowance
+	}
+	askContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := a.askForLocation(askContext, stream, true)
 	if err == nil {
 		// Only this question waits for etcd. If it fails, a read by this server would add to etcd's load.
 		if !response.Location.GetLive() {

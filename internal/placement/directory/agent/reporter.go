@@ -181,7 +181,7 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 			r.executeCommand(command)
 			continue
 		}
-		if command.Isolated {
+		if r.heardAt.Store(new(time.Now())); command.Isolated {
 			r.isolatedAt.Store(new(time.Now()))
 		}
 		r.holds.MergeHolds(time.Now(), command.AdmissionHolds.GetRemainingNanoseconds())

@@ -1,0 +1,21 @@
+package directory_test
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+func TestServerThatHearsNoDirectoryNodeLocatesAStreamInTimeForAJoin(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		server := f.servers["east-server-0"]
+		time.Sleep(time.Second)
+		f.unreachableServer.Store(server.id)
+		time.Sleep(2 * time.Second)
+		startedAt := time.Now()
+		if location, _, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 || time.Since(startedAt) > timeouts.PathAllowance {
+			t.Errorf("location = %+v, %v after %v, expected epoch 3 within %v", location, err, time.Since(startedAt), timeouts.PathAllowance)
+		}
+	})
+}
