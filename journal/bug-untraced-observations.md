@@ -21,7 +21,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2 |
 | An abandoned broadcast stayed live beyond 95 s | Several runs with faults; two followed a change of holders |
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared |
-| Three joins got `stale-replica` while all directory nodes were paused | One run |
+| Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 | A blocking reload takes 2.5 s on an ended broadcast | One probe at 074a7c2 |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
