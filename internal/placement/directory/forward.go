@@ -66,7 +66,8 @@ func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Req
 
 // handleUpload buffers the body, so that it can try another server. It outlives its client,
 // because ffmpeg closes its socket right after the body.
-func (f *forwarder) handleUpload(writer http.ResponseWriter, request *http.Request) {
+func (f *forwarder) handleUpload(response http.ResponseWriter, request *http.Request) {
+	writer := &refusableWriter{ResponseWriter: response}
 	// ReverseProxy would watch the client's connection if the context could not be canceled.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
 	defer cancel()

@@ -23,7 +23,7 @@ const (
 
 // forwardHLSFile reads and forwards a request of api.RouteHLSIngest. It returns an error only if it has written nothing.
 // The encoder repeats no request, and the server cannot order the files unless it knows of those that are arriving.
-func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Request, stream string) error {
+func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Request, stream string) error {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	// A delay inside the cluster must not change the order or the pace of the files.
@@ -39,8 +39,10 @@ func (f *forwarder) forwardHLSFile(writer http.ResponseWriter, request *http.Req
 		for round := 1; ; round++ {
 			err := f.forwardRequest(writer, request, stream, body)
 			isLastRound := round >= maxForwardRounds && !api.MayBeInitializationSection(request)
-			// A proxy can try another node, which helps only before the next file.
-			isLastRound = isLastRound || request.Header.Get("X-Forwarded-For") != "" && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay
+			// A proxy can try another node, which helps only before the next file. It may have none, so the rounds continue.
+			if err != nil && request.Header.Get("X-Forwarded-For") != "" && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay {
+				writer.refuseEarly(err)
+			}
 			if err == nil || isLastRound || !timing.SleepFor(ctx, forwardRoundDelay) || time.Since(receivedAt) > api.InitializationSectionTimeout {
 				return err
 			}

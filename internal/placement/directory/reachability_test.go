@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,9 +11,16 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
+type flushRecorder struct {
+	*httptest.ResponseRecorder
+	flushedAt time.Time
+}
+
+func (r *flushRecorder) Flush() { r.flushedAt = cmp.Or(r.flushedAt, time.Now()) }
+
 func TestCutOffNodeLetsAProxyChooseAnother(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/index0.ts", strings.NewReader("video"))
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/init.mp4", strings.NewReader("video"))
 		request.Header.Set("X-Forwarded-For", "192.0.2.1")
 		node := f.directories[cluster.NodeID(request.Host)]
 		f.lookUp(chessURL, http.StatusTemporaryRedirect)
@@ -25,12 +33,19 @@ func TestCutOffNodeLetsAProxyChooseAnother(t *testing.T) {
 			time.AfterFunc(30*time.Second, server.pauseServer(t))
 		}
 		time.Sleep(15 * time.Second)
-		response, sentAt := httptest.NewRecorder(), time.Now()
-		node.mux.ServeHTTP(response, request)
-		if elapsed := time.Since(sentAt); response.Code != http.StatusServiceUnavailable || elapsed > time.Second || node.CheckReachability() == nil {
-			t.Errorf("the file got %d after %v, and CheckReachability() = %v; expected 503 within 1 s, and an error", response.Code, elapsed, node.CheckReachability())
+		if node.CheckReachability() == nil {
+			t.Error("CheckReachability() without a server = nil, expected an error")
 		}
-		time.Sleep(20 * time.Second)
+		response, sentAt := &flushRecorder{ResponseRecorder: httptest.NewRecorder()}, time.Now()
+		node.mux.ServeHTTP(response, request)
+		if delay := response.flushedAt.Sub(sentAt); response.Code != http.StatusServiceUnavailable || delay.Abs() > time.Second {
+			t.Errorf("the proxy got %d after %v, expected 503 within 1 s", response.Code, delay)
+		}
+		// The handler returns early only if a server has the file.
+		if elapsed := time.Since(sentAt); elapsed < 15*time.Second || elapsed > 20*time.Second {
+			t.Errorf("the node has held the file for %v, expected until the servers' return after 15 s", elapsed)
+		}
+		time.Sleep(time.Second)
 		if err := node.CheckReachability(); err != nil {
 			t.Errorf("CheckReachability() after the servers' return = %v, expected nil", err)
 		}
