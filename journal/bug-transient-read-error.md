@@ -39,7 +39,10 @@ starts the server again, which then reports them as any returning holder does. M
 | Add the records to the running server | A second way into the window, and none of the tail reports that were already sent would be corrected |
 | Distrust every damaged log | A kill leaves a file that ends inside a record. That is no wrong read, and must not end broadcasts. The first version also distrusted tails that follow the damage, and an existing test showed that this blocks a drain |
 
-**Cost.** The server's viewers reconnect at that second start. If both holders restart and each has an empty disk or wrong bytes after its tail, the broadcast ends with a jump instead of continuing, and its
-skipped numbers get 503 for 315 s. A power loss that tears a write inside the file's size can cause that.
+**Cost.** The server's viewers reconnect at that second start. If one holder returns with an empty disk and the other with wrong bytes after its tail, the broadcast ends with a jump instead of
+continuing, and its skipped numbers get 503 for 315 s. A torn write looks the same as a wrong read of the only copy.
+
+The first version did that also if both logs had such bytes. A further model-run test showed that a power loss then ends every broadcast. Two such reports now confirm
+each other, because two disks that read wrongly at once are beyond the failure model (`TestBroadcastOutlastsATornWriteOnBothHolders`).
 
 **Tests.** `internal/ingest/segmentlog/wrongread_test.go`, `TestWrongBytesDuringTheStartOfTheOnlyCopyLoseNothing`, and with real processes `TestServerRecoversALogThatWasUnreadableAtItsStart`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
 )
 
@@ -40,4 +41,30 @@ func TestWrongBytesDuringTheStartOfTheOnlyCopyLoseNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A power loss can leave wrong bytes in the unconfirmed end of both logs.
+func TestBroadcastOutlastsATornWriteOnBothHolders(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		for _, holder := range c.servers {
+			if err := holder.options.Log.AppendEntries(segmentlog.Entry{Key: segmentlog.Key{Stream: "other", Epoch: 1, Number: 1}, Body: []byte("torn")}); err != nil {
+				t.Fatal(err)
+			}
+			holder.stop()
+		}
+		for index, holder := range c.servers {
+			disk := holder.disk.SimulateRestart()
+			disk.FlipBit(disk.GetUsedBytes()*8 - 1)
+			if !c.startServer(index, disk).options.Log.MayLackEntries() {
+				t.Fatal("the flipped bit has damaged no record")
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if response := c.servers[0].serveRequest(newUpload("a", 5, makeBody("a", 5))); response.Code != http.StatusCreated {
+			t.Fatalf("the next upload = %d %s, expected 201", response.Code, response.Body)
+		}
+		c.servers[0].expectWindow(t, 4)
+	})
 }

@@ -31,6 +31,8 @@ type recovery struct {
 
 type tailReport struct {
 	hasEntries bool
+	// mayBeTorn replaces hasEntries if wrong bytes follow the tail. That is a power loss if both holders report it.
+	mayBeTorn bool
 	// newest is the holder's newest entry of the epoch or a later one, or nil if it stores none.
 	newest *unsavedSegment
 	// storedKey is durable on the holder in its state stateID.
@@ -106,6 +108,7 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 			answer.HasEntries = answer.HasEntries || e.restored
 		}
 		answer.HasEntries = answer.HasEntries && !s.hasDamagedTail(tailQuery.Epoch, newest)
+		answer.MayLackTail = isRestarted && s.node.mayLackEntries && (newest == nil || newest.precedesDamage)
 	}
 	if newest != nil {
 		if answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord); !newest.isIntact() {
@@ -121,14 +124,10 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	}
 }
 
-// hasDamagedTail reports whether an entry of epoch above newest, which may be nil, has failed its checksum,
-// or may be hidden by damage that the process has found at its start.
+// hasDamagedTail reports whether an entry of epoch above newest, which may be nil, has failed its checksum.
 // Like an empty disk, the report of newest then does not show that higher numbers are unused.
 func (s *stream) hasDamagedTail(epoch uint64, newest *entry) bool {
 	for _, e := range s.window.entries {
-		if e.restored && s.node.mayLackEntries && (newest == nil || newest.precedesDamage) {
-			return true
-		}
 		if e.Epoch == epoch && e.readFailure == readFailureDamage && (newest == nil || e.Number > newest.Number) {
 			return true
 		}
@@ -137,7 +136,7 @@ func (s *stream) hasDamagedTail(epoch uint64, newest *entry) bool {
 }
 
 func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailReport, body []byte) {
-	report := &tailReport{hasEntries: answer.HasEntries, stateID: answer.StateId}
+	report := &tailReport{hasEntries: answer.HasEntries && !answer.MayLackTail, mayBeTorn: answer.HasEntries && answer.MayLackTail, stateID: answer.StateId}
 	isRecovering := s.recovery != nil && answer.Epoch == s.record.Epoch
 	if answer.Newest != nil {
 		report.newest = s.newRecoveredSegment(ingestpb.DecodeSegment(answer.Newest), body)
@@ -172,7 +171,7 @@ func (s *stream) newRecoveredSegment(record metadata.SegmentRecord, body []byte)
 func (s *stream) findRecoveryReason() Reason {
 	owner, backup := s.recovery.tailReports[s.record.Owner.ID], s.recovery.tailReports[s.record.Backup.ID]
 	switch {
-	case owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries):
+	case owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries || owner.mayBeTorn && backup.mayBeTorn):
 		return ReasonRestart
 	case owner != nil && backup != nil:
 		return ReasonJump
