@@ -168,6 +168,10 @@ func (v *Viewer) SwitchStream(stream string) error {
 	if v.isClosed {
 		return ErrClosed
 	}
+	if v.pendingStream == "" && stream == v.stream { // Its request stays open.
+		v.applySwitch(stream)
+		return nil
+	}
 	v.pendingStream = stream
 	v.policy.RecordUnansweredTime(v.readClock(), false)
 	v.interruptRound()

@@ -11,7 +11,10 @@ or 204 for 10 s while it lacked the newest.
 **Second round.** That refused a viewer that follows the rules for up to 10 s: after ten quick switches, or three lost bodies. A request that is the only one on its slot now waits until the
 slot has 2 s of credit, which is within its hold, and pays all that it has. One price of 2 s for every repeat would be simpler, but would let 50 concurrent replays gain 20 segments in 20 s instead of 4.
 
-**Cost.** A loop of single repeats gains one segment in 2 s, as a loop of switches always could. Concurrent requests with one token can still be refused, and so can a resume at a
+An independent, model-run test still got 14 refusals in 1,918 switches: a request overtook the end of the one that its viewer had canceled. Three other open requests are now tolerated, and
+`SwitchStream` to the current stream cancels nothing.
+
+**Cost.** A loop of single repeats gains one segment in 2 s, as a loop of switches always could. Five concurrent requests with one token can still be refused, and so can a resume at a
 server where the viewer spent its last credit under 2 s ago.
 
 **Tests.** `TestViewerWithoutCreditGetsNoFalseAnswer`, `TestViewerWithOneRequestAtATimeIsNeverRefusedForCredit`.

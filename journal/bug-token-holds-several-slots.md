@@ -21,6 +21,8 @@ messages made ended slots look young, and 7 to 20 of 110 HLS players lost their 
 disagreed, and 15 of 60 sessions looped. Now no third server's word ends a committed slot. It only makes the two servers compare ranks, which are wall-clock times that never change in transit.
 A server that forwards a request also tells the target, which deletes a forward that leads back, or names its own target, so that any cycle shrinks. No request waits for an arbiter.
 
+The reproduction of the copy counts slots once, a second after it, and so often counts the reservation of a planned move. A version that follows both links for eight requests each found one slot in 5 of 5 runs, and two at 9a9aa73.
+
 **Cost.** Up to six messages for each resume or move, one for each forwarded request, about 60 bytes for each slot in 10 s, and two records for each viewer. One small synced write every 5 s on each server.
 074a7c2 ignores the new file and messages, so its servers neither register nor arbitrate during an upgrade.
 

@@ -30,9 +30,7 @@ func TestViewerWithoutCreditGetsNoFalseAnswer(t *testing.T) {
 	for _, hasEnded := range []bool{false, true} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.loseBodyWithoutCredit()
-			for _, value := range f.servers["a"].slots.slots.Range { // A viewer with only one request would wait for its credit.
-				value.(*slot).applyUpdate(func(shared *slot) { shared.lease.BeginRequest(time.Now()) })
-			}
+			f.addOpenRequests(maxCanceledRequestCount + 1) // A viewer with fewer would wait for its credit.
 			if hasEnded {
 				f.endBroadcast()
 			}

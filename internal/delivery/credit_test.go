@@ -46,6 +46,23 @@ func TestViewerWithOneRequestAtATimeIsNeverRefusedForCredit(t *testing.T) {
 	}
 }
 
+// addOpenRequests records count requests that never end on each slot of server a.
+func (f *fixture) addOpenRequests(count int) {
+	for _, value := range f.servers["a"].slots.slots.Range {
+		for range count {
+			value.(*slot).applyUpdate(func(shared *slot) { shared.lease.BeginRequest(time.Now()) })
+		}
+	}
+}
+
+func TestRequestThatOvertakesACanceledOneIsNotRefusedForCredit(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.loseBodyWithoutCredit()
+		f.addOpenRequests(1)
+		f.expectSegment(link, 2, "")
+	})
+}
+
 // silenceRecorder measures the longest time without a status line.
 type silenceRecorder struct {
 	*httptest.ResponseRecorder

@@ -114,7 +114,7 @@ func (p *poll) hasFirstPriority() bool {
 // canWaitForGrant reports whether the next segment will be an ordinary live
 // body. The concurrent requests of a replayed token would not use their grants.
 func (p *poll) canWaitForGrant() bool {
-	return p.isOnlyRequest && !p.hasFirstPriority() && p.estimate.Time <= egress.MaxParkedTransferTime && p.GetRaidNotice().To == ""
+	return p.otherRequestCount == 0 && !p.hasFirstPriority() && p.estimate.Time <= egress.MaxParkedTransferTime && p.GetRaidNotice().To == ""
 }
 
 func describeSegment(described *segment.Segment) selection.Candidate {
@@ -194,8 +194,13 @@ func (p *poll) newCreditProblem(withheld *segment.Segment) *api.Problem {
 		"the token has no credit for segment %d of stream %s after its repeats and switches", withheld.Number, p.Stream).WithRetryAfter(timeouts.ResumeAllowance)
 }
 
+// maxCanceledRequestCount requests of a slot may be canceled ones, whose end reaches this server after their successor.
+const maxCanceledRequestCount = 3
+
 // mayRetry is false for the concurrent requests of a replayed token, and for a resume, whose headers cannot wait.
-func (p *poll) mayRetry() bool { return p.isOnlyRequest && !p.isResume() }
+func (p *poll) mayRetry() bool {
+	return p.otherRequestCount <= maxCanceledRequestCount && !p.isResume()
+}
 
 // waitForCredit reports whether it has waited until p.body can be repeated. It does not wait beyond limit if a marker can cover p.body.
 func (p *poll) waitForCredit(ctx context.Context, limit time.Time, newest *segment.Segment) bool {

@@ -43,9 +43,9 @@ type Session struct {
 	requiredNumber uint64
 
 	slot *slot
-	// moveTarget and isOnlyRequest are the state of the slot's lease at the start of the request.
-	moveTarget    cluster.NodeID
-	isOnlyRequest bool
+	// moveTarget and otherRequestCount are the state of the slot's lease at the start of the request.
+	moveTarget        cluster.NodeID
+	otherRequestCount int
 	// abandonedTarget is the target of the move from which this request returns, or "".
 	abandonedTarget cluster.NodeID
 	// grantedBytes of the response need no further grant of the egress scheduler.
@@ -106,7 +106,7 @@ func (s *Session) attachSlot(candidate *slot) (isAttached bool) {
 
 // beginRequest requires exclusive access to attached.
 func (s *Session) beginRequest(attached *slot) {
-	s.slot, s.isOnlyRequest, attached.region = attached, !attached.lease.HasRequests(), s.getRegion()
+	s.slot, s.otherRequestCount, attached.region = attached, attached.lease.GetRequestCount(), s.getRegion()
 	if s.isReservation {
 		attached.lease.BeginReservation()
 	} else {

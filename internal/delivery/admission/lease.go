@@ -52,6 +52,9 @@ func (l *Lease) GetState(now time.Time) LeaseState {
 // HasRequests reports whether a request or a reservation is in progress.
 func (l *Lease) HasRequests() bool { return l.requestCount > 0 }
 
+// GetRequestCount returns the number of requests and reservations in progress.
+func (l *Lease) GetRequestCount() int { return l.requestCount }
+
 // BeginRequest records a request of the viewer. It returns the server to redirect it to, or "".
 func (l *Lease) BeginRequest(now time.Time) (moveTarget cluster.NodeID) {
 	if l.requestCount++; l.state == LeaseReserved {
