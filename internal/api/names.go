@@ -31,6 +31,7 @@ const (
 	HeaderRequestID     = "Bitlark-Request-Id"    // Set by a directory node, on each of its attempts of one upload.
 	HeaderRequestStart  = "Bitlark-Request-Start" // Set likewise for HLS ingest, in RFC 3339 format.
 	HeaderRequestEnd    = "Bitlark-Request-End"
+	HeaderForwardedAt   = "Bitlark-Forwarded-At" // The time of the attempt, a space, and the directory node's ID.
 	HeaderSegment       = "Bitlark-Segment"
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"

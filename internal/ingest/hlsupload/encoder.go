@@ -45,6 +45,7 @@ type encoder struct {
 	queue       *queue
 	listings    *listings
 	losses      *lossDetector
+	clocks      entryClocks
 	turn        *semaphore.Weighted
 
 	// Owned by the request that has the turn.

@@ -63,6 +63,8 @@ type encoderRequest struct {
 	bitrate   int
 	// enteredAt is the time of a directory node's header, or zero.
 	enteredAt time.Time
+	// forwardedAt is that node's api.HeaderForwardedAt, or empty.
+	forwardedAt string
 }
 
 // process describes how one ffmpeg process sends its files.
@@ -121,6 +123,7 @@ func (s testServer) putRequest(sent encoderRequest) int {
 	}
 	if !sent.enteredAt.IsZero() {
 		request.Header.Set(api.HeaderRequestStart, sent.enteredAt.Format(time.RFC3339Nano))
+		request.Header.Set(api.HeaderForwardedAt, sent.forwardedAt)
 		request.Header.Set(api.HeaderRequestEnd, sent.enteredAt.Format(time.RFC3339Nano))
 	}
 	if sent.bitrate != 0 {

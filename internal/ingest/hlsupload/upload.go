@@ -144,7 +144,7 @@ func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.R
 		err = s.verifyKey(request.Context(), stream, request.PathValue("key"))
 	}
 	if err == nil {
-		source, announced := s.useEncoder(stream, request), newTicket(request, readEntryTime(request, api.HeaderRequestStart, time.Now()))
+		source, announced := s.useEncoder(stream, request), newTicket(request, readEntryTime(request, api.HeaderRequestStart, 0, time.Now()))
 		source.queue.addTicket(announced)
 		defer source.queue.removeTicket(announced)
 		buffered := s.options.UploadBudget.BeginUpload(stream, source.key)
@@ -159,23 +159,23 @@ func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.R
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-// readEntryTime returns the time that a directory node has put in the header name, or else localTime.
-func readEntryTime(request *http.Request, name string, localTime time.Time) time.Time {
-	entryTime, err := time.Parse(time.RFC3339Nano, request.Header.Get(name))
-	if err != nil || time.Until(entryTime) > paceTolerance {
-		return localTime
-	}
-	return entryTime
+// entry is the arrival of a request at its first node.
+type entry struct {
+	metadata.EncoderRequest
+	// clockOffset is how far the clock of that node is behind.
+	clockOffset time.Duration
 }
 
-// describeRequest returns the facts about request that are the same in each attempt of a directory node.
-func describeRequest(request *http.Request) (described metadata.EncoderRequest, err error) {
+// describeEntry returns the facts about request that are the same in each attempt of a directory node.
+// It has started at this server at startedAt, and its handler at receivedAt.
+func (e *encoder) describeEntry(request *http.Request, startedAt, receivedAt time.Time) (described entry, err error) {
 	if name := request.PathValue("run"); name != "" {
 		if described.RunName, err = strconv.ParseUint(name, 10, 64); err != nil || described.RunName == 0 {
 			return described, api.NewInvalidRequest("run is %.80q, expected a positive 64-bit integer, such as the start time of the encoder", name)
 		}
 	}
-	described.StartedAt = readEntryTime(request, api.HeaderRequestStart, httpserver.GetRequestStart(request))
+	described.clockOffset = e.clocks.measureOffset(request, receivedAt)
+	described.StartedAt = readEntryTime(request, api.HeaderRequestStart, described.clockOffset, startedAt)
 	nonce, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
 	described.RequestID = encodeRequestID(described.StartedAt, cmp.Or(nonce, rand.Uint64()))
 	return described, nil
@@ -203,10 +203,7 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
-	described, err := describeRequest(request)
-	if err != nil {
-		return err
-	}
+	startedAt, receivedAt := httpserver.GetRequestStart(request), time.Now()
 	stream, err := s.authorizeRequest(request)
 	if err != nil {
 		return err
@@ -220,12 +217,14 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 		writer.Header().Set("Allow", "PUT, POST, DELETE")
 		return api.NewProblem(http.StatusMethodNotAllowed, api.ProblemInvalidRequest, "method is %s, expected PUT, POST or DELETE", request.Method)
 	}
-	name := request.PathValue("file")
-	switch path.Ext(name) {
-	case ".m3u8":
-		err = s.servePlaylist(writer, request, s.useEncoder(stream, request), described)
-	case ".ts", ".m4s", ".mp4":
-		err = s.serveMedia(writer, request, s.useEncoder(stream, request), described)
+	name, source := request.PathValue("file"), s.useEncoder(stream, request)
+	described, err := source.describeEntry(request, startedAt, receivedAt)
+	switch extension := path.Ext(name); {
+	case err != nil:
+	case extension == ".m3u8":
+		err = s.servePlaylist(writer, request, source, described)
+	case extension == ".ts", extension == ".m4s", extension == ".mp4":
+		err = s.serveMedia(writer, request, source, described)
 	default:
 		err = api.NewInvalidRequest("file name is %.80q, expected the extension .m3u8, .ts, .m4s or .mp4", name)
 	}
@@ -282,7 +281,7 @@ func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, bu
 	return body, err
 }
 
-func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder, described metadata.EncoderRequest) error {
+func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder, described entry) error {
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
 	body, err := s.readBody(writer, request, buffered, maxPlaylistBytes)
@@ -301,7 +300,7 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 		lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
 		source.losses.recordPlaylist(ctx, lastIndex)
 		if hasEnded {
-			if err := source.endRun(ctx, playlistEnd{described, lastIndex, receivedAt}); err != nil {
+			if err := source.endRun(ctx, playlistEnd{described.EncoderRequest, lastIndex, receivedAt}); err != nil {
 				return err
 			}
 		}
@@ -310,7 +309,7 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder, described metadata.EncoderRequest) error {
+func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder, described entry) error {
 	name, queued := request.PathValue("file"), newTicket(request, described.StartedAt)
 	bitrateBps, err := ingest.ParseBitrate(request.Header)
 	if err != nil {
@@ -333,7 +332,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initialization), media.MaxInitializationBytes)
 	case isMP4 && len(fragments) == 0:
 		section := metadata.InitializationSection{
-			EncoderRequest: described, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization), CompletedAt: readEntryTime(request, api.HeaderRequestEnd, time.Now()),
+			EncoderRequest: described.EncoderRequest, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization), CompletedAt: readEntryTime(request, api.HeaderRequestEnd, described.clockOffset, time.Now()),
 		}
 		source.queue.addSection(section)
 		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
@@ -352,7 +351,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		return api.NewInvalidRequest("file name is %.80q, expected one that ends in a sequence number, such as index7.ts", name)
 	}
 
-	complete := newFile(described, queued.index, body)
+	complete := newFile(described.EncoderRequest, queued.index, body)
 	complete.bitrateBps = bitrateBps
 	if err := source.queue.attachFile(queued, complete); err != nil {
 		return err

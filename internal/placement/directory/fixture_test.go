@@ -199,7 +199,7 @@ func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	s.openPaths.Store(request.URL.Path, true)
 	body, _ := io.ReadAll(request.Body)
 	s.openPaths.Delete(request.URL.Path)
-	for _, name := range []string{api.HeaderRequestID, api.HeaderRequestStart, api.HeaderRequestEnd} {
+	for _, name := range []string{api.HeaderRequestID, api.HeaderRequestStart, api.HeaderRequestEnd, api.HeaderForwardedAt} {
 		writer.Header()[name] = request.Header[name]
 	}
 	fmt.Fprintf(writer, "%s %s %s %s", s.id, request.Method, request.URL.RequestURI(), body)
