@@ -103,7 +103,9 @@ func (d *decision) addCandidate(f *file) {
 	c.isSuspect = d.isSuspect(f, c.isContinuation)
 	c.isProved = !c.isSuspect && (!c.isContinuation || !d.mayNeedLostSection(f))
 	c.isObsolete = (c.isSuspect || !c.isContinuation) && (d.isOutlasted(f) || (c.isCopy && d.current.dueAt.After(f.StartedAt)))
-	if f.RunName != 0 && !c.isContinuation {
+	if f.RunName != 0 && !c.isContinuation && d.findDisplacedRun(f) != nil {
+		c.isSuspect, c.isProved = false, true
+	} else if f.RunName != 0 && !c.isContinuation {
 		c.isObsolete = c.isObsolete || c.isSuspect || slices.ContainsFunc(d.listRuns(), func(r *run) bool { return r.isRecent() && r.First.RunName > f.RunName })
 	}
 	d.candidates = append(d.candidates, c)
@@ -145,10 +147,10 @@ func (d *decision) isContinuation(f *file) bool {
 	return lag <= paceTolerance || !d.hasSectionOfNextRun(f)
 }
 
-// findDisplacedRun returns an earlier run whose section the fragment f needs, because it continues that run at its pace, or nil.
+// findDisplacedRun returns an earlier run whose encoder still sends, because f continues it at its pace, or nil. Unnamed MPEG-TS needs none.
 func (d *decision) findDisplacedRun(f *file) *run {
 	for _, other := range slices.Backward(d.earlier) {
-		if f.needsSection() && len(other.inWindow) > 0 && !other.hasEnded() && other.leadsTo(f) && other.measureLag(f).Abs() <= paceTolerance {
+		if (f.needsSection() || f.RunName != 0) && len(other.inWindow) > 0 && !other.hasEnded() && other.leadsTo(f) && other.measureLag(f).Abs() <= paceTolerance {
 			return other
 		}
 	}

@@ -364,6 +364,8 @@ func TestRunNearTheFilesOfAnEarlierRunLosesNothing(t *testing.T) {
 	for _, isMP4 := range []bool{false, true} {
 		a, b := encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4)
 		b.section = a.section
+		sharedStart := replaceFile(b, a, 1)
+		sharedStart.files[0] = a.files[0]
 		stall := make(map[string]float64)
 		for index := 3; index < 9; index++ {
 			stall[fmt.Sprint("b", index)], stall[fmt.Sprint("b-list", index)] = 17.8-1.98*float64(index), 17.6-1.98*float64(index)
@@ -374,8 +376,15 @@ func TestRunNearTheFilesOfAnEarlierRunLosesNothing(t *testing.T) {
 		}
 		const expected = "a0 a1 a2 | b0 b1 b2 b3 b4 b5 b6 b7 b8 b9"
 		runScenarios(t, map[string]scenario{
-			"equal first file":         {processes: restart(process{hasEnd: true}, replaceFile(b, a, 0)), expected: strings.Replace(expected, "a0", "b0", 1)},
-			"equal file":               {processes: restart(process{hasEnd: true}, replaceFile(b, a, 1)), expected: strings.Replace(expected, "a1", "b1", 1)},
+			"equal first file": {processes: restart(process{hasEnd: true}, replaceFile(b, a, 0)), expected: strings.Replace(expected, "a0", "b0", 1)},
+			"equal file":       {processes: restart(process{hasEnd: true}, replaceFile(b, a, 1)), expected: strings.Replace(expected, "a1", "b1", 1)},
+			"equal first files in a burst": {
+				processes: []process{
+					{encodedRun: a, fileCount: 6, hasEnd: true, requestInterval: time.Millisecond},
+					{encodedRun: sharedStart, startAt: 5 * time.Second, fileCount: 4, requestInterval: time.Millisecond},
+				},
+				expected: "b0 b1 a2 a3 a4 a5 | b0 b1 b2 b3",
+			},
 			"stall near its last file": {processes: restart(process{}, b), delays: stall, expected: expected},
 		})
 	}
@@ -480,6 +489,10 @@ func TestResentSectionAndSecondEncoder(t *testing.T) {
 		"second encoder outlasts an end": {
 			processes: []process{{encodedRun: a, fileCount: 5, hasEnd: true}, {encodedRun: b, startAt: 1100 * time.Millisecond, fileCount: 8}},
 			expected:  "a0 a1 a2 a3 a4 | b3 b4 b5 b6 b7",
+		},
+		"first named encoder outlasts the second": {
+			processes: []process{{encodedRun: a, fileCount: 9, runName: 1}, {encodedRun: b, startAt: 3300 * time.Millisecond, fileCount: 3, hasEnd: true, runName: 2}},
+			expected:  "a0 a1 | b0 b1 b2 | a4 a5 a6 a7 a8",
 		},
 		"second encoder outlasts a kill": {
 			processes: []process{{encodedRun: a, fileCount: 5}, {encodedRun: b, startAt: 700 * time.Millisecond, fileCount: 8}},

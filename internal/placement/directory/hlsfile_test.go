@@ -47,8 +47,9 @@ func TestFileWaitsForTheReportsOfServers(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		sentAt := time.Now().UTC().Format(time.RFC3339Nano)
-		response := f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/7/index0.ts", "", "video", http.StatusOK)
-		checkMatch(t, response.Body.String(), ".* PUT .*/7/index0.ts video")
+		response := f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/index0.ts", "", "video", http.StatusOK)
+		checkMatch(t, response.Body.String(), ".* PUT .*/index0.ts video")
+		checkMatch(t, f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/7/index0.ts", "", "video", http.StatusOK).Body.String(), ".* PUT .*/7/index0.ts video")
 		checkMatch(t, response.Header().Get(api.HeaderForwardedAt), `\S+Z east-directory-0`)
 		for _, name := range []string{api.HeaderRequestStart, api.HeaderRequestEnd} {
 			if actual := response.Header().Get(name); actual != sentAt {
