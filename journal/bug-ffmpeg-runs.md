@@ -27,7 +27,7 @@ From `libavformat/hlsenc.c` of ffmpeg 5.1, and captures of 5.1.9:
 The documented command puts its start time in the URL. That names the run and orders the runs exactly. For commands without it, `decision.go` applies one rule:
 
 1. A file belongs to the run whose index, timestamps and counters it continues. Among several, that is the one whose pace it keeps best.
-2. A file that a known run can have sent earlier has no effect without proof: the current run's pace, or a series of successors (`proof.go`).
+2. A file that a known run can have sent in the last 210 s has no effect without proof: its playlist, the current run's pace, or a series of successors (`proof.go`). Every file of an undisturbed ffmpeg has the first.
 3. The current run's files are saved by index. Once it is silent, other runs follow in the order of their requests.
 
 The first node stamps each request with the time of its accept, so a delay inside the cluster changes neither order nor pace. The stamp is part of the request ID, which the window keeps with
@@ -43,9 +43,9 @@ without a discontinuity. Lost files are counted from the window, so also across 
 | The same with run names, and with faults only inside the cluster. Neither excludes any schedule | Not applicable | 0 of 3,000 each |
 | Three runs without `-re`, under a second apart | 3 of 18 files, in an independent test | All, also through a paused directory node |
 | Segments saved 5 s after a directory node's pause of 35 s, of 40 of 1 s | 9 to 28 | 35 to 40 |
-| Lines of `hlsupload`, without tests | 2,214 | 2,400 |
+| Lines of `hlsupload`, without tests | 2,214 | 2,508 |
 
-The aim of fewer lines was missed: the decisions are about as long as before, and run names, stamps and the later save of a copy are new.
+The aim of fewer lines was missed: the decisions are no shorter, and run names, stamps and the later save of a copy are new. Two timing constants went, and one came.
 
 ## The first fix, and wrong guesses
 
@@ -65,6 +65,16 @@ regression. etcd held only one unclaimed section, so runs that overlapped in one
 The first version of the new rule failed 53 of 5,000 seeds. Most had one of two causes. A duplicate that was recorded before its original had been saved later passed for an unknown run's file.
 And a first file that fitted a gap of an earlier run was not proved by its own section.
 
+An independent, model-run test of that version (0ea1930) then found that it rejected files without any fault. The seeded test had only real-time runs of under 35 s.
+`TestFilesThatArriveOnceAndInOrderAreAllSaved` draws any pace, stalls, repeated inputs and runs that outlast the window. It failed 336 of 600 seeds then, and 0 of 8,000 now.
+
+- "Pace is the only proof." After a kill, a slow, fast or stalled run lost its files for 5 minutes. Playlists had been left out because a late file and a late playlist can coincide; that is far rarer.
+- "An index that is not in the window was never saved." After a run of over 315 s, a restart on the same input fitted that gap and got 409 throughout.
+- "All files are equally long." A second encoder's section was looked for at the wrong time. Its waiting files now carry the time of its first.
+- "Directory nodes have the servers' time." One that was 5 s behind cost a run a third of its files (`TestClockOfADirectoryNodeLosesNoFile`). Sending the request's age instead would hide the time that it
+  spends in a paused server's socket, so a server keeps the lowest offset that it has seen for each node (`TestForwardedCopiesKeepTheirTimeAcrossAPause`).
+- "A lower name is always late." A second ffmpeg that ran for 4 s took the first off the air. The first now resumes. The reproduction counts that as disorder, although all 17 files are saved.
+
 ## What cannot be decided without a name
 
 A server's input is each request's name, bytes and arrival time. In each case, two histories give the same input and need different results, unless the server decodes the video.
@@ -74,8 +84,8 @@ A server's input is each request's name, bytes and arrival time. In each case, t
 | Run B's fragment 3 arrives on time. Or it is lost, and run A's fragment 3, which never arrived, comes at that instant | Saved. `TestLateFragmentOfAnUnnamedRunDoesNotReplaceALostOne` is the expected failure | After each kill, every file of the next run would be rejected for 5 minutes |
 | Run A stalls for 20 s. Or A is killed, and B loses its section and as many files as A had sent | Saved. `TestUnnamedRunThatLosesAsManyFilesAsAKilledRunHadDoesNotGetItsSection` is the expected failure | One stall early in a run would end it for good |
 | The same, but files are missing too | 400, until the run regains its pace or resends its section | It is rejected |
-| A restart on the same input sends one file. Or a proxy repeats file 0 | A repetition | It is not saved |
-| A restart on the same input sends two files in real time, or three. Or a proxy repeats those after the end | A restart | Every restart on the same input would be lost |
+| A restart on the same input sends one file and is killed. Or a proxy repeats file 0 | A repetition | It is not saved |
+| A restart on the same input sends two files. Or a proxy repeats those after the end | A restart | Every restart on the same input would be lost |
 
 With MPEG-TS the first case needs equal counters on every PID too, which is one in 16 for each track. A repeated fragment can replace a lost one only if both runs have one video format.
 
@@ -88,7 +98,7 @@ A node holds at most 64 requests of a stream. Ten runs of six files in one secon
 
 ## Tests
 
-`TestLateAndRepeatedFilesStartAndEndNothing`, `TestRunsThatArriveWithinASecondAreAllSaved`, `TestRunsSurviveRandomFaults`, `TestNamedRunsSurviveRandomFaults`, `TestRunsSurviveRandomFaultsInsideTheCluster`,
+`TestFilesThatArriveOnceAndInOrderAreAllSaved`, `TestLateAndRepeatedFilesStartAndEndNothing`, `TestRunsThatArriveWithinASecondAreAllSaved`, `TestRunsSurviveRandomFaults`, `TestNamedRunsSurviveRandomFaults`, `TestRunsSurviveRandomFaultsInsideTheCluster`,
 `TestRunsSurviveCoincidingFaults`, `TestAnnouncedFileDelaysItsSuccessor`, `TestSlowFileIsAnnouncedToAServer`, `TestFileWaitsForTheReportsOfServers` and `TestLostFilesAreCountedAtTheStartAndAcrossServers`.
 
 The seeded tests disturb a quarter of all requests. For unnamed runs the generator postpones an earlier run's request that would arrive near the time of a later run's with the same

@@ -5,7 +5,7 @@
 | Seen | Where it is recorded | State |
 |---|---|---|
 | A small raid loses a replica while it grows | [`hosting-rule.md`](hosting-rule.md) | Reproduced in the simulator: `raid-regional` at scales 0.005 and 0.01 had one reversal in 3 of 8 runs (seeds 1 to 4). `TestSmallRaidRemovesNoReplicaWhileItGrows` is an expected failure |
-| An HLS viewer got 404 after a CPU shortage | [`cpu-queue.md`](cpu-queue.md) | Not run again |
+| An HLS viewer got 404 after a CPU shortage | [`cpu-queue.md`](cpu-queue.md) | Not reproduced. Three runs of `raid-after-shortage` (scale 0.001, seeds 1 to 3, half HLS viewers, three cores) had no 404 in 431,595 viewer exchanges. Nor had 6,252 HLS requests under 46 pauses of nodes |
 | Drops in dense and random fault runs; failovers of 5 to 7 s | [`fault-runs.md`](fault-runs.md) | Not run again |
 | `stale-replica` outside a cut region that had etcd's leader | [`etcd-access.md`](etcd-access.md) | Not run again |
 | Takeovers without a failure, at 1,000 streams | [`ingest-throughput.md`](ingest-throughput.md) | Not run again |
@@ -17,12 +17,11 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 
 | Seen | Conditions |
 |---|---|
-| Two fMP4 files that had got 409 were saved 8 s later in the next run, with the wrong section and no marker. A second forwarded copy is suspected | Once, at 0514afc, on saturated cores |
-| Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2 |
+| Two fMP4 files that had got 409 were saved 8 s later in the next run, with the wrong section and no marker. A second forwarded copy is suspected | Once, at 0514afc, on saturated cores. Not seen again on real processes. A forwarded copy now [keeps the time of its first arrival](bug-ffmpeg-runs.md), and `TestForwardedCopiesKeepTheirTimeAcrossAPause` shows the suspected sequence: without that time, two fragments get the next run's section |
+| Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2. Not reproduced in 4 pauses at 9a9aa73 and 12 at 0ea1930, with six streams each. At 9a9aa73 the backlog overflowed a queue of 24 files and took over 5 s to save. [It now holds 48](bug-ffmpeg-runs.md) |
 | An abandoned broadcast stayed live beyond 95 s | Several runs with faults; two followed a change of holders |
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
-| A blocking reload takes 2.5 s on an ended broadcast | One probe at 074a7c2 |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
 12 broadcasts each, exactly the 23 broadcasts of which that server was a holder stopped, and the other 13 paused for at most 0.6 s. A restarted holder needs a new epoch, which a fence must refuse; the manual now says so.
