@@ -8,7 +8,7 @@
 | An HLS viewer got 404 after a CPU shortage | [`cpu-queue.md`](cpu-queue.md) | Not reproduced. Three runs of `raid-after-shortage` (scale 0.001, seeds 1 to 3, half HLS viewers, three cores) had no 404 in 431,595 viewer exchanges. Nor had 6,252 HLS requests under 46 pauses of nodes |
 | Drops in dense and random fault runs; failovers of 5 to 7 s | [`fault-runs.md`](fault-runs.md) | Not run again |
 | `stale-replica` outside a cut region that had etcd's leader | [`etcd-access.md`](etcd-access.md) | Not run again |
-| Takeovers without a failure, at 1,000 streams | [`ingest-throughput.md`](ingest-throughput.md) | Not run again |
+| Takeovers without a failure, at 1,000 streams | [`ingest-throughput.md`](ingest-throughput.md) | Not reproduced at a lower bitrate. Three runs of `BenchmarkIngestLoad/streams=1000` at 936a3e8, on four cores and tmpfs, had no takeover, with a p99 of 1.8, 1.8 and 0.1 s. Their segments had 400 kB instead of 1.5 MB, which would need 45 GB |
 | Joins refused beside free capacity, after a cut or a server's return | [`region-evacuation.md`](region-evacuation.md), [`late-reports.md`](late-reports.md) | Not run again |
 
 ## Leads from the tests of the bug fixes
@@ -19,8 +19,8 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 |---|---|
 | Two fMP4 files that had got 409 were saved 8 s later in the next run, with the wrong section and no marker. A second forwarded copy is suspected | Once, at 0514afc, on saturated cores. Not seen again on real processes. A forwarded copy now [keeps the time of its first arrival](bug-ffmpeg-runs.md), and `TestForwardedCopiesKeepTheirTimeAcrossAPause` shows the suspected sequence: without that time, two fragments get the next run's section |
 | Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2. Not reproduced in 4 pauses at 9a9aa73 and 12 at 0ea1930, with six streams each. At 9a9aa73 the backlog overflowed a queue of 24 files and took over 5 s to save. [It now holds 48](bug-ffmpeg-runs.md) |
-| An abandoned broadcast stayed live beyond 95 s | Several runs with faults; two followed a change of holders |
-| Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared |
+| An abandoned broadcast stayed live beyond 95 s | [Traced and fixed](bug-idle-broadcast-stays-live.md#after-a-failover) for a failover. After a restore or a restart of both holders, the 90 s still begin again |
+| Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared. Reproduced only on a busy machine: [see below](#slow-saves) |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -28,9 +28,23 @@ Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-re
 
 Only read, not run:
 
-- `PreviousVoters` may never clear while the backup runs 074a7c2 or lacks etcd, and `replaceVoters` ignores etcd's quota alarm.
 - Copies are never refused for capacity, and a full peer queue ends all subscriptions of that peer.
 - With `max_fails=0`, nginx keeps trying an unreachable directory node.
+
+## Slow saves
+
+Nine servers in three regions saved 18 streams of 1 s segments. Seven servers got SIGTERM in turn, or two of three etcd members were stopped four times.
+
+| Fault | Round trip between regions | Runs | Slowest save after the first fault |
+|---|---|---|---|
+| Drains | None | 1 | Under 0.4 s |
+| Drains, with three clusters on four cores and a delay line in Python | 80 ms | 2 | 2.0 and 1.95 s |
+| Drains, one cluster, at 936a3e8 | 80 ms | 3 | 0.76, 0.74 and 0.76 s |
+| The same at 074a7c2, alternating | 80 ms | 3 | 1.00, 0.83 and 0.95 s |
+| Loss of etcd's majority | None, and 80 ms | 2 | Under 0.4 s |
+
+A run with viewers, two drains and nine faults of etcd and directory nodes had no save of over 1 s in a running broadcast either. So no regression was found. A disk whose syncs take 4.8 s was
+[fixed earlier](bug-stalled-disk-and-slow-backup.md).
 
 ## The last record of requests
 

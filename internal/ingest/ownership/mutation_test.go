@@ -31,7 +31,7 @@ func listMutations() []mutation {
 		{"write on the owner first", "save.go", "!s.window.isDurable(pending.getKey())",
 			"(s.role == roleBackup && !s.window.isDurable(pending.getKey()))", "not saved twice"},
 		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
-		{"never trust one restarted holder", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries)",
+		{"never trust one restarted holder", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries || owner.mayBeTorn && backup.mayBeTorn)",
 			"owner != nil || backup != nil", anySafetyViolation},
 		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
 		{"continue above the ceiling when no holder testifies", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
