@@ -16,7 +16,7 @@ func TestNginxRepeatsAFileThatADirectoryNodeRefuses(t *testing.T) {
 	var requestCount atomic.Int64
 	directory := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut && requestCount.Add(1)%2 == 1 {
-			writer.WriteHeader(http.StatusServiceUnavailable)
+			writer.WriteHeader(http.StatusBadGateway)
 		}
 	}))
 	defer directory.Close()

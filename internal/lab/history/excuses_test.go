@@ -27,6 +27,13 @@ func TestRetryDoesNotHideADelayedSave(t *testing.T) {
 	runScenarios(t, []scenarioTest{
 		{"retry after 3.3 s", newScript(4, false), expectOne(ClauseSaveDelayed)},
 		{"first attempt that ends after the second", newScript(4, true), expectOne(ClauseSaveDelayed)},
+		{"acknowledgement after an attempt of the next upload", func(s *scenario) {
+			s.publishSegments(1)
+			s.publisher.RecordUpload(Upload{Timing: Timing{SentAt: getTime(6), FinishedAt: getTime(7)}, Stream: testStream, BroadcastID: "first", Index: 2})
+			s.publisher.RecordUpload(Upload{
+				Timing: Timing{SentAt: getTime(4), FinishedAt: getTime(7.3)}, Stream: testStream, BroadcastID: "first", Index: 1, Status: http.StatusCreated, Number: 2,
+			})
+		}, expectOne(ClauseSaveDelayed)},
 		{"retry after 1.3 s", newScript(6, false), nil},
 	})
 }

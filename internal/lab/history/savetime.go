@@ -20,11 +20,10 @@ type save struct {
 func (r *Recorder) validateSaveTime(attempt Upload, id uploadID) {
 	current := r.saves[attempt.Stream]
 	if current == nil || current.id != id {
-		if current != nil && attempt.SentAt.Before(current.sentAt) {
-			return // An attempt of an earlier upload has outlasted it.
+		isOutlasting := current != nil && attempt.SentAt.Before(current.sentAt) // An earlier upload's attempt is timed by itself.
+		if current = (&save{id: id, sentAt: attempt.SentAt}); !isOutlasting {
+			r.saves[attempt.Stream] = current
 		}
-		current = &save{id: id, sentAt: attempt.SentAt}
-		r.saves[attempt.Stream] = current
 	}
 	current.sentAt = timing.GetEarlier(current.sentAt, attempt.SentAt)
 	if current.number == 0 && (attempt.Status == http.StatusOK || attempt.Status == http.StatusCreated) {

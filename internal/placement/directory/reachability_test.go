@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"cmp"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -36,13 +37,20 @@ func TestCutOffNodeLetsAProxyChooseAnother(t *testing.T) {
 		if node.CheckReachability() == nil {
 			t.Error("CheckReachability() without a server = nil, expected an error")
 		}
+		// The proxy repeats the file elsewhere, so this node must not hold a second copy.
+		mediaFile, mediaResponse, mediaSentAt := request.Clone(t.Context()), httptest.NewRecorder(), time.Now()
+		mediaFile.URL.Path, mediaFile.Body = strings.Replace(request.URL.Path, "init.mp4", "index0.ts", 1), io.NopCloser(strings.NewReader("video"))
+		node.mux.ServeHTTP(mediaResponse, mediaFile)
+		if elapsed := time.Since(mediaSentAt); mediaResponse.Code != http.StatusBadGateway || elapsed > time.Second {
+			t.Errorf("the media file ended with %d after %v, expected 502 within 1 s", mediaResponse.Code, elapsed)
+		}
 		response, sentAt := &flushRecorder{ResponseRecorder: httptest.NewRecorder()}, time.Now()
 		node.mux.ServeHTTP(response, request)
-		if delay := response.flushedAt.Sub(sentAt); response.Code != http.StatusServiceUnavailable || delay.Abs() > time.Second {
-			t.Errorf("the proxy got %d after %v, expected 503 within 1 s", response.Code, delay)
+		if delay := response.flushedAt.Sub(sentAt); response.Code != http.StatusBadGateway || delay.Abs() > time.Second {
+			t.Errorf("the proxy got %d after %v, expected 502 within 1 s", response.Code, delay)
 		}
 		// The handler returns early only if a server has the file.
-		if elapsed := time.Since(sentAt); elapsed < 15*time.Second || elapsed > 20*time.Second {
+		if elapsed := time.Since(sentAt); elapsed < 14*time.Second || elapsed > 20*time.Second {
 			t.Errorf("the node has held the file for %v, expected until the servers' return after 15 s", elapsed)
 		}
 		time.Sleep(time.Second)

@@ -12,14 +12,12 @@ type refusableWriter struct {
 	isRefused bool
 }
 
-// refuseEarly sends err at once, unless it has been called before.
+// refuseEarly sends err at once.
 func (w *refusableWriter) refuseEarly(err error) {
-	if !w.isRefused {
-		w.Header().Set("Connection", "close") // Its next request would wait for the handler.
-		api.WriteError(w, err)
-		_ = http.NewResponseController(w).Flush() // An error means that the client has left.
-		w.isRefused = true
-	}
+	w.Header().Set("Connection", "close") // Its next request would wait for the handler.
+	api.WriteError(w, err)
+	_ = http.NewResponseController(w).Flush() // An error means that the client has left.
+	w.isRefused = true
 }
 
 func (w *refusableWriter) WriteHeader(status int) {
