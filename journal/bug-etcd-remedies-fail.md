@@ -21,9 +21,15 @@ That costs up to 2 s at a start at which no majority answers, and one small sync
 My first rule took every other generation from before the member's own revision for a conflict. A further test restarted two members beside one that had only missed a restore, and both waited for ever.
 The rule now needs a revision that both have, or a fence that no restore has ended (`TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging`).
 
-**Open part.** etcd serves no client before its first quorum, and has no hook before raft's traffic. So members on right and wrong volumes that start together, or meet after a partition, can still spoil each other
-(`TestMixedVolumesThatStartWithoutAQuorumElectNoLeader`, an expected failure). The nodes fence the result, and a restore or a replacement follows. A proxy in front of raft could compare them earlier; I did not build it.
-It could not cover a majority on old copies that no node has fenced yet: until they elect a leader, they equal members that lag.
+The reproduction of [an outdated list](bug-outdated-initial-cluster.md) then failed in four of five runs: the original list gives the original cluster ID, so three intact members waited for two empty ones.
+A member now ignores one that does not list it, which sends it no log (`TestAddedMemberStartsBesideAnEmptyOneWithTheOriginalList`). Five of five runs pass.
+
+etcd serves no client before its first quorum, so that check missed members that start after all have stopped. Until then a member now answers the question itself, on etcd's client listener, and closes other connections.
+If no majority has confirmed it, it pauses raft's messages and asks a second time, so one of two that start together finds the other (`TestOneOfTwoMixedVolumesWaitsWithoutAQuorum`). Each check waits up to 2 s for a silent host.
+
+**Open part.** Both checks lose if the members cannot reach each other at their start and meet later. They then elected a leader or panicked in every run of
+`TestMixedVolumesThatMeetAfterTheirStartElectNoLeader`, an expected failure. The nodes fence the result, and a restore or a replacement follows. A member that waited for every silent one could not start with one host down.
+A proxy in front of raft could compare at each connection; I did not build it. It could not cover a majority on old copies that no node has fenced yet: until they elect a leader, they equal members that lag.
 
 Looking for other such waits, I found that a second metadata node on a running one's `data-dir` hung and ignored SIGTERM, inside etcd's lock of its database. It now takes a lock of its own first, and exits with an error.
 A joining member waits inside etcd for each silent peer in turn, and once ignored SIGTERM for 18 s. The node now exits without waiting for that start.

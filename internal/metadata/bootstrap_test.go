@@ -1,8 +1,10 @@
 package metadata_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -48,6 +50,29 @@ func TestEmptyMinorityWithAnOutdatedListServesNoNode(t *testing.T) {
 		return err
 	})
 	swapRecord(t, client, record)
+}
+
+func TestAddedMemberStartsBesideAnEmptyOneWithTheOriginalList(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEmptyEtcd(t, 2)
+	stopMembers(etcd)
+	original, added := &etcd.Settings[0], &etcd.Settings[1]
+	original.DataDir, original.InitialCluster, added.DataDir, added.JoinExisting = t.TempDir(), "", t.TempDir(), true
+	requireSuccess(t, etcd.StartMember(t, 0))
+	waitForServingMembers(t, etcd.Members[0])
+	maintenance := openMaintenance(t, etcd)
+	requireSuccess(t, maintenance.InitializeCluster(t.Context(), 0))
+	testwait.WaitUntil(t, time.Minute, func() error {
+		_, err := maintenance.AddEtcdMember(t.Context(), added.PeerURL)
+		return err
+	})
+	requireSuccess(t, etcd.StartMember(t, 1))
+	waitForVolumeStates(t, etcd)
+	stopMembers(etcd)
+	original.DataDir, original.PeerListenURL = t.TempDir(), "https://127.0.0.1:0" // No raft message reaches it, so it cannot panic.
+	requireSuccess(t, etcd.StartMember(t, 0))
+	waitForServingMembers(t, etcd.Members[0])
+	requireSuccess(t, etcd.StartMember(t, 1))
 }
 
 func stopMembers(etcd *metadatatest.Etcd) {
@@ -121,8 +146,45 @@ func TestRightVolumesReturnOneAtATime(t *testing.T) {
 	}
 }
 
+// prepareMixedVolumes returns three stopped members. Only the first has a volume of the right history.
+func prepareMixedVolumes(t *testing.T) *metadatatest.Etcd {
+	etcd := metadatatest.StartEtcd(t, 3)
+	waitForVolumeStates(t, etcd)
+	stopMembers(etcd)
+	rightVolume := etcd.Settings[0].DataDir
+	for index := range etcd.Settings {
+		etcd.Settings[index].DataDir = t.TempDir()
+		requireSuccess(t, etcd.StartMember(t, index))
+	}
+	waitForServingMembers(t, etcd.Members...)
+	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
+	waitForVolumeStates(t, etcd)
+	stopMembers(etcd)
+	etcd.Settings[0].DataDir = rightVolume
+	return etcd
+}
+
+func TestOneOfTwoMixedVolumesWaitsWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	etcd := prepareMixedVolumes(t)
+	for _, order := range [][2]int{{0, 1}, {1, 0}} {
+		requireSuccess(t, etcd.StartMember(t, order[0]))
+		if err := etcd.StartMember(t, order[1]); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+			t.Fatalf("start of member %d after member %d = %v, expected ErrOtherHistoryRuns", order[1], order[0], err)
+		}
+		stopMembers(etcd)
+	}
+	results := make(chan error)
+	for index := range 2 {
+		go func() { results <- etcd.StartMember(t, index) }()
+	}
+	if err := errors.Join(<-results, <-results); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+		t.Errorf("concurrent starts = %v, expected ErrOtherHistoryRuns", err)
+	}
+}
+
 // Its members run in a child process, because raft may panic.
-func TestMixedVolumesThatStartWithoutAQuorumElectNoLeader(t *testing.T) {
+func TestMixedVolumesThatMeetAfterTheirStartElectNoLeader(t *testing.T) {
 	t.Parallel()
 	const childVariable, preparedMarker = "BITLARK_TEST_MIXED_VOLUMES", "the volumes have different histories"
 	if os.Getenv(childVariable) == "" {
@@ -139,24 +201,15 @@ func TestMixedVolumesThatStartWithoutAQuorumElectNoLeader(t *testing.T) {
 		})
 		return
 	}
-	etcd := metadatatest.StartEtcd(t, 3)
-	waitForVolumeStates(t, etcd)
-	stopMembers(etcd)
-	rightVolume := etcd.Settings[0].DataDir
-	for index := range etcd.Settings {
-		etcd.Settings[index].DataDir = t.TempDir()
-		requireSuccess(t, etcd.StartMember(t, index))
-	}
-	waitForServingMembers(t, etcd.Members...)
-	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
-	waitForVolumeStates(t, etcd)
-	stopMembers(etcd)
-	etcd.Settings[0].DataDir = rightVolume
+	etcd := prepareMixedVolumes(t)
 	requireSuccess(t, etcd.StartMember(t, 0))
 	fmt.Println(preparedMarker)
-	if etcd.StartMember(t, 1) != nil {
+	// The second member cannot reach the first while it starts.
+	second, err := etcdserver.StartMember(etcd.Settings[1], etcd.Secrets, func(context.Context, string) (net.Conn, error) { return nil, os.ErrDeadlineExceeded })
+	if err != nil {
 		return
 	}
+	defer second.Close()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if etcd.Members[0].Server.Leader() != 0 {
 			t.Fatal("the members have elected a leader")

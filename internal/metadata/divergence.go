@@ -59,6 +59,7 @@ func checkHistoryContained(ctx context.Context, source, target clientv3.KV) erro
 type MemberState struct {
 	ClusterID uint64 `json:"cluster_id"`
 	Revision  int64  `json:"revision"`
+	MemberID  uint64 `json:"member_id"`
 	// Generation and LastWriter are those keys. The second has the writer, revision and count of all transactions.
 	Generation keyState `json:"generation"`
 	LastWriter keyState `json:"last_writer"`
@@ -85,15 +86,24 @@ func ReadMemberState(ctx context.Context, member clientv3.KV) (MemberState, erro
 func (s MemberState) CheckContinued(ctx context.Context, member clientv3.KV) error {
 	ctx = grpcmetadata.AppendToOutgoingContext(ctx, ComparisonHeader, "1")
 	other, err := ReadMemberState(ctx, member)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case other.ClusterID != s.ClusterID: // etcd refuses its raft messages.
-		return fmt.Errorf("the member belongs to cluster %x, expected %x", other.ClusterID, s.ClusterID)
-	case s.excludesGeneration(other):
-		return fmt.Errorf("%w at revision %d", ErrDiverged, other.Generation.ModRevision)
+	}
+	if err := s.CheckCompatible(other); err != nil {
+		return err
 	}
 	return s.checkContained(clientv3.WithRequireLeader(ctx), member)
+}
+
+// CheckCompatible returns ErrDiverged if other is of the same cluster and certainly has another history, and nil if it may have the same.
+func (s MemberState) CheckCompatible(other MemberState) error {
+	if other.ClusterID != s.ClusterID { // etcd refuses its raft messages.
+		return fmt.Errorf("the member belongs to cluster %x, expected %x", other.ClusterID, s.ClusterID)
+	}
+	if s.excludesGeneration(other) || other.excludesGeneration(s) {
+		return fmt.Errorf("%w in their generations", ErrDiverged)
+	}
+	return nil
 }
 
 // excludesGeneration reports whether no history has both s and the generation or fence of other, which may lag behind s.
@@ -132,7 +142,8 @@ func readMemberState(ctx context.Context, member clientv3.KV, option clientv3.Op
 				keys[index] = keyState{string(entry.Value), entry.CreateRevision, entry.ModRevision, entry.Version}
 			}
 		}
-		return MemberState{ClusterID: response.Header.ClusterId, Revision: response.Header.Revision, Generation: keys[0], LastWriter: keys[1]}, nil
+		header := response.Header
+		return MemberState{ClusterID: header.ClusterId, Revision: header.Revision, MemberID: header.MemberId, Generation: keys[0], LastWriter: keys[1]}, nil
 	}
 }
 

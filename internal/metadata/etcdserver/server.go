@@ -93,7 +93,12 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	if err := checkNotDiverged(options.Dir); err != nil {
 		return nil, err
 	}
-	if err := checkRunningMembers(options.Dir, clusterTLS, dial); err != nil {
+	volume, err := readVolumeState(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	hasMajority, err := volume.checkRunningMembers(clusterTLS, dial)
+	if err != nil {
 		return nil, err
 	}
 	options.ListenClientUrls = types.MustNewURLs([]string{settings.ClientListenURL})
@@ -145,6 +150,17 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
 	}
 	close(member.started)
+	if !hasMajority && len(volume.PeerClientURLs) > 0 { // Of two members that start together, at least one now finds the other.
+		member.Server.PauseSending()
+		for _, listener := range member.Clients {
+			go member.serveStateUntilReady(listener, volume.State, clusterTLS)
+		}
+		if _, err := volume.checkRunningMembers(clusterTLS, dial); err != nil {
+			member.Close()
+			return nil, err
+		}
+		member.Server.ResumeSending()
+	}
 	if err := setPeerTimeout(member.Peers[0].Addr()); err != nil {
 		member.Close()
 		return nil, fmt.Errorf("set the timeout of etcd's peer connections: %w", err)

@@ -1,6 +1,7 @@
 package etcdserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -56,44 +58,59 @@ func (m *Member) recordVolumeState() {
 	}
 }
 
-// checkRunningMembers returns ErrOtherHistoryRuns if a member that answers has another history than
-// etcdDirectory, unless a majority has that of etcdDirectory.
-func checkRunningMembers(etcdDirectory string, identity *tls.Config, dial DialFunc) error {
+// readVolumeState returns the zero state for a new data-dir, and for one of an earlier release.
+func readVolumeState(etcdDirectory string) (volumeState, error) {
 	volume, err := jsonfile.ReadValue[volumeState](filepath.Join(etcdDirectory, volumeFileName))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, jsonfile.ErrDamaged) {
-		return nil
+		return volumeState{}, nil
 	} else if err != nil {
-		return fmt.Errorf("data-dir: %w", err)
+		return volumeState{}, fmt.Errorf("data-dir: %w", err)
 	}
+	return volume, nil
+}
+
+// checkRunningMembers reports whether a majority has the history of v. Otherwise it returns ErrOtherHistoryRuns if a
+// member that answers has another one.
+func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (hasMajority bool, conflict error) {
 	ctx, cancel := context.WithTimeout(context.Background(), volumeCheckTimeout)
 	defer cancel()
-	results := make(chan error, len(volume.PeerClientURLs))
-	for _, clientURL := range volume.PeerClientURLs {
-		go func() { results <- checkRunningMember(ctx, volume.State, clientURL, identity, dial) }()
+	results := make(chan error, len(v.PeerClientURLs))
+	for _, clientURL := range v.PeerClientURLs {
+		go func() { results <- checkRunningMember(ctx, v.State, clientURL, identity, dial) }()
 	}
-	var conflict error
 	agreeingCount := 1
-	for range volume.PeerClientURLs {
+	for range v.PeerClientURLs {
 		if err := <-results; errors.Is(err, metadata.ErrDiverged) {
 			conflict = fmt.Errorf("%w: %w", ErrOtherHistoryRuns, err)
 		} else if err == nil {
 			agreeingCount++
 		}
-		if 2*agreeingCount > len(volume.PeerClientURLs)+1 {
-			return nil
+		if 2*agreeingCount > len(v.PeerClientURLs)+1 {
+			return true, nil
 		}
 	}
-	return conflict
+	return false, conflict
 }
 
+// checkRunningMember returns nil only if the member at clientURL has a quorum and state.
 func checkRunningMember(ctx context.Context, state metadata.MemberState, clientURL string, identity *tls.Config, dial DialFunc) error {
+	if other, err := readStartingMember(ctx, clientURL, identity, dial); err == nil {
+		return fmt.Errorf("%s: %w", clientURL, cmp.Or(state.CheckCompatible(other), errUnconfirmed))
+	}
 	connection, err := connectPeer(clientURL, identity, dial)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	if err := state.CheckContinued(ctx, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), nil)); err != nil {
-		return fmt.Errorf("%s: %w", clientURL, err)
+	if err = state.CheckContinued(ctx, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), nil)); err == nil {
+		return nil
 	}
-	return nil
+	if errors.Is(err, metadata.ErrDiverged) {
+		// An outdated initial-cluster gives the cluster's original ID, but such a member sends its log to none that has joined since.
+		list, listErr := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{})
+		if listErr == nil && !slices.ContainsFunc(list.Members, func(member *etcdserverpb.Member) bool { return member.ID == state.MemberID }) {
+			return errUnconfirmed
+		}
+	}
+	return fmt.Errorf("%s: %w", clientURL, err)
 }
