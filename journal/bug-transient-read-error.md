@@ -43,6 +43,7 @@ starts the server again, which then reports them as any returning holder does. M
 continuing, and its skipped numbers get 503 for 315 s. A torn write looks the same as a wrong read of the only copy.
 
 The first version did that also if both logs had such bytes. A further model-run test showed that a power loss then ends every broadcast. Two such reports now confirm
-each other, because two disks that read wrongly at once are beyond the failure model (`TestBroadcastOutlastsATornWriteOnBothHolders`).
+each other, unless a later batch in either log shows that its wrong bytes had been confirmed. The same test found that exception: with the newest segment unreadable on both
+holders, it got 410 and its retry a second number. If both disks also hide everything after it, that still happens, and cannot be told from a power loss.
 
-**Tests.** `internal/ingest/segmentlog/wrongread_test.go`, `TestWrongBytesDuringTheStartOfTheOnlyCopyLoseNothing`, and with real processes `TestServerRecoversALogThatWasUnreadableAtItsStart`.
+**Tests.** `internal/ingest/segmentlog/wrongread_test.go`, `internal/ingest/damagedstart_test.go`, and with real processes `TestServerRecoversALogThatWasUnreadableAtItsStart`.

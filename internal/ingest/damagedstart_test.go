@@ -68,3 +68,24 @@ func TestBroadcastOutlastsATornWriteOnBothHolders(t *testing.T) {
 		c.servers[0].expectWindow(t, 4)
 	})
 }
+
+// The owner's receipt follows its wrong bytes, so they are no torn write.
+func TestWrongBytesInTheNewestSegmentOfBothHoldersShowNoNumberToBeUnused(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 3)
+		offsets := []int64{c.servers[0].disk.GetUsedBytes(), c.servers[1].disk.GetUsedBytes()}
+		c.servers[0].publishSegments(t, 4, 4)
+		c.servers[0].stop()
+		c.servers[1].stop()
+		for index, holder := range c.servers {
+			disk := holder.disk.SimulateRestart()
+			disk.FlipBit(offsets[index] * 8)
+			c.startServer(index, disk)
+		}
+		for range 10 {
+			expectProblem(t, c.servers[0].fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}

@@ -145,14 +145,15 @@ func New(options Options) (*Service, error) {
 		readFailureLog: rate.Sometimes{Interval: time.Second},
 	}
 	node, err := ownership.NewNode(time.Now(), ownership.Options{
-		Self:           metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},
-		Membership:     options.Metadata,
-		Effects:        effects{options.Origin, s},
-		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Entries:        options.Log.ListEntries(),
-		MayLackEntries: options.Log.MayLackEntries(),
-		HeldStreams:    options.HeldStreams,
-		MaxBitrateBps:  options.MaxBitrateBps,
+		Self:               metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},
+		Membership:         options.Metadata,
+		Effects:            effects{options.Origin, s},
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Entries:            options.Log.ListEntries(),
+		MayLackEntries:     options.Log.MayLackEntries(),
+		HasConfirmedDamage: options.Log.HasConfirmedDamage(),
+		HeldStreams:        options.HeldStreams,
+		MaxBitrateBps:      options.MaxBitrateBps,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore the window: %w", err)

@@ -32,6 +32,8 @@ type Options struct {
 	Entries []segmentlog.Entry
 	// MayLackEntries is true if damage may have hidden entries of the log.
 	MayLackEntries bool
+	// HasConfirmedDamage is true if no torn write explains that damage.
+	HasConfirmedDamage bool
 	// HeldStreams is a result of ListHeldStreams in the previous process.
 	HeldStreams []HeldStream
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare.
@@ -46,8 +48,8 @@ type Node struct {
 	effects    Effects
 	random     *rand.Rand
 
-	maxBitrateBps  int64
-	mayLackEntries bool
+	maxBitrateBps                      int64
+	mayLackEntries, hasConfirmedDamage bool
 
 	startedAt time.Time
 	now       time.Time
@@ -90,20 +92,21 @@ type envelope struct {
 // NewNode returns a Node that has no role in any existing epoch.
 func NewNode(now time.Time, options Options) (*Node, error) {
 	n := &Node{
-		self:            options.Self,
-		membership:      options.Membership,
-		effects:         options.Effects,
-		random:          options.Random,
-		maxBitrateBps:   options.MaxBitrateBps,
-		mayLackEntries:  options.MayLackEntries,
-		startedAt:       now,
-		now:             now,
-		streamsByName:   make(map[string]*stream),
-		peers:           make(map[cluster.NodeID]*peer),
-		assignments:     make(map[string][]assignment),
-		retainedEntries: make(map[streamNumber]*entry),
-		disk:            diskHealth{writes: make(map[segmentlog.Key]time.Time)},
-		ballots:         make(map[string]ballot),
+		self:               options.Self,
+		membership:         options.Membership,
+		effects:            options.Effects,
+		random:             options.Random,
+		maxBitrateBps:      options.MaxBitrateBps,
+		mayLackEntries:     options.MayLackEntries,
+		hasConfirmedDamage: options.HasConfirmedDamage,
+		startedAt:          now,
+		now:                now,
+		streamsByName:      make(map[string]*stream),
+		peers:              make(map[cluster.NodeID]*peer),
+		assignments:        make(map[string][]assignment),
+		retainedEntries:    make(map[streamNumber]*entry),
+		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time)},
+		ballots:            make(map[string]ballot),
 	}
 	var receipts []func()
 	for _, stored := range options.Entries {

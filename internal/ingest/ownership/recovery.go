@@ -107,8 +107,8 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
 		}
-		answer.HasEntries = answer.HasEntries && !s.hasDamagedTail(tailQuery.Epoch, newest)
 		answer.MayLackTail = isRestarted && s.node.mayLackEntries && (newest == nil || newest.precedesDamage)
+		answer.HasEntries = answer.HasEntries && !s.hasDamagedTail(tailQuery.Epoch, newest) && (!answer.MayLackTail || !s.node.hasConfirmedDamage)
 	}
 	if newest != nil {
 		if answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord); !newest.isIntact() {

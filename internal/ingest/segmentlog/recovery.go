@@ -65,7 +65,8 @@ func (l *Log) recoverFile(id fileID) (*logFile, error) {
 	}
 	if len(scan.wrongOffsets) > 0 {
 		file.referenceCount++
-		l.damagedFiles = append(l.damagedFiles, damagedFile{file, len(scan.records), slices.Max(scan.wrongOffsets)})
+		isTorn := !slices.ContainsFunc(scan.records, func(r *record) bool { return r.startsBatch && r.offset > slices.Min(scan.wrongOffsets) })
+		l.damagedFiles = append(l.damagedFiles, damagedFile{file, len(scan.records), slices.Max(scan.wrongOffsets), isTorn})
 	}
 	l.rewriteRuns(scan.lastBatchRuns)
 	l.indexRecords(scan.records)

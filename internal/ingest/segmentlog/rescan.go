@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -21,10 +22,17 @@ type damagedFile struct {
 	*logFile
 	recordCount     int // Found by Open.
 	lastWrongOffset int64
+	// mayBeTorn is false if a later batch shows that the wrong bytes had been confirmed.
+	mayBeTorn bool
 }
 
 // MayLackEntries reports whether Open has read wrong bytes, which may hide confirmed entries of any stream.
 func (l *Log) MayLackEntries() bool { return len(l.damagedFiles) > 0 }
+
+// HasConfirmedDamage reports whether Open has read wrong bytes that no torn write explains.
+func (l *Log) HasConfirmedDamage() bool {
+	return slices.ContainsFunc(l.damagedFiles, func(damaged damagedFile) bool { return !damaged.mayBeTorn })
+}
 
 func (l *Log) precedesDamage(r *record) bool {
 	if !l.MayLackEntries() {
