@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // backgroundCall is a receiveSegment that can outlive its caller's context. A call that is shorter than a
@@ -17,6 +19,8 @@ type backgroundCall struct {
 	// delivery and err are valid once done is closed.
 	delivery Delivery
 	err      error
+	// expiresAt is when they are too old for a later caller.
+	expiresAt time.Duration
 }
 
 // receiveInBackground continues the call that an earlier caller has left, or starts one.
@@ -26,6 +30,7 @@ func (v *Viewer) receiveInBackground(ctx context.Context) (Delivery, error) {
 			v.startBackgroundCall(context.WithoutCancel(ctx))
 		}
 		call := v.background
+		wasComplete := notify.IsClosed(call.done)
 		call.isDetached = false
 		v.runUnlocked(func() {
 			select {
@@ -39,13 +44,15 @@ func (v *Viewer) receiveInBackground(ctx context.Context) (Delivery, error) {
 			}
 			break
 		}
-		isSwitched := v.pendingStream != "" && v.pendingStream != v.stream
+		isOutdated := v.pendingStream != "" && v.pendingStream != v.stream || wasComplete && v.readClock() > call.expiresAt
 		switch v.background = nil; {
 		case v.isClosed:
 			return Delivery{}, ErrClosed
-		case isSwitched && call.err == nil:
+		case isOutdated && call.err == nil:
 			v.undoDelivery()
-		case !isSwitched && !errors.Is(call.err, context.Canceled):
+			now := v.readClock()
+			v.policy.ReturnToServer(now, now) // The Link of that delivery would skip it without a marker.
+		case !isOutdated && !errors.Is(call.err, context.Canceled):
 			return call.delivery, call.err
 		}
 	}
@@ -61,6 +68,9 @@ func (v *Viewer) startBackgroundCall(ctx context.Context) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		call.delivery, call.err = v.receiveSegment(ctx)
+		if call.expiresAt = v.readClock() + timeouts.ResumeAllowance; call.err == nil {
+			call.expiresAt = min(v.bodyDeadline, v.readClock()+timeouts.BodyDeadline) + timeouts.ResumeAllowance
+		}
 		close(call.done)
 	}()
 }

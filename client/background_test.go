@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -92,6 +93,28 @@ func TestInterruptedCallStartsNoFurtherRequest(t *testing.T) {
 			if time.Sleep(time.Minute); len(transport.listURLs()) != expected {
 				t.Errorf("requests = %v, expected only the first %d", transport.listURLs(), expected)
 			}
+		})
+	}
+}
+
+func TestLateCallGetsNoOutdatedResultOfAnInterruptedCall(t *testing.T) {
+	for name, node := range map[string]fakeNode{
+		"segment": newDelayedNode(time.Second, addHeaders(serveNextSegment, api.HeaderBodyTimeout, "1000")),
+		"404":     newDelayedNode(time.Second, newRejectingNode(http.StatusNotFound, api.ProblemStreamOffline, 0)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				viewer, transport := startServedViewer(t)
+				transport.setNode("a", node)
+				receiveInShortCalls(t, viewer, 100*time.Millisecond, 200*time.Millisecond)
+				time.Sleep(4 * time.Second)
+				transport.setNode("a", serveNextSegment)
+				requestCount := len(transport.listURLs())
+				expectDelivery(t, viewer, "a", 11)
+				if urls := transport.listURLs(); len(urls) == requestCount || !strings.Contains(urls[len(urls)-1], "after=10") {
+					t.Errorf("requests = %v, expected one more than %d, with after=10", urls, requestCount)
+				}
+			})
 		})
 	}
 }

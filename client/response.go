@@ -19,7 +19,8 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 		if standbys := getHeader(response.Header, api.HeaderStandby); standbys != "" {
 			v.policy.SetStandbys(parseStandbys(standbys))
 		}
-		v.policy.RecordHeaders(now, current.id, parseBodyDeadline(now, response.Header))
+		v.bodyDeadline = parseBodyDeadline(now, response.Header)
+		v.policy.RecordHeaders(now, current.id, v.bodyDeadline)
 		v.applyPolicy(now)
 	}
 	var delivery Delivery

@@ -108,7 +108,7 @@ func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
 	s.deliveredStream, s.deliveredNumber, s.hasReturned = s.stream, delivery.Number, false
 }
 
-// undoDelivery forgets the latest delivery, which the application will not get because of a switch.
+// undoDelivery forgets the latest delivery, which the application will not get because of a switch or its age.
 func (s *session) undoDelivery() { s.continuity, s.lastNumber = s.previousContinuity, s.previousNumber }
 
 // recordRaid applies the notice of a response of s.stream. Without a target, a raid is canceled.

@@ -74,12 +74,14 @@ type Viewer struct {
 	onRetryMu  sync.Mutex     // Held during OnRetry.
 
 	// mu guards the fields below. The unexported methods require it, except handleTimer.
-	mu          sync.Mutex
-	policy      *retry.Policy[origin]
-	timer       *time.Timer // Calls handleTimer at timerAt, which is not after the policy's wake time.
-	timerAt     time.Duration
-	round       round
-	idleAttempt *attempt // The last attempt if it had a complete response, or nil.
+	mu      sync.Mutex
+	policy  *retry.Policy[origin]
+	timer   *time.Timer // Calls handleTimer at timerAt, which is not after the policy's wake time.
+	timerAt time.Duration
+	// bodyDeadline is that of the latest 200 or 204.
+	bodyDeadline time.Duration
+	round        round
+	idleAttempt  *attempt // The last attempt if it had a complete response, or nil.
 	session
 	pendingStream string // The argument of a SwitchStream that is not applied yet.
 	isClosed      bool

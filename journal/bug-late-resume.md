@@ -28,10 +28,10 @@ were: `scripts/packet-shortage.sh` with a deep queue, 60% of the packets for 6 s
 - **Redirects.** 2.9 s of silence, three handshakes and 0.6 s for a replica exceed 4 s. The first standby cannot know that its target will be full. Refusing instead of redirecting would meet the bound, but
   deny a viewer for a second or more a segment that it gets 0.13 s late. That was not built.
 
-## A refusal on a link that collapses
+## A refusal on a link that collapses: open
 
-The body's deadline leaves 1 s, and a new connection takes up to 1.5 s at 40 kbit/s. Only clients without a report of their own had the early reset, so a Go viewer whose link had been fast got its
-refusal after 6.7 s in the test. Every body is now measured, at the cost of four system calls. A link that collapses late in a body is still refused late. Up to the collapse it is the same as one that does not,
-and after it no refusal can arrive in time. Refusing both would refuse every link.
+The body's deadline leaves 1 s, and a new connection takes up to 1.5 s at 40 kbit/s, so a Go viewer whose link had been fast gets its refusal after 6.7 s in the test. Commit c8b80cd gave such viewers the
+early reset too, which met the bound if the link collapsed before the body. It was undone: an independent, model-run test dipped a link of 60 Mbit/s to 1 Mbit/s for 2.3 s, and the viewer got 9 of 15 segments, two resets and two refusals.
+Until it ends, a dip is the same as a collapse, and refusing both drops a viewer whose body would be in time (`TestMeasuringViewerKeepsItsBodyThroughADipOfItsLink`). After a collapse late in a body, no refusal can arrive in time at all.
 
 **Tests.** `TestViewerResumesInTimeAfterAnyFailureOfItsServer` and `TestMeasuringViewerWhoseLinkCollapsesIsRefusedInTime`, with expected failures for the open cases, and `TestSaturatedServerRepeatsIts102WithinTheViewersTimeout`.

@@ -5,10 +5,12 @@
 **Cause.** The end of a call's context canceled the body, and the next call began it again.
 
 **Fix.** After the first interrupted call, each call runs on a goroutine that outlives the context. Without a caller it ends at its next response or failure, so it starts no request.
-A delivery that a switch has overtaken is dropped, and the viewer's position goes back, so that a return to that stream gets a true gap.
+A delivery that a switch has overtaken is dropped, and the viewer's position goes back, so that a return to that stream gets a true gap. The first version kept a result for any time: the
+same kind of test got an 18 s old segment after a pause. A delivery is now dropped 1 s after its body's deadline, and an error after 1 s.
 
 Doing this from the first call would add a goroutine switch to every delivery of every viewer. Keeping only bodies would not let a call of 100 ms complete a join.
 
 **Cost.** One request can stay open for some seconds after a call has returned. `Close` ends it.
 
-**Tests.** `TestViewerWithCallsShorterThanABodyGetsEverySegment`, `TestSwitchDropsTheDeliveryOfAnInterruptedCall`, `TestInterruptedCallStartsNoFurtherRequest`.
+**Tests.** `TestViewerWithCallsShorterThanABodyGetsEverySegment`, `TestSwitchDropsTheDeliveryOfAnInterruptedCall`, `TestInterruptedCallStartsNoFurtherRequest`,
+`TestLateCallGetsNoOutdatedResultOfAnInterruptedCall`.

@@ -229,7 +229,11 @@ func (p *poll) startDeadline(ctx context.Context, header http.Header, startAt ti
 	now := time.Now()
 	p.timeoutValue[0] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
 	header[api.HeaderBodyTimeout] = p.timeoutValue[:]
-	httpserver.WatchBody(ctx, len(p.body.Body), deadline, p)
+	var observer httpserver.BodyObserver
+	if p.report.Size == 0 {
+		observer = p
+	}
+	httpserver.WatchBody(ctx, len(p.body.Body), deadline, observer)
 	if !p.isFirst {
 		p.service.metrics.segmentAge.Observe(now.Sub(p.body.SavedAt).Seconds())
 	}

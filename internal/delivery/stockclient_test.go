@@ -187,16 +187,11 @@ func TestMeasuringViewerWhoseLinkCollapsesIsRefusedInTime(t *testing.T) {
 				if trace := strings.Join(viewer.trace, "\n"); !strings.Contains(trace, " 503 ") {
 					t.Fatalf("the viewer got no 503, expected one:\n%s", trace)
 				}
-				assertPromise := func(t testing.TB) {
+				knownissue.ExpectFailure(t, func(t testing.TB) {
 					if err := errors.Join(failures...); err != nil {
 						t.Error(err)
 					}
-				}
-				if testCase.collapseDelay == 0 {
-					assertPromise(t)
-				} else {
-					knownissue.ExpectFailure(t, assertPromise)
-				}
+				})
 			})
 		})
 	}
@@ -222,6 +217,29 @@ func TestSlowViewerWhoseOnlyMeasurementIsLostIsRefusedInTime(t *testing.T) {
 		_, _ = io.Copy(io.Discard, response.Body) // A reset is no earlier than the refusal that follows it.
 		response.Body.Close()
 		knownissue.ExpectFailure(t, func(t testing.TB) { checkOutcomeTime(t, "the body or refusal", savedAt) })
+		time.Sleep(time.Second) // The links finish their last packets.
+	})
+}
+
+func TestMeasuringViewerKeepsItsBodyThroughADipOfItsLink(t *testing.T) {
+	runScenarioWithCapacity(t, 1000*shapedBitrateBps, func(t *testing.T, f *fixture) {
+		f.saveShapedSegment()
+		const saveDelay, dipDuration = 5 * time.Second, 2300 * time.Millisecond
+		dipsAt := time.Now().Add(saveDelay)
+		viewer := &shapedViewer{f: f, kind: measuringClient, isAdequate: true, mustNotSkip: true, trace: []string{"dip"}}
+		viewer.getRateBps = func() int64 {
+			if elapsed := time.Since(dipsAt); elapsed >= 0 && elapsed < dipDuration {
+				return shapedBitrateBps / 6
+			}
+			return 10 * shapedBitrateBps
+		}
+		viewer.transport = f.startNetwork().newTransport(1, viewer.getRateBps)
+		time.AfterFunc(saveDelay, f.saveShapedSegment)
+		ctx, cancel := context.WithTimeout(t.Context(), saveDelay+timeouts.FreshnessBound)
+		defer cancel()
+		if viewer.watchStream(ctx); viewer.deliveryCount != 2 {
+			t.Errorf("the viewer got %d segments, expected 2", viewer.deliveryCount)
+		}
 		time.Sleep(time.Second) // The links finish their last packets.
 	})
 }

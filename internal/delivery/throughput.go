@@ -59,10 +59,10 @@ func (p *poll) newSlowLinkProblem(format string, arguments ...any) *api.Problem 
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemSlowLink, format, arguments...)
 }
 
-// RecordTransfer implements httpserver.BodyObserver. A client that reports its own measurement needs only the early reset.
+// RecordTransfer implements httpserver.BodyObserver, for a client that reports no measurement.
 func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool) {
 	// A time beyond every deadline includes a pause of this process.
-	if p.report.Size > 0 || transferTime > timeouts.FreshnessBound || !p.acceptsMeasurement(p.estimate) {
+	if transferTime > timeouts.FreshnessBound || !p.acceptsMeasurement(p.estimate) {
 		return
 	}
 	lost := lostBodies{}

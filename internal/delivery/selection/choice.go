@@ -182,9 +182,10 @@ func (s State) predictTransferTime(sent Candidate) time.Duration {
 }
 
 // isBelowBitrate reports whether this server has measured the link below the bitrate by more than an error of measurement.
+// A small body does not show that, because its delays would be multiplied.
 func (s State) isBelowBitrate() bool {
 	declaredSize := int(s.Newest.Duration.Seconds() * float64(s.BitrateBps) / 8)
-	return !s.IsFirst && !s.IsNewPath && s.Estimate.Size > 0 && declaredSize > 0 && s.Estimate.PredictTransferTime(declaredSize) > s.Newest.Duration+timeouts.PathAllowance/2
+	return !s.IsFirst && !s.IsNewPath && declaredSize > 0 && 2*s.Estimate.Size >= declaredSize && s.Estimate.PredictTransferTime(declaredSize) > s.Newest.Duration+timeouts.PathAllowance/2
 }
 
 // computeFirstDeadline returns the deadline of the segment that will follow Newest. It assumes a save

@@ -35,6 +35,14 @@ func TestAdmissionHoldPassesACutBetweenTwoNodes(t *testing.T) {
 	})
 }
 
+// That node still redirects a join, but no server admits it.
+func TestServersHaveTheHoldThatOneOfTheirDirectoryNodesLacks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.refuseDisplacedViewer(func(from, _ cluster.NodeID) bool { return from == "east-directory-1" })
+		f.checkWaitingViewers("east", true)
+	})
+}
+
 func TestAdmissionHoldReachesADirectoryNodeAcrossAPartition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.refuseDisplacedViewer(func(from, to cluster.NodeID) bool { return from[0] != to[0] })
