@@ -75,6 +75,10 @@ An independent, model-run test of that version (0ea1930) then found that it reje
   spends in a paused server's socket, so a server keeps the lowest offset that it has seen for each node (`TestForwardedCopiesKeepTheirTimeAcrossAPause`).
 - "A lower name is always late." A second ffmpeg that ran for 4 s took the first off the air. The first now resumes. The reproduction counts that as disorder, although all 17 files are saved.
 
+That test's matrix of real ffmpeg processes was then run once at 9ffaff0. Its long runs and its seven kinds of fault (kills, pauses of servers, directory nodes and etcd, nginx, HAProxy and an upgrade) lost nothing.
+Two workloads still lose files. Eight runs without `-re` and without a pause, 57 files in all, overflow the queue: 42 to 51 are saved, where 074a7c2 saved about 40 and the first fix 1 to 19.
+Three such runs whose requests rotate among servers lost up to 3 of 18 files, in 2 of 4 streams; 074a7c2 and the first fix saved them out of order.
+
 ## What cannot be decided without a name
 
 A server's input is each request's name, bytes and arrival time. In each case, two histories give the same input and need different results, unless the server decodes the video.
