@@ -20,20 +20,20 @@ func TestFullServersStayInTheEntryList(t *testing.T) {
 }
 
 // After a restart of the cluster, a viewer can wait in a server's handshake queue for longer than its token lasts.
-func TestTokenOutlastsTheCongestionOfAServer(t *testing.T) {
+func TestTokenOutlastsOnlyTheCongestionOfMostServers(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(2 * token.Lifetime) // The outage that a node assumes at its start ends.
 		signed := f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "chess", Server: "west-server-0", ExpiresAt: time.Now().Add(token.Lifetime)})
-		congested := &f.servers["east-server-0"].isCongested
-		congested.Store(true)
+		f.servers["east-server-0"].isCongested.Store(true)
+		f.servers["east-server-1"].isCongested.Store(true)
 		time.Sleep(3 * token.Lifetime)
 		if _, err := f.signer.VerifyToken(signed, time.Now()); err != nil {
 			t.Errorf("token during the congestion: %v", err)
 		}
-		congested.Store(false)
+		f.servers["east-server-1"].isCongested.Store(false)
 		time.Sleep(token.Lifetime + time.Second)
 		if _, err := f.signer.VerifyToken(signed, time.Now()); err == nil {
-			t.Errorf("token is valid %v after the congestion, expected it to have expired", token.Lifetime)
+			t.Errorf("token is valid %v after all but one server have recovered, expected it to have expired", token.Lifetime)
 		}
 	})
 }

@@ -239,6 +239,7 @@ func (s *Service) planReplicas() {
 	now := time.Now()
 	s.refreshRoster(now)
 	s.expireSessions(now)
+	s.recordCongestion(now)
 	commands := s.options.Policy.PlanReplicas(now, s.random)
 	s.mutex.Unlock()
 	s.sendCommands(commands)

@@ -104,12 +104,23 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	for _, replica := range report.Replicas {
 		current.replicas[replica.Stream] = replica
 	}
-	if report.Load.IsCongested { // The viewers in its queue cannot renew their tokens, and may come here next.
-		s.options.Signer.RecordOutage(now)
-	}
 	s.options.Policy.ApplyReport(now, report)
 	s.metrics.reportCount.Inc()
 	return true
+}
+
+// recordCongestion keeps tokens valid while most servers have queues, in which viewers cannot renew them. A viewer
+// of one congested server has standbys. It requires s.mutex.
+func (s *Service) recordCongestion(now time.Time) {
+	congestedCount := 0
+	for _, current := range s.sessions {
+		if current.load.IsCongested {
+			congestedCount++
+		}
+	}
+	if 2*congestedCount > len(s.sessions) {
+		s.options.Signer.RecordOutage(now)
+	}
 }
 
 // expireSessions counts planning rounds, so that a pause of this node expires no session. It requires s.mutex.
