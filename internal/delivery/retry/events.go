@@ -40,6 +40,10 @@ func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
 		dialing.stage, dialing.abortAt, dialing.overdueAt = stageConnected, Never, max(dialing.startedAt+timeout, p.minOverdueAt)
+		// An outage has ended, at the same point of every viewer's rotation. An entry would only redirect them to such a queue.
+		if p.hasFailedDial {
+			p.hasFailedDial, p.candidates.returnCount = false, 0
+		}
 	}
 }
 
@@ -174,6 +178,7 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	} else if len(p.attempts) == 0 && p.budget.backoffEndsAt > now+handshakeCost {
 		p.budget.spendTime(now, failureCost) // The viewer waits in no queue any more.
 	}
+	p.hasFailedDial = p.hasFailedDial || failed.stage == stageDialing && now < failed.abortAt
 	isLoop := p.hasLostBody && now-failed.startedAt < timeouts.ResumeAllowance
 	if failed.stage == stageReceiving && now-failed.answeredAt < timeouts.HeaderDeadline && !isLoop {
 		p.state, p.node = stateRepeating, failed.node

@@ -107,6 +107,7 @@ type Policy[Node comparable] struct {
 	firstRefusedAt  time.Duration // Since the last complete response, or Never.
 	hasLostBody     bool          // Since the last complete response.
 	forbidsRedirect bool
+	hasFailedDial   bool // Since the last TCP handshake.
 }
 
 // NewPolicy returns the Policy of a viewer that joins at candidates, which must not be empty. See
