@@ -8,7 +8,7 @@
 | After two late responses | 5.8 s, up to 11.6 s | Late responses no longer double the timeout | In time |
 | With all three standbys | 55 s | The last standby's timeout starts no backoff, so one entry is asked at once | In time |
 | And the first entry | | None kept; see below | Late by the backoff of 10 to 40 s for each further attempt |
-| And two distant standbys redirect | 4.13 s | None | 4.13 s |
+| And two distant standbys redirect | 4.13 s | None kept | 4.13 s |
 
 Three earlier attempts had only removed a wait, and were dropped because tests of that wait failed. None had been measured. The waits were brakes for a [shortage of packets](packet-shortage.md), so these
 were: `scripts/packet-shortage.sh` with a deep queue, 60% of the packets for 6 s and 110% afterwards, at scale 0.002 on three cores.
@@ -25,8 +25,8 @@ were: `scripts/packet-shortage.sh` with a deep queue, 60% of the packets for 6 s
 ## Open
 
 - **More silent nodes.** The last row is the attempt. The viewer cannot tell silent nodes from a congested path, on which those dials keep the cluster down. It has no 503 to give.
-- **Redirects.** 2.9 s of silence, three handshakes and 0.6 s for a replica exceed 4 s. The first standby cannot know that its target will be full. Refusing instead of redirecting would meet the bound, but
-  deny a viewer for a second or more a segment that it gets 0.13 s late. That was not built.
+- **Redirects.** 2.9 s of silence, three handshakes and 0.6 s for a replica exceed 4 s. The first standby cannot know that its target will be full. A viewer that sends `hops=3` after the first redirect of a resume was built. In virtual time it
+  had a refusal after 3.41 s, which meets the bound, but its segment after 5.52 s instead of 4.13 s, and a server with room existed. It was not kept.
 
 ## A refusal on a link that collapses: open
 

@@ -7,7 +7,7 @@
 | What happened | Fix | Cost | Test |
 |---|---|---|---|
 | A half-close after a live or HLS request counted as a disconnect | A close sends the same FIN, but answers data with a reset. So the FIN of a `GET` sends the response's first byte early, and only the reset cancels. A request whose FIN precedes its start waits for that byte's acknowledgement | A canceled request ends one round trip later | `TestHeldPollIsAnsweredAfterHalfClose`, `TestRequestIsAnsweredAfterHalfClose`, `TestRequestThatWasGivenUpBeforeItsStartHasAnEndedContext` |
-| nginx without `X-Forwarded-For` took a 102 for the response | The Go viewer asks with `Keep-Alive`, which a proxy removes. `Prefer: processing` still works, and still needs that header | It gets no 102 from a server of 074a7c2 | The case "hop by hop" in `internal/delivery/shortage_test.go` |
+| nginx without `X-Forwarded-For` took a 102 for the response | The Go viewer asks with `Keep-Alive`, which a proxy removes, as a run of nginx confirmed. `Prefer: processing` still works, and still needs that header | It gets no 102 from a server of 074a7c2 | The case "hop by hop" in `internal/delivery/shortage_test.go` |
 | After a reset, a join of another program at the same address was refused | The key of a join includes its `User-Agent` | | `TestResetBodyIsNotRefusedToAnotherProgramAtItsAddress` |
 
 An interim 100 would be a simpler probe than one byte, but scripts that half-close rarely parse one. The shipped proxy settings are for directory nodes, which send neither a live body nor a 102.
