@@ -17,6 +17,9 @@ That is safe only since [no node trusts an empty etcd](bug-late-fence.md), which
 | An empty etcd waits for all of its listed members | Nodes could not fence, and so not restart, after a loss with one member down |
 | Nodes refuse another cluster ID | The ID also changes when all members are emptied after a change of members |
 
+**A regression of that fix.** A further test restored into one empty member while the nodes listed three. They were refused, so they wrote no keys back, and a running broadcast got 401.
+A restore now fences an empty etcd itself, which admits them, and takes 5 s longer for it (`TestRestoreOfASmallerEtcdKeepsTheKeysInUse`).
+
 **Cost.** One header in each request. If `etcd-endpoints` has more than twice as many entries as members run, an empty etcd refuses those nodes until the list is corrected or the members start.
 
 **Tests.** `TestEmptyMinorityWithAnOutdatedListServesNoNode`. It replaces a test which required that such members elect no leader even without a client; they cannot be told from a new cluster then.

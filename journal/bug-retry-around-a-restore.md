@@ -24,6 +24,7 @@ A holder stays unknown only if every server that has seen it has lost its disk o
 **Joins and revocations in that time.** An independent, model-run test got 404 for a broadcast whose holders were awaited, and a takedown that succeeded while they served its window. Only ingest had
 asked whether servers are awaited. Now a directory node confirms no absence then. A takedown or a replacement of a key gets 503 while two servers are awaited, unless its owner is in contact with etcd
 (`TestRevocationIsUnconfirmedWhileARestoreAwaitsAPair`). The cost is a 503 in place of each 404 for an offline stream, for up to 315 s.
+At first that also covered streams that had ended or were taken down since the restore, which the next test found (`TestOnlyAStreamFromBeforeARestoreWaitsForItsServers`).
 
 ## Later finds
 

@@ -30,6 +30,12 @@ const (
 // ErrServersAwaited indicates that etcd may lack records which servers have not written back yet.
 var ErrServersAwaited = errors.New("some servers have not started since the restore of etcd; start or remove them")
 
+// AwaitedError wraps ErrServersAwaited. No awaited server has the successor of an epoch above NumberFloor.
+type AwaitedError struct{ NumberFloor uint64 }
+
+func (AwaitedError) Error() string { return ErrServersAwaited.Error() }
+func (AwaitedError) Unwrap() error { return ErrServersAwaited }
+
 // buildAwaitedCount returns a read whose Count is the number of awaited servers.
 func buildAwaitedCount(numberFloor uint64) clientv3.Op {
 	return clientv3.OpGet(getAwaitedPrefix(numberFloor), clientv3.WithPrefix(), clientv3.WithCountOnly())

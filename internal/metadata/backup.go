@@ -226,16 +226,25 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	return RestoreResult{generation, ambiguousStreams}, nil
 }
 
-// waitForPendingFence gives running nodes the DetectionTime to fence an old copy of etcd, which still has their leases.
+// waitForPendingFence gives running nodes the DetectionTime to find a loss, after which they write back what they know. It
+// fences an empty etcd itself, because that may refuse them. An old copy of etcd still has their leases.
 func (m *Maintenance) waitForPendingFence(ctx context.Context) error {
-	leases, err := m.client.endpoints.readKey(ctx, leasePrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
-	if err != nil || leases.Count == 0 {
-		return err
+	wasEmpty := false
+	current, err := m.client.updateGeneration(ctx, func(current fence) (*fence, error) {
+		if current.ID != "" {
+			return nil, nil
+		}
+		wasEmpty = true
+		return &fence{Generation: Generation{ID: rand.Text()}, Loss: "a restore has found etcd empty"}, nil
+	})
+	if err != nil {
+		return nil //nolint:nilerr // An interrupted restore leaves no valid value, and the next read reports any other error.
 	}
-	if _, err := m.readIntactGeneration(ctx); err == nil {
+	leases, err := m.client.endpoints.readKey(ctx, leasePrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err == nil && (wasEmpty || (current.Loss == "" && leases.Count > 0)) {
 		timing.SleepFor(ctx, DetectionTime) // The next request fails if ctx has ended.
 	}
-	return nil
+	return err
 }
 
 // replaceGeneration applies writes and stores the unique value in generationKey, if conditions hold. It reports

@@ -45,7 +45,7 @@ func newWatchBarrier() *watchBarrier {
 
 // WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
 // before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost,
-// or ErrServersAwaited after a restore.
+// or an AwaitedError after a restore.
 // It fails at once if etcd has been silent for longer than ctx has left.
 func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	if deadline, found := ctx.Deadline(); found {
@@ -105,13 +105,14 @@ func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var reads []clientv3.Op
-	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
+	floor := c.GetPosition().Generation.NumberFloor
+	if floor > 0 {
 		reads = append(reads, buildAwaitedCount(floor))
 	}
 	result, err := c.commitVerified(ctx, readAccess, reads...)
 	var incompleteErr error
 	if err == nil && len(reads) > 0 && result.responses[0].GetResponseRange().Count > 0 {
-		incompleteErr = ErrServersAwaited
+		incompleteErr = AwaitedError{floor}
 	}
 	if errors.Is(err, ErrHistoryLost) {
 		result, err = c.commitMembership(ctx, readAccess, clientv3.OpGet(generationKey))

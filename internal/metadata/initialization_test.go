@@ -29,7 +29,12 @@ func startWaitingClient(t *testing.T, etcd *metadatatest.Etcd) *metadata.Client 
 	t.Helper()
 	client, err := metadata.NewClient(etcd.NewOptions(t, newMember("empty")))
 	requireSuccess(t, err)
-	peertest.StartService(t, client.Run)
+	peertest.StartService(t, func(ctx context.Context) error {
+		if err := client.Run(ctx); !errors.Is(err, metadata.ErrRestored) {
+			return err
+		}
+		return nil
+	})
 	uninitialized, joined := client.GetInitializationChannels()
 	select {
 	case <-uninitialized:
@@ -52,8 +57,7 @@ func TestEmptyNodesDoNotTrustAWipedEtcd(t *testing.T) {
 	}
 	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
 	requireSuccess(t, err)
-	requireSuccess(t, empty.WaitForRegistration(t.Context()))
-	if record, err := empty.GetStream(t.Context(), "s"); err != nil || record.Ceiling < usedCeiling {
+	if record, err := etcd.StartClient(t, newMember("restarted")).GetStream(t.Context(), "s"); err != nil || record.Ceiling < usedCeiling {
 		t.Errorf("record after the restore = %+v, %v; expected a ceiling of at least %d", record, err, usedCeiling)
 	}
 }

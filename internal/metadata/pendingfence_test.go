@@ -2,6 +2,9 @@ package metadata_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +14,8 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/testwait"
 )
 
 // observedKV calls afterTransaction before it returns each transaction's response.
@@ -42,4 +47,27 @@ func TestRestoreWaitsForTheFenceOfRunningNodes(t *testing.T) {
 	maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return observedKV{next, fenceEtcd} })
 	_, err = maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
 	requireSuccess(t, err)
+}
+
+func TestRestoreOfASmallerEtcdKeepsTheKeysInUse(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	running, err := metadata.NewClient(etcd.NewOptions(t, newMember("a")))
+	requireSuccess(t, err)
+	peertest.StartService(t, func(ctx context.Context) error { _ = running.Run(ctx); return nil }) // The restore ends it with ErrRestored.
+	requireSuccess(t, running.WaitForRegistration(t.Context()))
+	key := rotateKey(t, running, "s")
+	requireSuccess(t, running.VerifyKey(t.Context(), "s", key))
+	stopMembers(etcd)
+	etcd.Settings[0].DataDir, etcd.Settings[0].InitialCluster, etcd.Endpoints = t.TempDir(), "", etcd.Endpoints[:1]
+	requireSuccess(t, etcd.StartMember(t, 0))
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if !strings.Contains(fmt.Sprint(etcd.Members[0].CheckHistory()), "initial-cluster") {
+			return errors.New("the member has not refused the node")
+		}
+		return nil
+	})
+	_, err = openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	requireSuccess(t, err)
+	requireSuccess(t, etcd.StartClient(t, newMember("b")).VerifyKey(t.Context(), "s", key))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/placement"
 )
 
@@ -26,6 +27,19 @@ func TestRefusalStatesThatAStreamIsOffline(t *testing.T) {
 		expectOffline(placement.RouteRequest{Stream: "chess"}, false)
 		f.metadata.stopEtcd()
 		expectOffline(placement.RouteRequest{Stream: "unknown"}, false)
+	})
+}
+
+func TestOnlyAStreamFromBeforeARestoreWaitsForItsServers(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.metadata.setStream("ended", false) // Its epoch is 3.
+		for numberFloor, expected := range map[uint64]int{2: http.StatusNotFound, 3: http.StatusServiceUnavailable} {
+			f.metadata.mutex.Lock()
+			f.metadata.err = metadata.AwaitedError{NumberFloor: numberFloor}
+			f.metadata.mutex.Unlock()
+			f.lookUp("http://east-directory-0/v1/streams/ended/live", expected)
+			f.lookUp("http://east-directory-0/v1/streams/unknown/live", http.StatusServiceUnavailable)
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
 )
+
+var errWatchUnconfirmed = errors.New("the watch of the stream records may be outdated")
 
 const (
 	// locateBarrierTimeout lets LocateStream answer for an ended stream, without etcd, before its
@@ -54,17 +57,17 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 		location := r.findLocation(request.Stream)
 		return request.EntryServer == "" && (location == nil || !location.Live && placement.ViewerKind(request.Kind) == placement.ViewerNew)
 	}
-	var isConfirmed bool
+	barrierErr := errWatchUnconfirmed
 	if mayBeOffline(request) || slices.ContainsFunc(request.Batch, mayBeOffline) {
 		ctx, cancel := context.WithTimeout(ctx, routeBarrierTimeout)
 		defer cancel()
-		isConfirmed = r.options.Metadata.WaitForStreamWatch(ctx) == nil // Otherwise the viewers of an unknown stream are refused.
+		barrierErr = r.options.Metadata.WaitForStreamWatch(ctx) // After an error, the viewers of an unknown stream are refused.
 	}
 	now := time.Now()
-	response := r.answerRouteRequest(now, request, isConfirmed)
+	response := r.answerRouteRequest(now, request, r.isConfirmed(request.Stream, barrierErr))
 	response.Batch = make([]*directorypb.RouteResponse, len(request.Batch))
 	for index, batched := range request.Batch {
-		response.Batch[index] = r.answerRouteRequest(now, batched, isConfirmed)
+		response.Batch[index] = r.answerRouteRequest(now, batched, r.isConfirmed(batched.Stream, barrierErr))
 	}
 	return response, nil
 }

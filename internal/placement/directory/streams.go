@@ -58,10 +58,18 @@ func (s *Service) findLocation(stream string) *cluster.StreamLocation {
 func (s *Service) confirmLocation(ctx context.Context, stream string) (*cluster.StreamLocation, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if err := s.options.Metadata.WaitForStreamWatch(ctx); err != nil {
+	if err := s.options.Metadata.WaitForStreamWatch(ctx); !s.isConfirmed(stream, err) {
 		return s.findLocation(stream), fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
 	}
 	return s.findLocation(stream), nil
+}
+
+// isConfirmed reports whether the watch has the current state of stream after WaitForStreamWatch has returned barrierErr.
+func (s *Service) isConfirmed(stream string, barrierErr error) bool {
+	if awaited, isAwaited := errors.AsType[metadata.AwaitedError](barrierErr); isAwaited {
+		return max(s.GetLocation(stream).Epoch, s.getTakedown(stream).Epoch) > awaited.NumberFloor
+	}
+	return barrierErr == nil
 }
 
 func (s *Service) recordTakedowns(takedowns map[string]metadata.Takedown) {
