@@ -109,6 +109,8 @@ Other prices:
 - HLS players are still redirected, because ffmpeg and VLC would send every later request through their first server.
 - Its CPU cost in a shortage was not measured by itself. A saturated server admits no new viewer and starts no move.
 
+A replica no longer drains from its start: [bug-small-raid-loses-replica.md](bug-small-raid-loses-replica.md).
+
 ## Even load
 
 Weights are free capacity. A raid of 1.65 million in 20 s, about nine tenths of the fleet's room, then has 0.5% of its joins
