@@ -73,9 +73,13 @@ An independent, model-run test of that version (0ea1930) then found that it reje
 - "All files are equally long." A second encoder's section was looked for at the wrong time. Its waiting files now carry the time of its first.
 - "Directory nodes have the servers' time." One that was 5 s behind cost a run a third of its files (`TestClockOfADirectoryNodeLosesNoFile`). Sending the request's age instead would hide the time that it
   spends in a paused server's socket, so a server keeps the lowest offset that it has seen for each node (`TestForwardedCopiesKeepTheirTimeAcrossAPause`).
-- "A lower name is always late." A second ffmpeg that ran for 4 s took the first off the air. The first now resumes. The reproduction counts that as disorder, although all 17 files are saved.
+- "A lower name is always late." A second ffmpeg that ran for 4 s took the first off the air. The first now resumes. The reproduction counts that as disorder; 16 of its 17 files are saved.
 
-That test's matrix of real ffmpeg processes was then run once at 9ffaff0. Its long runs and its seven kinds of fault (kills, pauses of servers, directory nodes and etcd, nginx, HAProxy and an upgrade) lost nothing.
+A further such test found that the first form of that resumption, by pace, locked out a slow encoder with the higher name. Names now need no pace: a higher one always wins, and a lower one resumes after three
+files in a row (`TestEncoderThatOutlastsAnOverlapIsSaved`). That test also showed a slow, displaced, unnamed fMP4 encoder continue its dead successor, with the wrong section. Its own previous file now contradicts that,
+and it gets 400. It cannot be told from a third run whose section and first files are lost, so `TestSlowUnnamedEncoderRegainsItsSectionAfterAnOverlap` is an expected failure.
+
+The first test's matrix of real ffmpeg processes was then run once at 9ffaff0. Its long runs and its seven kinds of fault (kills, pauses of servers, directory nodes and etcd, nginx, HAProxy and an upgrade) lost nothing.
 Two workloads still lose files. Eight runs without `-re` and without a pause, 57 files in all, overflow the queue: 42 to 51 are saved, where 074a7c2 saved about 40 and the first fix 1 to 19.
 Three such runs whose requests rotate among servers lost up to 3 of 18 files, in 2 of 4 streams; 074a7c2 and the first fix saved them out of order.
 

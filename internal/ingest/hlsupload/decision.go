@@ -81,9 +81,13 @@ func (e *encoder) getDecision() *decision {
 	}
 	d.proveCandidates(false)
 	for _, c := range d.candidates {
-		if previous := d.findPredecessorInOtherRun(c); previous != nil {
-			c.FirstStartedAt = cmp.Or(c.FirstStartedAt, previous.FirstStartedAt)
+		if c.RunName == 0 && d.findPredecessorInOtherRun(c) != nil {
 			c.isContinuation, c.isProved, c.isObsolete = false, true, d.isOutlasted(c.file)
+		}
+		for _, previous := range d.candidates {
+			if !c.isContinuation && !previous.isContinuation && previous.isProved && countSteps(previous.Index, c.Index) == 1 && previous.precedes(c.file) && previous.StartedAt.Before(c.StartedAt) {
+				c.FirstStartedAt = cmp.Or(previous.FirstStartedAt, c.FirstStartedAt)
+			}
 		}
 	}
 	d.proveCandidates(true)
@@ -103,12 +107,18 @@ func (d *decision) addCandidate(f *file) {
 	c.isSuspect = d.isSuspect(f, c.isContinuation)
 	c.isProved = !c.isSuspect && (!c.isContinuation || !d.mayNeedLostSection(f))
 	c.isObsolete = (c.isSuspect || !c.isContinuation) && (d.isOutlasted(f) || (c.isCopy && d.current.dueAt.After(f.StartedAt)))
-	if f.RunName != 0 && !c.isContinuation && d.findDisplacedRun(f) != nil {
-		c.isSuspect, c.isProved = false, true
-	} else if f.RunName != 0 && !c.isContinuation {
-		c.isObsolete = c.isObsolete || c.isSuspect || slices.ContainsFunc(d.listRuns(), func(r *run) bool { return r.isRecent() && r.First.RunName > f.RunName })
+	if f.RunName != 0 && !c.isContinuation {
+		c.isSuspect = d.hasLowerName(f)
+		c.isProved = !c.isSuspect
+		c.isObsolete = (c.isSuspect && d.current.newestAt.After(f.StartedAt)) ||
+			slices.ContainsFunc(d.listRuns(), func(own *run) bool { return own.mayHaveSent(f) && (own.hasEnded() || !own.leadsTo(f)) })
 	}
 	d.candidates = append(d.candidates, c)
+}
+
+// hasLowerName reports whether f names an earlier run than the current one. Only a series of its files makes it resume.
+func (h *history) hasLowerName(f *file) bool {
+	return f.RunName != 0 && h.current != nil && h.current.isRecent() && f.RunName < h.current.First.RunName
 }
 
 func (d *decision) findCandidate(matches func(*candidate) bool) *candidate {
@@ -136,8 +146,13 @@ func (d *decision) isContinuation(f *file) bool {
 			return c.isContinuation == isContinuation && !c.isObsolete && countSteps(c.Index, f.Index) == 1 && c.precedes(f)
 		}) != nil
 	}
+	hasOwnClaim := func(c *candidate) bool { // Another encoder has sent the predecessor since the run's newest file.
+		return !c.isContinuation && !c.isCopy && c.isListed && c.StartedAt.After(current.newestAt) && countSteps(c.Index, f.Index) == 1 && c.precedes(f)
+	}
 	switch {
 	case (current.hasEnded() || current.isEnding) && follows(false):
+		return false
+	case lag > paceTolerance && f.RunName == 0 && d.findCandidate(hasOwnClaim) != nil:
 		return false
 	case current.hasEnded():
 		return f.Index > *current.EndIndex && lag.Abs() <= paceTolerance
@@ -147,10 +162,11 @@ func (d *decision) isContinuation(f *file) bool {
 	return lag <= paceTolerance || !d.hasSectionOfNextRun(f)
 }
 
-// findDisplacedRun returns an earlier run whose encoder still sends, because f continues it at its pace, or nil. Unnamed MPEG-TS needs none.
+// findDisplacedRun returns the earlier run whose section the fragment f needs, or nil. Without a name, f must keep that run's pace.
 func (d *decision) findDisplacedRun(f *file) *run {
 	for _, other := range slices.Backward(d.earlier) {
-		if (f.needsSection() || f.RunName != 0) && len(other.inWindow) > 0 && !other.hasEnded() && other.leadsTo(f) && other.measureLag(f).Abs() <= paceTolerance {
+		if f.needsSection() && len(other.inWindow) > 0 && !other.hasEnded() && other.leadsTo(f) &&
+			((f.RunName == 0 && other.measureLag(f).Abs() <= paceTolerance) || (f.RunName != 0 && f.RunName != d.current.First.RunName)) {
 			return other
 		}
 	}

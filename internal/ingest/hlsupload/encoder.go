@@ -211,7 +211,7 @@ func (e *encoder) startRun(ctx context.Context, decided *decision, c *candidate)
 	}
 	started := &metadata.EncoderRun{ID: newRunID(c.RunName), KeyDigest: e.keyDigest, BitrateBps: c.bitrateBps, First: c.EncoderFile, Last: c.EncoderFile}
 	setSection(started, c.section)
-	if displaced := decided.findDisplacedRun(c.file); displaced != nil && c.needsSection() { // ffmpeg does not send its section again.
+	if displaced := decided.findDisplacedRun(c.file); displaced != nil { // ffmpeg does not send its section again.
 		described := *displaced
 		e.describeNewestFile(ctx, &described, nil)
 		setSection(started, described.Section)

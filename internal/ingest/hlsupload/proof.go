@@ -77,7 +77,7 @@ func (d *decision) isFirstOfNewRun(c *candidate) bool {
 	isOwnFile := func(later *candidate) bool {
 		return !later.isSuspect && !later.isContinuation && c.precedes(later.file) && (later.StartedAt.Sub(c.StartedAt)-measureAdvance(c.EncoderFile, later.EncoderFile)).Abs() <= paceTolerance
 	}
-	return c.isFirst() && !c.isCopy && ((c.needsSection() && d.hasSectionAt(c.StartedAt)) || d.findCandidate(isOwnFile) != nil)
+	return c.isFirst() && !c.isCopy && !d.hasLowerName(c.file) && ((c.needsSection() && d.hasSectionAt(c.StartedAt)) || d.findCandidate(isOwnFile) != nil)
 }
 
 // isSeriesLink reports whether one running encoder can have sent next directly after c.
@@ -104,6 +104,7 @@ func (d *decision) provesEncoder(series []*candidate) bool {
 		return false
 	}
 	hasFirst := first.isFirst() || slices.ContainsFunc(d.listRuns(), func(source *run) bool { return source.First.Index == first.Index })
+	hasFirst = hasFirst && !d.hasLowerName(first.file)
 	advance, interval := measureAdvance(first.EncoderFile, last.EncoderFile), last.StartedAt.Sub(first.StartedAt)
 	if hasFirst && first.isListed && last.isListed && (len(series) > 1 || last.isListedLast) {
 		return true
