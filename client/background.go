@@ -68,7 +68,7 @@ func (v *Viewer) startBackgroundCall(ctx context.Context) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		call.delivery, call.err = v.receiveSegment(ctx)
-		if call.expiresAt = v.readClock() + timeouts.ResumeAllowance; call.err == nil {
+		if call.expiresAt = v.readClock() + timeouts.FreshnessBound; call.err == nil {
 			call.expiresAt = min(v.bodyDeadline, v.readClock()+timeouts.BodyDeadline) + timeouts.ResumeAllowance
 		}
 		close(call.done)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -107,7 +108,7 @@ func TestLateCallGetsNoOutdatedResultOfAnInterruptedCall(t *testing.T) {
 				viewer, transport := startServedViewer(t)
 				transport.setNode("a", node)
 				receiveInShortCalls(t, viewer, 100*time.Millisecond, 200*time.Millisecond)
-				time.Sleep(4 * time.Second)
+				time.Sleep(map[string]time.Duration{"segment": 4 * time.Second, "404": 8 * time.Second}[name])
 				transport.setNode("a", serveNextSegment)
 				requestCount := len(transport.listURLs())
 				expectDelivery(t, viewer, "a", 11)
@@ -117,4 +118,22 @@ func TestLateCallGetsNoOutdatedResultOfAnInterruptedCall(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestViewerThatPausesBetweenShortCallsLearnsOfTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startServedViewer(t)
+		ended := newDelayedNode(400*time.Millisecond, newRejectingNode(http.StatusGone, api.ProblemBroadcastEnded, 0))
+		transport.setNode("a", ended)
+		var err error
+		for range 3 {
+			time.Sleep(1800 * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			_, err = viewer.ReceiveSegment(ctx)
+			cancel()
+		}
+		if !errors.Is(err, ErrBroadcastEnded) {
+			t.Errorf("the third call = %v, expected ErrBroadcastEnded", err)
+		}
+	})
 }
