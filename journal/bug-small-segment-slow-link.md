@@ -7,6 +7,8 @@
 **Fix.** The time of a complete body grows with the size only as far as the measurement before it agrees. A slow link shows in both, and an outage in one.
 Ignoring samples below a quarter of the next segment was rejected: an outage of 1.3 s at a ratio of 3.9 would still be refused. The Go viewer at most doubles its measured time.
 
+A later test lost packets during two small segments in a row. So the earlier measurement now stays until a body of at least a quarter of its size replaces it.
+
 **Cost.** A link that becomes slow during a small segment gets one more body, which is reset, before its refusal.
 
-**Test.** `TestOnlyTwoSmallBodiesShowASlowLink`.
+**Test.** `TestOnlyTwoSmallBodiesShowASlowLink`, `TestOutagesInTwoSmallBodiesDoNotOutweighALargeOne`.

@@ -157,7 +157,11 @@ func TestOnlyTwoSmallBodiesShowASlowLink(t *testing.T) {
 		link = f.expectStatus(link, http.StatusNoContent).next // It repeats the report.
 		receiveSegment(segmentSize, 10*time.Millisecond)
 
-		receiveSegment(smallSize, 800*time.Millisecond)
+		// Another viewer has no measurement of a large body.
+		f.saveSegmentOfSize(testStream, testBitrateBps, segmentDuration, smallSize)
+		f.transferReport.Store(nil)
+		link, number = f.joinViewers("a", 1)[0], number+1
+		f.transferReport.Store(&api.TransferReport{Time: 800 * time.Millisecond, Size: smallSize})
 		receiveSegment(smallSize, 810*time.Millisecond)
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSlowLink(link)

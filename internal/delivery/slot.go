@@ -71,7 +71,15 @@ func (p *viewerProgress) discardEstimate() { p.estimate, p.isRefused = selection
 // setEstimate records a measurement. A client repeats its report until the next body.
 func (p *viewerProgress) setEstimate(measured selection.Estimate) {
 	if measured != p.estimate {
-		p.previousEstimate, p.estimate = p.estimate, measured
+		p.retireEstimate(p.estimate)
+		p.estimate = measured
+	}
+}
+
+// retireEstimate keeps a previousEstimate of a much larger body, because two small ones can both include an outage.
+func (p *viewerProgress) retireEstimate(retired selection.Estimate) {
+	if retired.Size == 0 || 4*retired.Size >= p.previousEstimate.Size {
+		p.previousEstimate = retired
 	}
 }
 

@@ -68,7 +68,7 @@ func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isI
 	lost := lostBodies{}
 	p.slot.mu.Lock()
 	isAnnounced := p.slot.lostKeys != nil // maintainSlots repeats the notice.
-	p.slot.previousEstimate = p.estimate  // One body may be measured several times.
+	p.slot.retireEstimate(p.estimate)     // One body may be measured several times.
 	p.slot.estimate, p.slot.lostKeys = selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}, nil
 	if isIncomplete && !p.slot.estimate.HasHeadroom(describeSegment(p.body)) {
 		// The client may or may not take the token of the incomplete response.
