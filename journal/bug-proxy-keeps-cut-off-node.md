@@ -12,9 +12,10 @@ An `init.mp4` is refused and also held, because the other nodes may be cut off t
 |---|---|
 | Answer 503, drop every file, and let nginx repeat any 503 | An outage of all servers for 9.5 s lost `init.mp4`, and with it the whole run |
 | Also keep forwarding every file after that answer | After such an outage up to three copies of each file arrived, and passed for a restart: files 0 to 2 were saved twice in 11 of 17 runs |
+| Decide only at a request's arrival | An `init.mp4` from the first 5 s of a cut was held without an answer, so nginx tried no other node |
 | Let HAProxy use only healthy nodes | For 3 s after such an outage it had none, and refused `init.mp4` itself. It now falls back to all nodes |
 
 **Cost.** Files that reach the node before the proxy avoids it are still lost. If all nodes are cut off for over 5 s, the files of the last 5 s are no longer held for their return.
 If all servers fail at once, every directory node is unhealthy until their leases expire.
 
-**Tests.** `TestCutOffNodeLetsAProxyChooseAnother`, and `test/e2e/proxy_refusal_test.go`.
+**Tests.** `internal/placement/directory/reachability_test.go` and `test/e2e/proxy_refusal_test.go`.

@@ -36,16 +36,17 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 		announcement.Stop()
 		receivedAt := time.Now()
 		request.Header.Set(api.HeaderRequestEnd, receivedAt.UTC().Format(time.RFC3339Nano))
-		// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
-		// The other nodes may be cut off too, and no file is saved without its section.
-		if request.Header.Get("X-Forwarded-For") != "" && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay {
-			refusal := api.NewProblem(http.StatusBadGateway, api.ProblemUnavailable, "%v", errCutOff)
-			if !api.MayBeInitializationSection(request) {
-				return refusal
-			}
-			writer.refuseEarly(refusal)
-		}
 		for round := 1; ; round++ {
+			// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
+			// A section is also held: the other nodes may be cut off too, and no file is saved without it.
+			if request.Header.Get("X-Forwarded-For") != "" && !writer.isRefused && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay {
+				refusal := api.NewProblem(http.StatusBadGateway, api.ProblemUnavailable, "%v", errCutOff)
+				if api.MayBeInitializationSection(request) {
+					writer.refuseEarly(refusal)
+				} else if round == 1 {
+					return refusal
+				}
+			}
 			err := f.forwardRequest(writer, request, stream, body)
 			isLastRound := round >= maxForwardRounds && !api.MayBeInitializationSection(request)
 			if err == nil || isLastRound || !timing.SleepFor(ctx, forwardRoundDelay) || time.Since(receivedAt) > api.InitializationSectionTimeout {

@@ -59,3 +59,19 @@ func TestCutOffNodeLetsAProxyChooseAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestSectionThatArrivesAtTheStartOfACutIsRefusedToItsProxy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.lookUp(chessURL, http.StatusTemporaryRedirect)
+		for _, server := range f.servers {
+			time.AfterFunc(30*time.Second, server.pauseServer(t))
+		}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/init.mp4", strings.NewReader("video"))
+		request.Header.Set("X-Forwarded-For", "192.0.2.1")
+		response, sentAt := &flushRecorder{ResponseRecorder: httptest.NewRecorder()}, time.Now()
+		f.directories[cluster.NodeID(request.Host)].mux.ServeHTTP(response, request)
+		if delay := response.flushedAt.Sub(sentAt); response.Code != http.StatusBadGateway || delay.Abs() > 10*time.Second {
+			t.Errorf("the proxy got %d after %v, expected 502 within 10 s", response.Code, delay)
+		}
+	})
+}
