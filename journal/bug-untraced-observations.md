@@ -21,6 +21,12 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2. Not reproduced in 4 pauses at 9a9aa73 and 12 at 0ea1930, with six streams each. At 9a9aa73 the backlog overflowed a queue of 24 files and took over 5 s to save. [It now holds 48](bug-ffmpeg-runs.md) |
 | An abandoned broadcast stayed live beyond 95 s | [Traced and fixed](bug-idle-broadcast-stays-live.md#after-a-failover) for a failover. After a restore or a restart of both holders, the 90 s still begin again |
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared. Reproduced only on a busy machine: [see below](#slow-saves) |
+| A holder that was cut off served one segment 8.1 s after a takedown | Once, in seed 1505 at 168e9e4 |
+| Abandoned broadcasts stayed live beyond 90 s | Six runs with faults at 168e9e4 and 93e177f; not compared with the documented extensions |
+| Up to 3 of 18 files were lost from ffmpeg runs without `-re` that followed each other across servers | Every build; the older ones reorder them |
+| A session's target duration fell from 9 to 3 | Once, when it changed servers after the loss of both holders |
+| Two of 50 concurrent key calls without a version, for one stream, got 503 | Once; none at 074a7c2 |
+| A drained server with a stalled disk had not exited 6 s after SIGTERM | Once |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -28,7 +34,9 @@ Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-re
 
 Only read, not run:
 
-- Copies are never refused for capacity, and a full peer queue ends all subscriptions of that peer.
+- Copies from before a restore may go unrepaired once a record names them, and a record's final mark may outlast a fence on a wrong volume.
+- A restore keeps an outdated record of an ffmpeg run. If the window is lost too, an unnamed fMP4 run can get an older section.
+- The write-back after a loss of etcd grows with the square of the number of servers.
 - With `max_fails=0`, nginx keeps trying an unreachable directory node.
 
 ## Slow saves
@@ -46,8 +54,12 @@ Nine servers in three regions saved 18 streams of 1 s segments. Seven servers go
 A run with viewers, two drains and nine faults of etcd and directory nodes had no save of over 1 s in a running broadcast either. So no regression was found. A disk whose syncs take 4.8 s was
 [fixed earlier](bug-stalled-disk-and-slow-backup.md).
 
-## The last record of requests
+## The last records of requests
 
-Seventeen runs between d240188 and 6786b37 recorded 544,331 exchanges under 193 faults: kills, pauses, partitions, restarts, lost disks, losses of etcd with restores, and
-upgrades from 074a7c2. The seeds were 701 to 705, 711 to 714, 721 to 723, 731, 732 and 741 to 743. None had a conflict, disorder, a missing marker on the live endpoint, or a false 404 or 410 for a saved segment.
-Only three ran past the expiry of a segment, and those saturated their cores. Lateness and refusals during faults were sampled, not all traced. The runs found one bug in the ingest of fMP4.
+| Build | Seeds | Size | Faults |
+|---|---|---|---|
+| 9a9aa73 | 1001 to 1011, 480 s each | 765,123 exchanges | 257: kills, pauses, partitions, drains, lost and old disks, both holders, regions, restores |
+| 168e9e4 and 93e177f | 1501 to 1505, 1507, 1508 | 29,076 segments | 132: the same kinds, and two upgrades from 074a7c2 with its backups |
+
+None had a conflict, a second number, disorder or a missing marker. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
+Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled. The checker has no check for about half of the promises, among them most of those of the operator's tools.
