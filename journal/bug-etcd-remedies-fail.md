@@ -27,6 +27,10 @@ A member now ignores one that does not list it, which sends it no log (`TestAdde
 etcd serves no client before its first quorum, so that check missed members that start after all have stopped. Until then a member now answers the question itself, on etcd's client listener, and closes other connections.
 If no majority has confirmed it, it pauses raft's messages and asks a second time, so one of two that start together finds the other (`TestOneOfTwoMixedVolumesWaitsWithoutAQuorum`). Each check waits up to 2 s for a silent host.
 
+A member that had missed a loss and a restore waited as intended, but started once the other two were restarted. They did not know its client URL, so they did not ask it, and panicked or elected it.
+A member that has found another history on a majority now records that in `volume-state.json`, and starts only beside a member that may have its own (`TestMemberThatMissedALossDoesNotStartWhileTheOthersAreDown`).
+One that returns for the first time while the others are down has no such record, and is still not asked. That is the open part below.
+
 **Open part.** Both checks lose if the members cannot reach each other at their start and meet later. They then elected a leader or panicked in every run of
 `TestMixedVolumesThatMeetAfterTheirStartElectNoLeader`, an expected failure. The nodes fence the result, and a restore or a replacement follows. A member that waited for every silent one could not start with one host down.
 A proxy in front of raft could compare at each connection; I did not build it. It could not cover a majority on old copies that no node has fenced yet: until they elect a leader, they equal members that lag.

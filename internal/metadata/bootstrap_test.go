@@ -183,6 +183,20 @@ func TestOneOfTwoMixedVolumesWaitsWithoutAQuorum(t *testing.T) {
 	}
 }
 
+func TestMemberThatMissedALossDoesNotStartWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	etcd := prepareMixedVolumes(t)
+	requireSuccess(t, errors.Join(etcd.StartMember(t, 1), etcd.StartMember(t, 2)))
+	waitForServingMembers(t, etcd.Members[1:]...)
+	for _, others := range []string{"running", "down"} {
+		if err := etcd.StartMember(t, 0); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+			t.Fatalf("start while the others are %s = %v, expected ErrOtherHistoryRuns", others, err)
+		}
+		stopMembers(etcd)
+	}
+	requireSuccess(t, errors.Join(etcd.StartMember(t, 1), etcd.StartMember(t, 2)))
+}
+
 // Its members run in a child process, because raft may panic.
 func TestMixedVolumesThatMeetAfterTheirStartElectNoLeader(t *testing.T) {
 	t.Parallel()

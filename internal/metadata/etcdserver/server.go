@@ -61,7 +61,7 @@ func (m *Member) Close() {
 }
 
 // StartMember starts the member that settings describe. It serves while a quorum has its history.
-// After ErrOtherHistoryRuns the data-dir is unchanged, and a later call may succeed.
+// After ErrOtherHistoryRuns etcd's data is unchanged, and a later call may succeed.
 func StartMember(settings config.Metadata, secrets credentials.Secrets, dial DialFunc) (*Member, error) {
 	if err := os.MkdirAll(settings.DataDir, 0o700); err != nil {
 		return nil, fmt.Errorf("data-dir: %w", err)
@@ -97,7 +97,7 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	if err != nil {
 		return nil, err
 	}
-	hasMajority, err := volume.checkRunningMembers(clusterTLS, dial)
+	hasMajority, err := volume.checkRunningMembers(options.Dir, clusterTLS, dial)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +155,7 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 		for _, listener := range member.Clients {
 			go member.serveStateUntilReady(listener, volume.State, clusterTLS)
 		}
-		if _, err := volume.checkRunningMembers(clusterTLS, dial); err != nil {
+		if _, err := volume.checkRunningMembers(options.Dir, clusterTLS, dial); err != nil {
 			member.Close()
 			return nil, err
 		}

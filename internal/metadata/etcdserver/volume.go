@@ -29,11 +29,16 @@ const (
 var ErrOtherHistoryRuns = errors.New("a running etcd member has another history than this data-dir; " +
 	"stop each member that has a wrong volume, or else replace this one")
 
+var errPeerStarting = errors.New("the member has no quorum yet, and may have the same history")
+
 // volumeState describes a data-dir to its next process, which can read nothing from etcd before raft runs.
 type volumeState struct {
 	State metadata.MemberState `json:"state"`
 	// PeerClientURLs has the client URL of each other member.
 	PeerClientURLs []string `json:"peer_client_urls"`
+	// IsMinority is true if a start has found another history on a majority. The silence of those members is then no
+	// reason to start: they may not know this member's client URL, and so would not check it at their own start.
+	IsMinority bool `json:"is_minority,omitempty"`
 }
 
 // recordVolumeState keeps the file of volumeState current until the member stops.
@@ -70,24 +75,34 @@ func readVolumeState(etcdDirectory string) (volumeState, error) {
 }
 
 // checkRunningMembers reports whether a majority has the history of v. Otherwise it returns ErrOtherHistoryRuns if a
-// member that answers has another one.
-func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (hasMajority bool, conflict error) {
+// member that answers has another one, or if v.IsMinority and none may have the same.
+func (v volumeState) checkRunningMembers(etcdDirectory string, identity *tls.Config, dial DialFunc) (hasMajority bool, conflict error) {
 	ctx, cancel := context.WithTimeout(context.Background(), volumeCheckTimeout)
 	defer cancel()
 	results := make(chan error, len(v.PeerClientURLs))
 	for _, clientURL := range v.PeerClientURLs {
 		go func() { results <- checkRunningMember(ctx, v.State, clientURL, identity, dial) }()
 	}
-	agreeingCount := 1
+	agreeingCount, differingCount, hasCompatiblePeer := 1, 0, false
 	for range v.PeerClientURLs {
 		if err := <-results; errors.Is(err, metadata.ErrDiverged) {
 			conflict = fmt.Errorf("%w: %w", ErrOtherHistoryRuns, err)
+			differingCount++
 		} else if err == nil {
 			agreeingCount++
+		} else if errors.Is(err, errPeerStarting) {
+			hasCompatiblePeer = true
 		}
 		if 2*agreeingCount > len(v.PeerClientURLs)+1 {
 			return true, nil
 		}
+	}
+	switch {
+	case !v.IsMinority && 2*differingCount > len(v.PeerClientURLs)+1:
+		v.IsMinority = true
+		return false, errors.Join(conflict, jsonfile.WriteValue(filepath.Join(etcdDirectory, volumeFileName), v))
+	case v.IsMinority && conflict == nil && agreeingCount == 1 && !hasCompatiblePeer:
+		return false, fmt.Errorf("%w: a majority had another one at an earlier start, and no member with this one answers", ErrOtherHistoryRuns)
 	}
 	return false, conflict
 }
@@ -95,7 +110,7 @@ func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (h
 // checkRunningMember returns nil only if the member at clientURL has a quorum and state.
 func checkRunningMember(ctx context.Context, state metadata.MemberState, clientURL string, identity *tls.Config, dial DialFunc) error {
 	if other, err := readStartingMember(ctx, clientURL, identity, dial); err == nil {
-		return fmt.Errorf("%s: %w", clientURL, cmp.Or(state.CheckCompatible(other), errUnconfirmed))
+		return fmt.Errorf("%s: %w", clientURL, cmp.Or(state.CheckCompatible(other), errPeerStarting))
 	}
 	connection, err := connectPeer(clientURL, identity, dial)
 	if err != nil {
