@@ -79,6 +79,10 @@ A further such test found that the first form of that resumption, by pace, locke
 files in a row (`TestEncoderThatOutlastsAnOverlapIsSaved`). That test also showed a slow, displaced, unnamed fMP4 encoder continue its dead successor, with the wrong section. Its own previous file now contradicts that,
 and it gets 400. It cannot be told from a third run whose section and first files are lost, so `TestSlowUnnamedEncoderRegainsItsSectionAfterAnOverlap` is an expected failure.
 
+It also found two ways in which a burst took over an unnamed run in real time, with wrong sections: the backlog of a paused directory node passed for that run's next files, and a second encoder's burst
+claimed the run's own next file. A suspect file that is early for such a run now waits for that run's own, and a burst takes only files at its own pace (`TestBurstDoesNotTakeOverARunInRealTime`).
+In the reproduction of the backlog, 2 of 10 streams still had one wrong fragment, which came under 1 s before the right one was due; before, 8 were damaged and 4 never recovered.
+
 The first test's matrix of real ffmpeg processes was then run once at 9ffaff0. Its long runs and its seven kinds of fault (kills, pauses of servers, directory nodes and etcd, nginx, HAProxy and an upgrade) lost nothing.
 Two workloads still lose files. Eight runs without `-re` and without a pause, 57 files in all, overflow the queue: 42 to 51 are saved, where 074a7c2 saved about 40 and the first fix 1 to 19.
 Three such runs whose requests rotate among servers lost up to 3 of 18 files, in 2 of 4 streams; 074a7c2 and the first fix saved them out of order.

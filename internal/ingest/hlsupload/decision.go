@@ -34,6 +34,8 @@ type candidate struct {
 	isProved bool
 	// isInBurst is true if it has followed a file of another run than the current one faster than in real time.
 	isInBurst bool
+	// burstInterval is the time between the two.
+	burstInterval time.Duration
 }
 
 // decision orders the files that are not saved. It does no I/O, and depends only on the window, the record
@@ -178,7 +180,7 @@ func (d *decision) findPredecessorInOtherRun(c *candidate) *candidate {
 	deviation := paceTolerance
 	if c.isContinuation {
 		deviation = min(d.current.measureLag(c.file).Abs(), arrivalDelay)
-	} else if c.isObsolete || (c.isCopy && !c.isProved) {
+	} else if (c.isObsolete && c.isSuspect) || (c.isCopy && !c.isProved) {
 		return nil
 	}
 	return d.findCandidate(func(other *candidate) bool {
@@ -190,7 +192,10 @@ func (d *decision) findPredecessorInOtherRun(c *candidate) *candidate {
 			return (interval - advance).Abs() < deviation
 		}
 		// The files of two encoders can coincide, so one short interval does not outweigh the current run's pace.
-		c.isInBurst = interval >= 0 && (d.current == nil || other.StartedAt.After(d.current.newestAt)) && (other.isInBurst || deviation > paceTolerance/2)
+		keepsBurstPace := other.isInBurst && interval <= 2*other.burstInterval+pollInterval
+		fitsBetter := deviation > paceTolerance/2 || (d.current.countMissing(c.Index) > 0 && countSteps(other.Index, c.Index) == 1)
+		c.isInBurst = interval >= 0 && (keepsBurstPace || (fitsBetter && (!c.isContinuation || other.StartedAt.After(d.current.newestAt))))
+		c.burstInterval = interval
 		return c.isInBurst
 	})
 }

@@ -30,7 +30,9 @@ func (h *history) isSuspect(f *file, isContinuation bool) bool {
 // proveCandidates proves the continuations of the current run, or the other files. What a late or repeated
 // request cannot imitate is a running encoder: its playlists, its pace, or a series of consecutive files.
 func (d *decision) proveCandidates(isContinuation bool) {
-	candidates := slices.DeleteFunc(slices.Clone(d.candidates), func(c *candidate) bool { return c.isObsolete || c.isContinuation != isContinuation })
+	candidates := slices.DeleteFunc(slices.Clone(d.candidates), func(c *candidate) bool {
+		return c.isObsolete || c.isContinuation != isContinuation || (isContinuation && d.isAheadOfRealTimeRun(c))
+	})
 	findNext := func(c *candidate) *candidate {
 		if index := slices.IndexFunc(candidates, func(next *candidate) bool { return d.isSeriesLink(c, next) }); index >= 0 {
 			return candidates[index]
@@ -51,6 +53,21 @@ func (d *decision) proveCandidates(isContinuation bool) {
 			}
 		}
 	}
+}
+
+// isAheadOfRealTimeRun reports whether the suspect continuation c is early for a run that has shown no such speed,
+// and whose own next file is not overdue. It can be the backlog of a paused node.
+func (d *decision) isAheadOfRealTimeRun(c *candidate) bool {
+	current := d.current
+	if !c.isSuspect || !current.hasSaved() || current.measureLag(c.file) >= -paceTolerance || current.isSilent() || (c.isLocal && time.Since(c.receivedAt) >= arrivalDelay) {
+		return false
+	}
+	if current.newest.Index == current.First.Index {
+		return d.findCandidate(func(next *candidate) bool {
+			return next.isContinuation && current.countMissing(next.Index) == 0 && current.measureLag(next.file) < -paceTolerance
+		}) == nil
+	}
+	return current.isInRealTime
 }
 
 // isOfCurrentRun reports whether the current run has sent its continuation c. The next file counts unless it is off pace and lacks

@@ -33,6 +33,8 @@ type run struct {
 	newestAt time.Time
 	// dueAt is the earliest time at which the encoder can have sent newest, which may have been late.
 	dueAt time.Time
+	// isInRealTime is true if the newest file has followed its predecessor by at least half of its duration.
+	isInRealTime bool
 	// isEnding is true if Last has come with EXT-X-ENDLIST, which may still wait for its proof.
 	isEnding bool
 	// broadcastID names the run's latest known broadcast, or is empty.
@@ -77,6 +79,7 @@ func (r *run) addSegment(saved metadata.SegmentRecord) {
 // earliest of them show the encoder's pace. Its clock may be a tenth slower.
 func (r *run) recordArrival(startedAt time.Time, advance time.Duration) {
 	dueAt := startedAt
+	r.isInRealTime = startedAt.Sub(r.newestAt) >= advance/2
 	if !r.newestAt.IsZero() {
 		dueAt = timing.GetEarlier(dueAt, r.dueAt.Add(advance*11/10))
 	}
