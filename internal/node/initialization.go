@@ -33,8 +33,9 @@ func (m *member) waitForInitialization(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	refuseRequest := func(writer http.ResponseWriter, _ *http.Request) {
+	refuseRequest := func(writer http.ResponseWriter, request *http.Request) {
 		api.SetPlaybackHeaders(writer.Header())
+		m.signer.RenewOnRefusal(writer.Header(), request.URL, metadata.ErrUninitialized) // A restarted cluster has viewers.
 		api.WriteError(writer, metadata.ErrUninitialized)
 	}
 	return httpserver.Serve(ctx, listener, http.HandlerFunc(refuseRequest), httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})

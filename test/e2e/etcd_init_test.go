@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/devcluster"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/token"
 )
 
 func TestEmptyNodesNameTheMissingCommand(t *testing.T) {
@@ -42,6 +44,18 @@ func TestEmptyNodesNameTheMissingCommand(t *testing.T) {
 		return nil
 	})
 	c.CheckCommandFails(missingCommand, "status")
+	secrets, err := config.ReadSecretFile("secret-file", c.GetFlag(members[0], "secret-file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	signer, err := token.NewClusterSigner(secrets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	viewerToken := signer.SignToken(token.Claims{ViewerID: 1, Stream: "old", Server: "server-0-0", ExpiresAt: time.Now().Add(token.Lifetime)})
+	if response, body := fetchURL(t, c.DirectoryURLs[0]+"/v1/streams/old/live?token="+viewerToken); response.Header.Get("Link") == "" {
+		t.Errorf("response to a viewer = %s %q, expected a Link with a renewed token", response.Status, body)
+	}
 
 	c.RunCommand("etcd", "init")
 	for id, process := range processes {
