@@ -44,16 +44,18 @@ I expected wasted handshakes at servers. But nearly each one there admitted a vi
 |---|---|---|
 | Viewers ask directory nodes in one wave | They fail at the same pace during the outage, so its length decides their next candidate. Nine directory nodes then took 40 to 55% of the core, for redirects to the same queues. Their own probes stayed prompt. Starved servers made more viewers time out | The first connection after a refused one restarts the returns to the server and its standby |
 | Hundreds of viewers move back to their regions at once | 647 reservations in 5 s, 95 s after the restart, saturated the targets again, and 313 viewers were dropped | A target that was congested resumes moves gradually |
-| Tokens expire at directory nodes, which are not congested themselves | By the code. Refusals of displaced viewers began 33 s after the nodes had started | They stay valid while most of the region's servers are congested |
+| Tokens expire at directory nodes, which are not congested themselves | By the code and its test. Viewers with tokens were refused for capacity late in the recovery | They stay valid while most of the region's servers are congested |
 
 | Outage; load | Build | 95% of the viewers are back, s after the restart | Drops | Dropped uploads |
 |---|---|---|---|---|
 | 5 s; 60% | Before; without the first change | 34; 39 | 78; 0 | 0; 0 |
 | 5 s; 70% | The same | 29; 34, and 34; 49 | 1; 3, and 32; 0 | 0 |
 | 5 s; 70 to 80% | The same, with a wave in the second | 39; 54 | 10; 545 | 0; 7 |
-| 5 s; 80 to 90% | The same, not at the same time | About 65; 45 | 331; 0 | 0 |
+| 5 s; 80 to 90% | The same, not at the same time | About 65; 49 | 331; 0 | 0 |
 | 6.5 s; 70% | Without the first change; **with all three** | Not in 72; **47** | 707; **0** | 8; **0** |
 | 6.5 s; 60% | With all three | 27 | 5 | 0 |
+| 6.5 s; 80 to 90%, on a machine that then slowed | Before | Not in 72 | 3 | 0 |
+| 6.5 s; 100% | With all three. A quarter of the viewers had not joined before the restart | **Not in 72**; directory nodes kept half of the core | 6,903 | 31 |
 | 6.5 s; over 100% | Without the first change; with all three. Both were overloaded before the restart | Servers recover after about 55 s; 20% still join after 72 | 10,378; 10,341 | 29; 40 |
 
 So the wave explains the collapse, but only one pair of runs shows the gain. At the shorter outage the new builds are no faster than the old one, and mostly slower. Their nodes started up to 1.5 s later.
@@ -64,7 +66,19 @@ So the wave explains the collapse, but only one pair of runs shows the gain. At 
 
 - **The return takes longer than 10 s,** and its viewers skip segments. A return cost about 1.8 ms of CPU time, 0.8 of them for the handshake, so 8,000 need 14 s of the core even if nobody is served. A 503 needs the
   same handshake. Giving handshakes priority [made the served viewers late](handshake-admission.md).
-- **Directory nodes that share cores with overloaded servers** take most of them for a while, as in the last row. A server's rule then refuses most of its viewers.
+- **Directory nodes that share cores with overloaded servers** take most of them, as in the last two rows, also without a restart. The servers then refuse most of their viewers. No run showed that this ends by itself, or compared it with the old build at the same time.
+
+## Raids and kills
+
+One run each. No server gave up a viewer for lack of CPU time in the new build's runs.
+
+| Workload; scale; cores | Violations before | After |
+|---|---|---|
+| `raid.yaml`; 0.002; 3 | 0 | 0 |
+| `faults/kill.yaml`; 0.0025; 6 | 42 drops and 109 skips; invalid, with the load generator 54 ms late at p99 | **117 drops and 10 late segments** |
+| The same on 3 cores, with both load generators over 2 s late | 640 | 1,157 |
+
+The checker became stricter between the builds, so these runs neither show nor exclude a regression. The sampled drop on six cores was a viewer that was redirected to a server with a queue of handshakes, just after a kill.
 
 ## A deep packet queue (open)
 
