@@ -87,6 +87,8 @@ The first test's matrix of real ffmpeg processes was then run once at 9ffaff0. I
 Two workloads still lose files. Eight runs without `-re` and without a pause, 57 files in all, overflow the queue: 42 to 51 are saved, where 074a7c2 saved about 40 and the first fix 1 to 19.
 Three such runs whose requests rotate among servers lost up to 3 of 18 files, in 2 of 4 streams; 074a7c2 and the first fix saved them out of order.
 
+A second run at ee271c1, with pauses of all directory nodes, lost the last file of one killed, unnamed fMP4 run: 1 of 36 files in 1 of 20 streams. It was not traced, and the two changes after 9ffaff0 may have caused it.
+
 ## What cannot be decided without a name
 
 A server's input is each request's name, bytes and arrival time. In each case, two histories give the same input and need different results, unless the server decodes the video.
