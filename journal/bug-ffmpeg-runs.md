@@ -109,6 +109,7 @@ A start and an end each write to etcd once more, and so does a file that waits. 
 starts one file later. Of two unnamed encoders with one key, the first keeps the stream. Nodes of 074a7c2 answer 404 to a URL with a run name.
 
 A node holds at most 64 requests of a stream. Ten runs of six files in one second exceeded that, and lost 1 to 22 files on three busy cores; 074a7c2 saved all 60. At intervals of 0.5 s all were saved.
+Fast runs whose requests rotate among servers lost up to 3 of 18 files, which the older builds reorder. No fix was tried for either; both are expected failures in `fastruns_test.go`.
 
 ## Tests
 

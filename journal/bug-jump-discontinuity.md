@@ -9,3 +9,6 @@ The count now rises by the size of the jump, which no lost segment can have exce
 There the count rises by the seconds, because some playlist parsers accept only 32 bits. That bound holds for streams with less than one discontinuity a second on average.
 
 Tests: `TestDiscontinuityCountRisesAcrossAJump` and `TestSegmentAfterAJumpFromAnUnknownTailHasATag`.
+
+**Open.** A later model-run test saw a session's target duration fall from 9 to 3, when it changed servers after the loss of both holders. Neither the new server nor the player's URL has the
+earlier value. No fix was tried: `TestTargetDurationOutlastsTheLossOfItsSegmentAndOfTheServer`.

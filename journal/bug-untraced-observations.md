@@ -23,8 +23,9 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared. Reproduced only on a busy machine: [see below](#slow-saves) |
 | A holder that was cut off served one segment 8.1 s after a takedown | Once, in seed 1505 at 168e9e4 |
 | Abandoned broadcasts stayed live beyond 90 s | Six runs with faults at 168e9e4 and 93e177f; not compared with the documented extensions |
-| Up to 3 of 18 files were lost from ffmpeg runs without `-re` that followed each other across servers | Every build; the older ones reorder them |
-| A session's target duration fell from 9 to 3 | Once, when it changed servers after the loss of both holders |
+| A killed, unnamed ffmpeg run lost its last one or two files across a pause of all directory nodes | Twice, at 686ea40 and ee271c1 |
+| A lower run name interrupts a running higher one whose files last 6 to 10 s | Seen after 65473fe |
+| The black-box check reported `overload/expired-token-outranked` after `wipe-etcd-in-restart` | 1 of 3 runs, and also at 9a9aa73 |
 | Two of 50 concurrent key calls without a version, for one stream, got 503 | Once; none at 074a7c2 |
 | A drained server with a stalled disk had not exited 6 s after SIGTERM | Once |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
@@ -61,5 +62,17 @@ A run with viewers, two drains and nine faults of etcd and directory nodes had n
 | 9a9aa73 | 1001 to 1011, 480 s each | 765,123 exchanges | 257: kills, pauses, partitions, drains, lost and old disks, both holders, regions, restores |
 | 168e9e4 and 93e177f | 1501 to 1505, 1507, 1508 | 29,076 segments | 132: the same kinds, and two upgrades from 074a7c2 with its backups |
 
-None had a conflict, a second number, disorder or a missing marker. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
+No record had a conflict, a second number, disorder or a missing marker. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
 Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled. The checker has no check for about half of the promises, among them most of those of the operator's tools.
+
+## The reproductions
+
+All 146 cases of the bugs that were known at 074a7c2 pass at fccf20a, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
+
+| Case | Change | Why |
+|---|---|---|
+| A failed sync counts as a copy | It tracks lost bytes | It matched exact write ranges |
+| A drain ignores an unresolved range | It waits 5 s after adding servers | A jump needs voters |
+| A drain omits segments from before a restore | It removes both holders first | A restore waits for former servers |
+| The observers' table is full | 1,100 streams start 60 broadcasts each | A stream's starts are limited |
+| A copied token of a dead server | It counts slots once the viewer's move has ended | It counted the reservation of that move |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -34,4 +35,19 @@ func TestTargetDurationNeverFallsInASession(t *testing.T) {
 	first.openErrors = []error{&delivery.Redirect{Target: first.members[1], Token: first.SignToken(), Moved: true}}
 	expectTargetDuration("after a move", moveTarget, first.sendGet(target).Header().Get("Location"), 16, 30, 10)
 	expectTargetDuration("of a later session", other, other.buildPath(28, playlistFile), 28, 30, 2)
+}
+
+// The session's server has crashed, and the long segment is lost with both holders.
+func TestTargetDurationOutlastsTheLossOfItsSegmentAndOfTheServer(t *testing.T) {
+	first, backup := newFixture(t), newFixture(t)
+	target := first.buildPath(1, playlistFile)
+	first.saveSegments(1, func(next *segment.Segment) { next.Duration = 9 * time.Second })
+	previous := first.expectListed(t, target, 1, 1).TargetDuration
+	backup.saveSegments(1, func(next *segment.Segment) { next.Number, next.Discontinuity = 2002, true })
+	actual := backup.expectListed(t, target, 2002, 2002).TargetDuration
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual < previous {
+			t.Errorf("target duration = %d after %d, expected no fall", actual, previous)
+		}
+	})
 }
