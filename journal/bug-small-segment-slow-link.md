@@ -11,4 +11,7 @@ A later test lost packets during two small segments in a row. So the earlier mea
 
 **Cost.** A link that becomes slow during a small segment gets one more body, which is reset, before its refusal.
 
+**Open.** A viewer without any large measurement is still refused after loss in two small segments. A slow link gives the same reports, and would get the large body late instead of its refusal, which is a 503 and so the safe answer:
+`TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused`.
+
 **Test.** `TestOnlyTwoSmallBodiesShowASlowLink`, `TestOutagesInTwoSmallBodiesDoNotOutweighALargeOne`.
