@@ -49,8 +49,8 @@ func TestEntryServersPackSingleViewersAndHostARaid(t *testing.T) {
 		viewers = append(viewers, startViewer(t, []string{entry.URL}, "chess", ""))
 		time.Sleep(500 * time.Millisecond) // It sets the join rate.
 	}
-	// The planner packs them after one ShrinkDelay without growth, which may follow one with growth.
-	testwait.WaitUntil(t, placement.DefaultSettings().ShrinkDelay*4, func() error {
+	// The planner packs them after one ShrinkDelay without growth, which may follow one with growth. The third is for the drains.
+	testwait.WaitUntil(t, placement.DefaultSettings().ShrinkDelay*3, func() error {
 		firstServers, currentServers := make(map[string]bool), make(map[string]bool)
 		for _, viewer := range viewers {
 			currentServers[viewer.waitForMore(t, 1).Server] = true
