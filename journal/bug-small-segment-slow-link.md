@@ -9,9 +9,12 @@ Ignoring samples below a quarter of the next segment was rejected: an outage of 
 
 A later test lost packets during two small segments in a row. So the earlier measurement now stays until a body of at least a quarter of its size replaces it.
 
-**Cost.** A link that becomes slow during a small segment gets one more body, which is reset, before its refusal.
+A viewer without any large measurement was still refused after loss in two small segments, and a viewer that changed its server after loss in one, because a token has only the latest measurement.
+**Wrong guess:** that this had to stay, since a slow link gives the same reports and would get the large body late. It gets a reset and then its refusal, like any unmeasured link.
+So a small body that took under 2 s now predicts at most 2 s, and the next body gets the early reset even if its client reports measurements. The first version compared the size only with the next segment's.
+A body of the declared size then said nothing about one of four times that, which `TestSwitchThatWasRefusedForItsLinkMeasuresAgain` showed.
 
-**Open.** A viewer without any large measurement is still refused after loss in two small segments. A slow link gives the same reports, and would get the large body late instead of its refusal, which is a 503 and so the safe answer:
-`TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused`.
+**Cost.** A slow link whose latest bodies were small gets one more body, which is reset, before its refusal.
 
-**Test.** `TestOnlyTwoSmallBodiesShowASlowLink`, `TestOutagesInTwoSmallBodiesDoNotOutweighALargeOne`.
+**Tests.** `TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused`, `TestOutageInOneSmallBodyShowsNoSlowLink`, `TestOutagesInTwoSmallBodiesDoNotOutweighALargeOne`. The second had also required the false refusal.
+`TestSlowLinkThatHasHadOnlySmallBodiesIsRefusedInTime` replaces that part: it checks the 6 s on a slow link, for each kind of client.

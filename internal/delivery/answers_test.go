@@ -142,7 +142,7 @@ func TestResumeAfterTakedownGetsTheEnd(t *testing.T) {
 	})
 }
 
-func TestOnlyTwoSmallBodiesShowASlowLink(t *testing.T) {
+func TestOutageInOneSmallBodyShowsNoSlowLink(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		const smallSize = segmentSize / 50
 		link, number := f.joinViewers("a", 1)[0], uint64(1)
@@ -156,15 +156,6 @@ func TestOnlyTwoSmallBodiesShowASlowLink(t *testing.T) {
 		receiveSegment(smallSize, 800*time.Millisecond)
 		link = f.expectStatus(link, http.StatusNoContent).next // It repeats the report.
 		receiveSegment(segmentSize, 10*time.Millisecond)
-
-		// Another viewer has no measurement of a large body.
-		f.saveSegmentOfSize(testStream, testBitrateBps, segmentDuration, smallSize)
-		f.transferReport.Store(nil)
-		link, number = f.joinViewers("a", 1)[0], number+1
-		f.transferReport.Store(&api.TransferReport{Time: 800 * time.Millisecond, Size: smallSize})
-		receiveSegment(smallSize, 810*time.Millisecond)
-		f.saveSegment(testStream, testBitrateBps)
-		f.expectSlowLink(link)
 	})
 }
 

@@ -43,6 +43,8 @@ type poll struct {
 	// body is the chosen segment, or nil for a 204.
 	body   *segment.Segment
 	choice selection.Choice
+	// needsMeasurement is true if choice assumes an adequate link despite the times of small bodies.
+	needsMeasurement bool
 	// isOversized is true if body exceeds slot.getMaxLiveBytes.
 	isOversized bool
 	// refuseAt is the result of computeRefusalTime, if the viewer lacks a segment.
@@ -230,7 +232,7 @@ func (p *poll) startDeadline(ctx context.Context, header http.Header, startAt ti
 	p.timeoutValue[0] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
 	header[api.HeaderBodyTimeout] = p.timeoutValue[:]
 	var observer httpserver.BodyObserver
-	if p.report.Size == 0 {
+	if p.report.Size == 0 || p.needsMeasurement {
 		observer = p
 	}
 	httpserver.WatchBody(ctx, len(p.body.Body), deadline, observer)

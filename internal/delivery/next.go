@@ -126,10 +126,10 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	newest := proven.GetNewest()
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
-		Estimate: p.estimate, BitrateBps: proven.Location.BitrateBps, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
+		BitrateBps: proven.Location.BitrateBps, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
 	}
-	if p.after > 0 && p.after == p.history.GetHighestNumber() { // The measured body was complete.
-		state.Estimate = p.estimate.BoundExtrapolation(p.previousEstimate, findLargestAbove(proven.Snapshot, after))
+	if state.Estimate, p.needsMeasurement = p.extrapolateEstimate(findLargestAbove(proven.Snapshot, after), state.BitrateBps); p.needsMeasurement {
+		state.BitrateBps = 0 // No measurement can be compared with it.
 	}
 	if self := &p.service.options.Self; state.IsNewPath && p.Region != self.Region {
 		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {
@@ -154,6 +154,16 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	case selection.SendNewest:
 		p.body = newest
 	}
+}
+
+// extrapolateEstimate returns the estimate for a body of size bytes. isLimited is true if only much smaller bodies suggest a slower link.
+func (p *poll) extrapolateEstimate(size int, bitrateBps int64) (estimate selection.Estimate, isLimited bool) {
+	unlimited, limited := p.estimate, p.estimate.LimitExtrapolation(size, bitrateBps)
+	if p.after > 0 && p.after == p.history.GetHighestNumber() { // The measured body was complete.
+		unlimited = p.estimate.BoundExtrapolation(p.previousEstimate, size)
+		limited = p.estimate.BoundExtrapolation(p.previousEstimate.LimitExtrapolation(size, bitrateBps), size)
+	}
+	return limited, limited != unlimited
 }
 
 // findLargestAbove returns the size of the largest retained segment above after.

@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Estimate is a viewer's throughput estimate: the latest measurement of a body, by the client or by
@@ -28,6 +29,16 @@ func (e Estimate) PredictTransferTime(size int) time.Duration {
 func (e Estimate) BoundExtrapolation(previous Estimate, size int) Estimate {
 	if bound := max(e.Time, previous.PredictTransferTime(size)); e.Size > 0 && bound < e.PredictTransferTime(size) {
 		return Estimate{Time: bound, Size: size}
+	}
+	return e
+}
+
+// LimitExtrapolation returns the estimate for a body of size bytes of a stream with bitrateBps. A body of under half that size and half the
+// declared one, which took less than timeouts.SegmentDuration, may have included an outage. So it does not show that the link is inadequate.
+func (e Estimate) LimitExtrapolation(size int, bitrateBps int64) Estimate {
+	isSmall := 2*e.Size < size && timing.ComputeTransferTime(2*e.Size, bitrateBps) < timeouts.SegmentDuration
+	if isSmall && e.Time < timeouts.SegmentDuration && e.PredictTransferTime(size) > timeouts.SegmentDuration {
+		return Estimate{Time: timeouts.SegmentDuration, Size: size}
 	}
 	return e
 }
