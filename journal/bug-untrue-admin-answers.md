@@ -17,4 +17,4 @@ the indexes that the encoder has not used (`TestUnusedIndexesAreNoDrops`).
 ## Around a fence
 
 A later independent, model-run test found two more. A directory node that started on an old copy of etcd listed a stream as live that had been taken down since. The list now omits a record from before
-its stream's takedown (`TestRecordFromBeforeATakedownIsNotListed`). A restore just before the fence advised stopping all nodes. It now gives nodes with a lease 3 s to fence etcd (`TestRestoreWaitsForTheFenceOfRunningNodes`).
+its stream's takedown ([as do all lookups](bug-record-from-before-takedown.md)). A restore just before the fence advised stopping all nodes. It now gives nodes with a lease 3 s to fence etcd (`TestRestoreWaitsForTheFenceOfRunningNodes`).

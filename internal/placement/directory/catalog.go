@@ -15,8 +15,7 @@ func (s *Service) CheckLive(ctx context.Context, stream string) error {
 
 // GetLocation returns the zero value for a stream that is neither live nor in the window.
 func (s *Service) GetLocation(stream string) cluster.StreamLocation {
-	// An old copy of etcd can have a record from before the takedown.
-	if location := s.findLocation(stream); location != nil && location.Epoch >= s.getTakedown(stream).Epoch {
+	if location := s.findLocation(stream); location != nil {
 		return *location
 	}
 	return cluster.StreamLocation{}

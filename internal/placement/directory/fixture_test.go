@@ -46,6 +46,8 @@ type fakeMetadata struct {
 	records   map[string]metadata.StreamRecord
 	observers []metadata.StreamObserver
 	err       error
+	// takedownObservers are the arguments of WatchTakedowns.
+	takedownObservers []func(map[string]metadata.Takedown)
 	// deliveredRecords are the records at the last WaitForStreamWatch.
 	deliveredRecords map[string]metadata.StreamRecord
 	// loadedAt is the time until which the watch is still reading the records.
@@ -105,7 +107,18 @@ func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
 
 // WatchTakedowns lists one takedown, of the stream "banned" up to number 100.
 func (m *fakeMetadata) WatchTakedowns(_ context.Context, observe func(map[string]metadata.Takedown)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.takedownObservers = append(m.takedownObservers, observe)
 	observe(map[string]metadata.Takedown{"banned": {LastNumber: 100}})
+}
+
+func (m *fakeMetadata) setTakedowns(takedowns map[string]metadata.Takedown) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, observe := range m.takedownObservers {
+		observe(takedowns)
+	}
 }
 
 func (m *fakeMetadata) GetStream(_ context.Context, stream string) (metadata.StreamRecord, error) {

@@ -23,6 +23,10 @@ type streamObserver struct{ *Service }
 func (o streamObserver) SetStream(location cluster.StreamLocation) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if location.Epoch < o.getTakedown(location.Stream).Epoch { // An old copy of etcd can have such a record.
+		o.deleteLocation(location.Stream)
+		return
+	}
 	o.options.Policy.SetStream(time.Now(), location)
 	o.locations.Store(location.Stream, &location) // Last, so that lookups find it in the policy.
 }
@@ -30,8 +34,13 @@ func (o streamObserver) SetStream(location cluster.StreamLocation) {
 func (o streamObserver) RemoveStream(stream string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.locations.Delete(stream)
-	o.options.Policy.RemoveStream(time.Now(), stream)
+	o.deleteLocation(stream)
+}
+
+// deleteLocation requires s.mutex.
+func (s *Service) deleteLocation(stream string) {
+	s.locations.Delete(stream)
+	s.options.Policy.RemoveStream(time.Now(), stream)
 }
 
 // waitForStreams returns once the watch has loaded the stream records, even if etcd has failed since.
@@ -46,7 +55,7 @@ func (s *Service) waitForStreams(ctx context.Context) {
 	}
 }
 
-// findLocation returns nil if the watch has not shown stream as live or in the window.
+// findLocation returns nil if the watch has not shown stream as live or in the window since its last takedown.
 func (s *Service) findLocation(stream string) *cluster.StreamLocation {
 	value, _ := s.locations.Load(stream)
 	location, _ := value.(*cluster.StreamLocation)
@@ -72,9 +81,18 @@ func (s *Service) isConfirmed(stream string, barrierErr error) bool {
 	return barrierErr == nil
 }
 
+// recordTakedowns keeps the latest takedown of each stream, and deletes a location from before it.
 func (s *Service) recordTakedowns(takedowns map[string]metadata.Takedown) {
 	for stream, takedown := range takedowns {
+		if known := s.getTakedown(stream); takedown == known || takedown.Epoch < known.Epoch {
+			continue
+		}
+		s.mutex.Lock()
 		s.takedowns.Store(stream, takedown)
+		if location := s.findLocation(stream); location != nil && location.Epoch < takedown.Epoch {
+			s.deleteLocation(stream)
+		}
+		s.mutex.Unlock()
 	}
 }
 
