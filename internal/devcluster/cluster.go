@@ -16,7 +16,6 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
 	"bitlark.example/bitlark/internal/ports"
 	"bitlark.example/bitlark/internal/subprocess"
@@ -102,10 +101,7 @@ func initializeCluster(ctx context.Context, access config.EtcdAccess) error {
 		return err
 	}
 	defer etcd.Close()
-	if err := etcd.InitializeCluster(ctx, 0); !errors.Is(err, metadata.ErrAlreadyInitialized) {
-		return err
-	}
-	return nil
+	return etcd.EnsureInitialized(ctx)
 }
 
 func checkPortIsFree(port int) error {

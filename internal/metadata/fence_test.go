@@ -1,7 +1,6 @@
 package metadata_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"testing"
@@ -79,16 +78,17 @@ func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	var bootID cluster.BootID
-	runClient := func(id cluster.NodeID, position metadata.Position) (*metadata.Client, <-chan error) {
+	newBootedClient := func(id cluster.NodeID, position metadata.Position) *metadata.Client {
 		options := etcd.NewOptions(t, newMember(id))
 		bootID++
 		options.Self.BootID, options.Position = bootID, position
-		client, err := metadata.NewClient(options)
-		requireSuccess(t, err)
-		result := make(chan error, 1)
-		peertest.StartService(t, func(ctx context.Context) error { result <- client.Run(ctx); return nil })
+		return newClient(t, options)
+	}
+	runClient := func(id cluster.NodeID, position metadata.Position) (client *metadata.Client, waitForRestart func()) {
+		client = newBootedClient(id, position)
+		waitForRestart = runUntilRestored(t, client)
 		requireSuccess(t, client.WaitForRegistration(t.Context()))
-		return client, result
+		return client, waitForRestart
 	}
 	var record metadata.StreamRecord
 	var position metadata.Position
@@ -98,23 +98,18 @@ func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
 		record, position = swapRecord(t, client, metadata.StreamRecord{Stream: "s"}), client.GetPosition()
 	})
 	rightVolume := replaceVolume(t, etcd, wrongVolume)
-	early, earlyResult := runClient("before-the-fence", metadata.Position{})
-	witness, witnessResult := runClient("witness", position)
-	_, lateResult := runClient("after-the-fence", metadata.Position{})
+	early, waitForEarly := runClient("before-the-fence", metadata.Position{})
+	witness, waitForWitness := runClient("witness", position)
+	_, waitForLate := runClient("after-the-fence", metadata.Position{})
 	waitForFence(t, witness, early)
 	replaceVolume(t, etcd, rightVolume)
-	for _, result := range []<-chan error{witnessResult, earlyResult, lateResult} {
-		select {
-		case err := <-result:
-			if !errors.Is(err, metadata.ErrRestored) {
-				t.Errorf("Run = %v, expected ErrRestored", err)
-			}
-		case <-time.After(30 * time.Second):
-			t.Fatal("the node does not restart")
-		}
-	}
+	waitForWitness()
+	waitForEarly()
+	waitForLate()
 	for id, previous := range map[cluster.NodeID]*metadata.Client{"witness": witness, "before-the-fence": early} {
-		restarted, _ := runClient(id, previous.GetPosition())
+		restarted := newBootedClient(id, previous.GetPosition())
+		peertest.StartService(t, restarted.Run)
+		requireSuccess(t, restarted.WaitForRegistration(t.Context()))
 		record = swapRecord(t, restarted, record)
 	}
 }

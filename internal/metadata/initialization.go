@@ -47,6 +47,14 @@ func (m *Maintenance) InitializeCluster(ctx context.Context, fencingDelay time.D
 	return ErrAlreadyInitialized
 }
 
+// EnsureInitialized is InitializeCluster for a cluster in which no node has a position. It accepts an initialized etcd.
+func (m *Maintenance) EnsureInitialized(ctx context.Context) error {
+	if err := m.InitializeCluster(ctx, 0); !errors.Is(err, ErrAlreadyInitialized) {
+		return err
+	}
+	return nil
+}
+
 // GetInitializationChannels returns a channel that is closed once the node has found etcd empty, and one that is
 // closed once it has found a generation or a fence.
 func (c *Client) GetInitializationChannels() (uninitialized, joined <-chan struct{}) {

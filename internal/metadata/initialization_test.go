@@ -24,24 +24,47 @@ func useNumbers(t *testing.T, etcd *metadatatest.Etcd) (position metadata.Positi
 	return position
 }
 
+// runUntilRestored runs client. The test must call waitForRestore, which asserts that a restore has ended the client.
+func runUntilRestored(t *testing.T, client *metadata.Client) (waitForRestore func()) {
+	result := make(chan error, 1)
+	peertest.StartService(t, func(ctx context.Context) error { result <- client.Run(ctx); return nil })
+	return func() {
+		t.Helper()
+		select {
+		case err := <-result:
+			if !errors.Is(err, metadata.ErrRestored) {
+				t.Errorf("Run = %v, expected ErrRestored", err)
+			}
+		case <-time.After(time.Minute):
+			t.Error("the node does not restart")
+		}
+	}
+}
+
+func newClient(t *testing.T, options metadata.Options) *metadata.Client {
+	t.Helper()
+	client, err := metadata.NewClient(options)
+	requireSuccess(t, err)
+	return client
+}
+
 // startWaitingClient returns a client without a position, once it waits for the initialization of etcd.
 func startWaitingClient(t *testing.T, etcd *metadatatest.Etcd) *metadata.Client {
 	t.Helper()
-	client, err := metadata.NewClient(etcd.NewOptions(t, newMember("empty")))
-	requireSuccess(t, err)
-	peertest.StartService(t, func(ctx context.Context) error {
-		if err := client.Run(ctx); !errors.Is(err, metadata.ErrRestored) {
-			return err
-		}
-		return nil
-	})
+	client := newClient(t, etcd.NewOptions(t, newMember("empty")))
+	peertest.StartService(t, client.Run)
+	requireUninitialized(t, client)
+	return client
+}
+
+func requireUninitialized(t *testing.T, client *metadata.Client) {
+	t.Helper()
 	uninitialized, joined := client.GetInitializationChannels()
 	select {
 	case <-uninitialized:
 	case <-joined:
 		t.Fatal("the node does not wait for an initialization")
 	}
-	return client
 }
 
 func TestEmptyNodesDoNotTrustAWipedEtcd(t *testing.T) {
@@ -49,7 +72,9 @@ func TestEmptyNodesDoNotTrustAWipedEtcd(t *testing.T) {
 	etcd := metadatatest.StartEtcd(t, 1)
 	useNumbers(t, etcd)
 	replaceVolume(t, etcd, t.TempDir())
-	empty := startWaitingClient(t, etcd)
+	empty := newClient(t, etcd.NewOptions(t, newMember("empty")))
+	waitForRestore := runUntilRestored(t, empty)
+	requireUninitialized(t, empty)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*metadata.FencingDelay)
 	defer cancel()
 	if empty.WaitForRegistration(ctx) == nil {
@@ -57,6 +82,7 @@ func TestEmptyNodesDoNotTrustAWipedEtcd(t *testing.T) {
 	}
 	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
 	requireSuccess(t, err)
+	waitForRestore()
 	if record, err := etcd.StartClient(t, newMember("restarted")).GetStream(t.Context(), "s"); err != nil || record.Ceiling < usedCeiling {
 		t.Errorf("record after the restore = %+v, %v; expected a ceiling of at least %d", record, err, usedCeiling)
 	}

@@ -14,7 +14,6 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/testwait"
 )
 
@@ -33,28 +32,30 @@ func TestRestoreWaitsForTheFenceOfRunningNodes(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	options := etcd.NewOptions(t, newMember("witness"))
-	options.Position = etcd.StartClient(t, newMember("a")).GetPosition()
+	running := newClient(t, etcd.NewOptions(t, newMember("a")))
+	waitForRunningNode := runUntilRestored(t, running)
+	requireSuccess(t, running.WaitForRegistration(t.Context()))
+	options.Position = running.GetPosition()
 	options.Position.Revision += 1000
-	witness, err := metadata.NewClient(options)
-	requireSuccess(t, err)
-	var witnessRun sync.WaitGroup
-	t.Cleanup(witnessRun.Wait)
+	witness := newClient(t, options)
+	var waitForWitness func()
 	fenceEtcd := sync.OnceFunc(func() {
-		witnessRun.Go(func() { _ = witness.Run(t.Context()) }) // The restore ends it with ErrRestored.
-		_ = witness.WaitForRegistration(t.Context())           // The restore fails without the fence.
+		waitForWitness = runUntilRestored(t, witness)
+		_ = witness.WaitForRegistration(t.Context()) // The restore fails without the fence.
 	})
 	maintenance := openMaintenance(t, etcd)
 	maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return observedKV{next, fenceEtcd} })
-	_, err = maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
 	requireSuccess(t, err)
+	waitForWitness()
+	waitForRunningNode()
 }
 
 func TestRestoreOfASmallerEtcdKeepsTheKeysInUse(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 3)
-	running, err := metadata.NewClient(etcd.NewOptions(t, newMember("a")))
-	requireSuccess(t, err)
-	peertest.StartService(t, func(ctx context.Context) error { _ = running.Run(ctx); return nil }) // The restore ends it with ErrRestored.
+	running := newClient(t, etcd.NewOptions(t, newMember("a")))
+	waitForRestore := runUntilRestored(t, running)
 	requireSuccess(t, running.WaitForRegistration(t.Context()))
 	key := rotateKey(t, running, "s")
 	requireSuccess(t, running.VerifyKey(t.Context(), "s", key))
@@ -67,7 +68,8 @@ func TestRestoreOfASmallerEtcdKeepsTheKeysInUse(t *testing.T) {
 		}
 		return nil
 	})
-	_, err = openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
 	requireSuccess(t, err)
+	waitForRestore()
 	requireSuccess(t, etcd.StartClient(t, newMember("b")).VerifyKey(t.Context(), "s", key))
 }

@@ -62,10 +62,7 @@ func (h *host) initializeCluster(ctx context.Context) error {
 		return err
 	}
 	defer etcd.Close()
-	if err := etcd.InitializeCluster(ctx, 0); !errors.Is(err, metadata.ErrAlreadyInitialized) {
-		return err
-	}
-	return nil
+	return etcd.EnsureInitialized(ctx)
 }
 
 func (h *host) waitUntilHealthy(ctx context.Context, node *fleetNode) error {

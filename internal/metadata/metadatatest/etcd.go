@@ -3,7 +3,6 @@ package metadatatest
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"strconv"
@@ -42,12 +41,8 @@ func StartEtcd(t testing.TB, memberCount int) *Etcd {
 		t.Fatal(err)
 	}
 	defer maintenance.Close()
-	testwait.WaitUntil(t, time.Minute, func() error { // An election can outlast one request.
-		if err := maintenance.InitializeCluster(t.Context(), 0); !errors.Is(err, metadata.ErrAlreadyInitialized) {
-			return err
-		}
-		return nil
-	})
+	// An election can outlast one request.
+	testwait.WaitUntil(t, time.Minute, func() error { return maintenance.EnsureInitialized(t.Context()) })
 	return etcd
 }
 
