@@ -12,13 +12,13 @@ import (
 // maxRetainerCandidates lets two of the first candidates refuse or fail.
 const maxRetainerCandidates = 4
 
-// ListUnrecorded returns the intact segments of earlier generations that their stream's record lacks, or whose record is
-// provisional, by stream and newest first. No holder repairs them. isRemoved reports whether a takedown has removed a segment.
+// ListUnrecorded returns the intact segments of earlier generations that no holder would fetch from this server, by
+// stream and newest first. isRemoved reports whether a takedown has removed a segment.
 func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool) map[string][]metadata.SegmentRecord {
 	unrecorded := make(map[string][]metadata.SegmentRecord)
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
-		if (s == nil || s.isVacant() || s.access.isProvisional || s.window.entries[retained.getKey()] == nil) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.number) {
+		if (s == nil || !s.isRepairSource(retained.getKey())) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.number) {
 			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
 		}
 	}
@@ -26,6 +26,19 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool)
 		slices.SortFunc(records, func(a, b metadata.SegmentRecord) int { return cmp.Compare(b.Number, a.Number) })
 	}
 	return unrecorded
+}
+
+// isRepairSource reports whether the record leads the holders to this server's copy of key, or is still unknown.
+func (s *stream) isRepairSource(key entryKey) bool {
+	self := s.node.self.ID
+	switch r, isInRange := s.record.FindRange(key.number); {
+	case s.isVacant() || s.access.isProvisional || s.window.entries[key] == nil:
+		return false
+	case r.Unresolved:
+		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
+	default:
+		return !s.access.known || s.isNamedIn(s.record) || (isInRange && slices.Contains(s.record.FormerHolders, self))
+	}
 }
 
 // RankRetainers returns the servers that may store the unrecorded segments of stream. The first two that accept do.

@@ -1,0 +1,71 @@
+package ownership_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// listServersWithNumber returns the running servers that serve number.
+func (sim *simulation) listServersWithNumber(number uint64) []*server {
+	return slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool {
+		return s.node == nil || s.node.LookUpSegment(sim.now, streamName, number).Segment == nil
+	})
+}
+
+// replaceDisk restarts s with an empty disk.
+func (s *server) replaceDisk() {
+	s.disk, s.residue, s.heldStreams = disk{}, disk{}, nil
+	s.startProcess()
+}
+
+// The copies are made while the record is provisional. No holder knows of them, and both holders are then lost.
+func TestCopiesOutsideTheRestoredRecordStayOnTwoServers(t *testing.T) {
+	for name, isClosed := range map[string]bool{"unresolved range": false, "closed range": true} {
+		t.Run(name, func(t *testing.T) {
+			sim := newSimulation(1, 1, 6)
+			sim.runFor(15 * time.Second)
+			sim.waitForOutcome(sim.servers[0].submitRequest(newRequest("a", 0)))
+			if isClosed {
+				sim.runFor(10 * time.Second)
+				sim.waitForOutcome(sim.servers[0].submitRequest(newRequest("b", 0)))
+			}
+			holders := sim.listHolders()
+			holders[1].killProcess(time.Hour)
+			sim.restoreProvisionally(sim.record)
+			sim.scheduleEvent(time.Second, sim.repairUnrecorded)
+			sim.runFor(30 * time.Second)
+			holders[0].killProcess(time.Hour)
+			sim.record.IsProvisional = false
+			sim.listOtherServers(append(holders, sim.listServersWithNumber(1)...)...)[0].node.InspectStream(sim.now, streamName)
+			for lossCount := range 4 {
+				sim.runFor(time.Minute)
+				storing := sim.listServersWithNumber(1)
+				if len(storing) < 2 || sim.record.Epoch <= restoredNumberFloor {
+					t.Fatalf("%d servers store number 1 in epoch %d after %d further lost disks, expected at least 2 in a new epoch", len(storing), sim.record.Epoch, lossCount)
+				}
+				storing[0].replaceDisk()
+			}
+		})
+	}
+}
+
+func TestRestoreCopiesNoSegmentThatItsHoldersRepair(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	formerOwner := sim.listHolders()[0]
+	formerOwner.startDrain()
+	sim.runFor(5 * time.Second)
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
+	sim.restoreProvisionally(sim.record)
+	sim.record.IsProvisional = false
+	if sim.runUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(sim.servers, func(s *server) bool {
+			return s.node != nil && len(s.node.ListUnrecorded(func(string, uint64) bool { return false })) > 0
+		})
+	}) {
+		t.Error("a server lists a segment as unrecorded, expected none")
+	}
+	if sim.requireNoViolation(t); len(sim.listServersWithNumber(1)) != 3 {
+		t.Errorf("%d servers store number 1, expected both holders and the former owner", len(sim.listServersWithNumber(1)))
+	}
+}
