@@ -1602,7 +1602,9 @@ type TailReport struct {
 	// The same as in Prepared. In this state, newest is durable on the sender.
 	StateId uint64 `protobuf:"fixed64,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// True if the sender has read wrong bytes after newest at its start. They are a torn write, or hide newer segments.
-	MayLackTail   bool `protobuf:"varint,6,opt,name=may_lack_tail,json=mayLackTail,proto3" json:"may_lack_tail,omitempty"`
+	MayLackTail bool `protobuf:"varint,6,opt,name=may_lack_tail,json=mayLackTail,proto3" json:"may_lack_tail,omitempty"`
+	// A lower bound of how long the broadcast had not uploaded when the sender's previous process ended.
+	IdleNanos     int64 `protobuf:"varint,7,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1677,6 +1679,13 @@ func (x *TailReport) GetMayLackTail() bool {
 		return x.MayLackTail
 	}
 	return false
+}
+
+func (x *TailReport) GetIdleNanos() int64 {
+	if x != nil {
+		return x.IdleNanos
+	}
+	return 0
 }
 
 // Assignment names the upload to which an owner has assigned a number. It has no payload.
@@ -2072,7 +2081,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\bR\x06closed\x12#\n" +
-	"\rstored_number\x18\x04 \x01(\x04R\fstoredNumber\"\xc9\x01\n" +
+	"\rstored_number\x18\x04 \x01(\x04R\fstoredNumber\"\xe8\x01\n" +
 	"\n" +
 	"TailReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2081,7 +2090,9 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"hasEntries\x12/\n" +
 	"\x06newest\x18\x04 \x01(\v2\x17.bitlark.ingest.SegmentR\x06newest\x12\x19\n" +
 	"\bstate_id\x18\x05 \x01(\x06R\astateId\x12\"\n" +
-	"\rmay_lack_tail\x18\x06 \x01(\bR\vmayLackTail\"?\n" +
+	"\rmay_lack_tail\x18\x06 \x01(\bR\vmayLackTail\x12\x1d\n" +
+	"\n" +
+	"idle_nanos\x18\a \x01(\x03R\tidleNanos\"?\n" +
 	"\n" +
 	"Assignment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"'\n" +

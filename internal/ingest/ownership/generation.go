@@ -21,10 +21,17 @@ type HeldStream struct {
 	CurrentAt time.Time `json:"current_at,omitzero"`
 	// IsFinal is true if Record was provably current during a fence, in which no epoch starts.
 	IsFinal bool `json:"final,omitempty"`
+	// IdleTime is how long the broadcast had not uploaded after IdleNumber, rounded down to idleTimePrecision. Both are 0
+	// unless its next segment is overdue by that precision.
+	IdleTime   time.Duration `json:"idle_nanos,omitempty"`
+	IdleNumber uint64        `json:"idle_number,omitempty"`
 }
 
-// currentAtPrecision limits the writes of an unchanged HeldStream.
-const currentAtPrecision = 30 * time.Second
+// The precisions limit the writes of an otherwise unchanged HeldStream.
+const (
+	currentAtPrecision = 30 * time.Second
+	idleTimePrecision  = 5 * time.Second
+)
 
 // BuildRestoredRecord returns the record for a metadata store that has lost it. After Retention, later epochs
 // may have ended the broadcast and left no trace. Otherwise it has had no upload for that time, so it ends either way.
@@ -40,7 +47,8 @@ func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	currentAt := s.node.now.Add(s.getCurrentAt().Sub(s.node.now)) // Follows a step of the wall clock.
 	isFinal := !s.node.fencedAt.IsZero() && s.provedAt.After(s.node.fencedAt)
-	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), isFinal}
+	idleTime, idleNumber := s.getHeldIdleTime()
+	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), isFinal, idleTime, idleNumber}
 }
 
 // HandleFence reports that the metadata store is fenced. That lasts until a restore, which ends the Node.
