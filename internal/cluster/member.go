@@ -1,7 +1,10 @@
 // Package cluster defines the nodes and regions of a cluster, and where a stream is saved.
 package cluster
 
-import "errors"
+import (
+	"errors"
+	"net"
+)
 
 // NodeID identifies a node across restarts.
 type NodeID string
@@ -49,6 +52,12 @@ type Member struct {
 
 // AcceptsClients reports whether clients may be sent to PublicURL, provided that the node runs.
 func (m Member) AcceptsClients() bool { return !m.Draining && !m.CertificateUnusable }
+
+// GetHost returns the host of PeerAddress. All malformed addresses give one shared host.
+func (m Member) GetHost() string {
+	host, _, _ := net.SplitHostPort(m.PeerAddress)
+	return host
+}
 
 // PrivacySettings are the private streams that one node process declares for the whole cluster.
 type PrivacySettings struct {

@@ -59,12 +59,12 @@ func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, reg
 // rankBystanders returns the running servers of region other than the holders. Those that are draining
 // or on a holder's host come last.
 func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster.Member) []cluster.Member {
-	holderHosts := []string{getHost(owner), getHost(backup)}
+	holderHosts := []string{owner.GetHost(), backup.GetHost()}
 	var preferred, others []cluster.Member
 	for _, member := range cluster.RankMembers(string(owner.ID), roster.ListMembers(cluster.RoleServer, region)) {
 		switch {
 		case !member.Live || member.ID == owner.ID || member.ID == backup.ID:
-		case member.Draining || slices.Contains(holderHosts, getHost(member)):
+		case member.Draining || slices.Contains(holderHosts, member.GetHost()):
 			others = append(others, member)
 		default:
 			preferred = append(preferred, member)

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"net"
 	"slices"
 	"time"
 
@@ -90,7 +89,7 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 		return !member.Live && isAllowed(member)
 	})
 	candidates.hasOtherHost = slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), func(member cluster.Member) bool {
-		return isLive(member) && getHost(member) != getHost(owner)
+		return isLive(member) && member.GetHost() != owner.GetHost()
 	})
 	return candidates
 }
@@ -129,7 +128,7 @@ func (s *stream) isHostMoveDue() bool {
 	n, roster := s.node, s.node.membership.GetRoster()
 	owner, _ := roster.GetMember(n.self.ID)
 	backup, found := roster.GetMember(s.record.Backup.ID)
-	return found && getHost(backup) == getHost(owner) && n.backups.getCandidates(roster, n.self.ID).hasOtherHost
+	return found && backup.GetHost() == owner.GetHost() && n.backups.getCandidates(roster, n.self.ID).hasOtherHost
 }
 
 func shareRegion(roster *cluster.Roster, a, b cluster.NodeID) bool {
@@ -149,14 +148,9 @@ func rotateByStream(ids []cluster.NodeID, stream string) []cluster.NodeID {
 // newHostFilter returns a predicate for the servers that may be the backup of owner. If the
 // cluster has servers on another host, those on the owner's host may not.
 func newHostFilter(roster *cluster.Roster, owner cluster.Member) func(cluster.Member) bool {
-	isOnOtherHost := func(member cluster.Member) bool { return !member.Draining && getHost(member) != getHost(owner) }
+	isOnOtherHost := func(member cluster.Member) bool { return !member.Draining && member.GetHost() != owner.GetHost() }
 	if slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), isOnOtherHost) {
 		return isOnOtherHost
 	}
 	return func(member cluster.Member) bool { return !member.Draining && member.ID != owner.ID }
-}
-
-func getHost(member cluster.Member) string {
-	host, _, _ := net.SplitHostPort(member.PeerAddress) // A malformed address gives one shared host.
-	return host
 }

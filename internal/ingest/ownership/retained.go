@@ -58,10 +58,10 @@ func (n *Node) RankRetainers(stream string) []cluster.NodeID {
 	for _, member := range members {
 		switch {
 		case !member.Live || member.Draining || len(preferred) == maxRetainerCandidates:
-		case slices.Contains(hosts, getHost(member)):
+		case slices.Contains(hosts, member.GetHost()):
 			others = append(others, member.ID)
 		default:
-			preferred, hosts = append(preferred, member.ID), append(hosts, getHost(member))
+			preferred, hosts = append(preferred, member.ID), append(hosts, member.GetHost())
 		}
 	}
 	ranking := append(preferred, others...)
