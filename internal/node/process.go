@@ -32,7 +32,7 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 func (p *ServerProcess) RunServer(ctx context.Context, settings config.Server, environment Environment) error {
 	if !p.hasRun {
 		p.hasRun, p.serversInService = true, make(map[cluster.NodeID]time.Time)
-		return p.runOnce(ctx, settings, environment, func() {})
+		return p.runWithStopTimeout(ctx, settings, environment, func() {})
 	}
 	// A node that is asked to stop before its registration just exits. This one has a window to hand over,
 	// so it sees the request only after that.
@@ -56,7 +56,7 @@ func (p *ServerProcess) RunServer(ctx context.Context, settings config.Server, e
 			cancel()
 		}
 	}()
-	err := p.runOnce(ctx, settings, environment, func() { close(registered) })
+	err := p.runWithStopTimeout(ctx, settings, environment, func() { close(registered) })
 	if notify.IsClosed(timedOut) {
 		return fmt.Errorf("drain-timeout of %v has passed before the server could register in the restored etcd; the window stays in data-dir", settings.DrainTimeout)
 	}

@@ -47,8 +47,9 @@ type server struct {
 	heldStreamsFile *stateFile[[]ownership.HeldStream]
 }
 
-// runOnce assembles and runs a server. It calls markRegistered once the server is in the roster.
-func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, environment Environment, markRegistered func()) error {
+// runOnce assembles and runs a server. It calls markRegistered once the server is in the roster, and sends
+// the result of the drain that precedes its exit to drainResults.
+func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, environment Environment, markRegistered func(), drainResults chan<- error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	positionPath := filepath.Join(settings.DataDir, positionFileName)
@@ -75,7 +76,13 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 	s.addServices(func(context.Context) error { markRegistered(); return nil })
 	s.resumeDrain()
 	defer s.recordDrain()
-	return s.runServices(ctx, handler, func(ctx context.Context) error { return s.waitForDrain(ctx, settings.DrainTimeout) })
+	return s.runServices(ctx, handler, func(ctx context.Context) error {
+		err := s.waitForDrain(ctx, settings.DrainTimeout)
+		if ctx.Err() == nil { // Otherwise a restore of etcd may start the server again.
+			drainResults <- err
+		}
+		return err
+	})
 }
 
 func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (http.Handler, error) {
