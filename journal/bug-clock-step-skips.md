@@ -20,10 +20,28 @@ Taking a future proof for a suspension without any jump was not built: a time da
 
 ## A machine that resumes with unchanged clocks: open for polls
 
-A join now needs a round trip from after its request, whatever the clocks say (`TestMachineThatResumesWithUnchangedClocksGivesAJoinNoOutdatedSegment`). A poll or a resume can still get an outdated answer.
+| What was outdated | Fix | Cost | Test |
+|---|---|---|---|
+| A join | It needs a round trip from after its request, whatever the clocks say | | `TestMachineThatResumesWithUnchangedClocksGivesAJoinNoOutdatedSegment` |
+| A resume | The same, if its token was renewed at a time that this server has not reached | On a server whose wall clock is behind, each resume waits for that round trip, and can get `stale-replica` during a takeover | `TestMachineThatResumesWithUnchangedClocksGivesAResumeNoOutdatedAnswer` |
+| Every later proof | A proof that is dated after its arrival makes the source replace its anchor | One field in a batch. A source of 074a7c2 ignores it | `TestProofsAgeAgainAfterTheSubscribersClockHasStopped` |
 
-**No fix exists.** Take two executions that agree up to the server's last check before a write. In one the machine then stops for 20 s, clocks included. The process sees the same in both and makes the
-same write, which is right in the first and outdated in the second. Answering 503 in both refuses every request. A query before each response would only narrow the interval, and add a round trip
-between regions to every delivery.
+The last row was found by reading. A session outlasts a pause of up to 15 s, and the source kept its anchor, which loses only 0.1%. So after a pause of 10 s, a proof of 5 s had an age of 58 ms in the test, and by calculation
+that lasts for hours. A source whose time daemon slews its clock forward has the same effect. Counting such a proof as a suspension was not built, because that slew would age the retained segments again and again.
+
+**Open.** A poll of the paused server's own viewer, or a resume whose token is from before the pause, has no such evidence. Nearly all of those clients have outwaited their timeout of 2.9 s.
+
+**Attempt.** Every live response waited for a query or a proof from after its request. That passed the expected failure. The lab ran an owner's crash and a backup's pause at scale 0.0006, twice for each version.
+
+| | Unchanged | Attempt |
+|---|---|---|
+| Schedules of `TestViewersOnShapedLinksMeetEveryDeadline` that skip an owed segment, if an answer takes 150 ms | 0 of 20 | 18 of 20 |
+| 503 `stale-replica` in the lab | 0, 0 | 36, 4 |
+| CPU time of a server for a delivery | 538, 546 µs | 685, 703 µs |
+
+A viewer that is behind pays the round trip before each body, with an idle link. The request cannot be told from one that waited out a pause, so this breaks `order/skipped` without any fault. It was not kept.
+
+**No complete fix exists.** Take two executions that agree up to the server's last check before a write. In one the machine then stops for 20 s, clocks included. The process sees the same in both and makes the
+same write, which is right in the first and outdated in the second. Answering 503 in both refuses every request.
 
 **Test.** `TestMachineThatResumesWithUnchangedClocksSendsNoOutdatedSegment`, an expected failure.

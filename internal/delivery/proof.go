@@ -68,14 +68,16 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 
 // checkNewestSegment returns a channel to wait for, if the response needs a segment that proven may lack. A first body
 // of api.RouteLive needs every one that was acknowledged before the request. A step of the wall clock may follow a
-// pause of the machine, so any other request needs those from before the step that precedes it.
+// pause of the machine, so any other request needs those from before the step that precedes it. A resume
+// with a token from the future is treated like a first body, because the clocks may have paused too.
 func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (changed <-chan struct{}) {
 	if proven.Ended { // IsEndUnconfirmed decides.
 		return nil
 	}
 	if s.requiredNumber == 0 {
 		since := s.receivedAt
-		if !isFirstBody || s.IsPlayer || s.isReservation {
+		hasFutureToken := s.isResume() && s.service.options.Signer.IsFromFuture(s.claims, s.receivedAt)
+		if !isFirstBody && !hasFutureToken || s.IsPlayer || s.isReservation {
 			if since = s.steppedAt; !proven.currentAt.Before(since) {
 				return nil
 			}

@@ -29,3 +29,8 @@ func (o clockOrigin) getEarlierReading(instant time.Time) time.Time {
 func (o clockOrigin) getLaterReading(instant time.Time) time.Time {
 	return instant.Add(-min(o.measureStep(instant), 0))
 }
+
+// IsFromFuture reports whether claims were renewed after now, by both of this node's clocks.
+func (s *Signer) IsFromFuture(claims Claims, now time.Time) bool {
+	return claims.ExpiresAt.After(s.origin.getLaterReading(now).Add(Lifetime))
+}

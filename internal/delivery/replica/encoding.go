@@ -75,11 +75,12 @@ func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocatio
 }
 
 // decodeStatus omits a proof that was computed for an earlier process of this server.
-func (h *Hub) decodeStatus(stream string, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
+func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
 	decoded := status{isSenderSaturated: batch.Saturated}
 	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
 		if decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now); decoded.isProofEarly {
 			h.clock.suspensions.ConfirmStep()
+			h.getLink(from).replacePeerAnchor(now)
 		}
 		decoded.proof = segment.Proof{
 			NewestNumber: proof.NewestNumber,

@@ -56,7 +56,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
 		r := h.lockReplica(stream)
 		defer r.mu.Unlock()
-		r.handleStatus(from, h.decodeStatus(stream, kind.Status, batch, now), now)
+		r.handleStatus(from, h.decodeStatus(from, stream, kind.Status, batch, now), now)
 	case *replicapb.Control_Probe:
 		h.handleProbe(from, stream, control.Relay != nil)
 	case *replicapb.Control_NewestQuery:
@@ -68,7 +68,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 	case *replicapb.Control_Prefetch:
 		h.updateReplica(stream, func(r *Replica) { r.handlePrefetch(from) })
 	case *replicapb.Control_ProbeReply:
-		received := h.decodeStatus(stream, kind.ProbeReply, batch, now)
+		received := h.decodeStatus(from, stream, kind.ProbeReply, batch, now)
 		h.updateReplica(stream, func(r *Replica) { r.handleProbeReply(from, received, now) })
 	case *replicapb.Control_FetchNumber:
 		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {

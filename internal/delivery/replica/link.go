@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
@@ -35,6 +36,9 @@ type link struct {
 	controls   []*replicapb.Control
 	flushTimer *time.Timer
 	sentAt     time.Time
+	// needsNewAnchor marks the next batch. anchorReplacedAt is when it was last set.
+	needsNewAnchor   bool
+	anchorReplacedAt time.Time
 }
 
 func (h *Hub) getLink(peer cluster.NodeID) *link {
@@ -65,6 +69,9 @@ func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	isFirstReply := l.anchor.clockID == 0 && (!l.sentAt.IsZero() || len(batch.Controls) == 0)
+	if batch.ReplacesAnchor {
+		l.anchor = clockAnchor{}
+	}
 	l.anchor = l.anchor.selectTighter(clockAnchor{clockID: batch.SenderClockId, sentAt: batch.SentAt, receivedAt: now})
 	if isFirstReply || !l.sentAt.IsZero() && len(batch.Controls) > 0 && now.Sub(l.sentAt) > anchorInterval {
 		l.flushControls()
@@ -95,6 +102,17 @@ func (l *link) sendClockReading() {
 	l.flushControls()
 }
 
+// replacePeerAnchor follows a proof that was dated after its arrival. The peer would keep its anchor, and
+// so make every later proof too young, because it takes a lower reading for a delayed one.
+func (l *link) replacePeerAnchor(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.anchorReplacedAt) > timeouts.PathAllowance { // Earlier proofs are still in transit.
+		l.needsNewAnchor, l.anchorReplacedAt = true, now
+		l.flushControls()
+	}
+}
+
 func (l *link) handleFlushTimer() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -112,8 +130,9 @@ func (l *link) flushControls() {
 		ReceiverClockId: l.anchor.clockID,
 		Controls:        l.controls,
 		Saturated:       l.hub.options.IsSaturated(),
+		ReplacesAnchor:  l.needsNewAnchor,
 	}
-	l.controls = nil
+	l.controls, l.needsNewAnchor = nil, false
 	l.hub.metrics.sentBatches.Inc()
 	if !l.hub.controlMessenger.SendMessage(l.peer, batch, nil) {
 		l.handleOverflow()

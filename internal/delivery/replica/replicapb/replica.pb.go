@@ -31,9 +31,11 @@ type Batch struct {
 	ReceiverClockId uint64     `protobuf:"fixed64,3,opt,name=receiver_clock_id,json=receiverClockId,proto3" json:"receiver_clock_id,omitempty"`
 	Controls        []*Control `protobuf:"bytes,4,rep,name=controls,proto3" json:"controls,omitempty"`
 	// The sender lacks CPU time, so its messages can be late.
-	Saturated     bool `protobuf:"varint,5,opt,name=saturated,proto3" json:"saturated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Saturated bool `protobuf:"varint,5,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	// The sender's clock has fallen behind the receiver's anchor, so sent_at replaces that.
+	ReplacesAnchor bool `protobuf:"varint,6,opt,name=replaces_anchor,json=replacesAnchor,proto3" json:"replaces_anchor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -97,6 +99,13 @@ func (x *Batch) GetControls() []*Control {
 func (x *Batch) GetSaturated() bool {
 	if x != nil {
 		return x.Saturated
+	}
+	return false
+}
+
+func (x *Batch) GetReplacesAnchor() bool {
+	if x != nil {
+		return x.ReplacesAnchor
 	}
 	return false
 }
@@ -906,13 +915,14 @@ var File_internal_delivery_replica_replicapb_replica_proto protoreflect.FileDesc
 
 const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\"\xc8\x01\n" +
+	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\"\xf1\x01\n" +
 	"\x05Batch\x12&\n" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
 	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\x12\x1c\n" +
-	"\tsaturated\x18\x05 \x01(\bR\tsaturated\"\xcb\x04\n" +
+	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12'\n" +
+	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\"\xcb\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
