@@ -13,7 +13,7 @@ import (
 // trip between the most distant regions, and a margin.
 const PropagationTime = 250 * time.Millisecond
 
-// extensionStep is added to each extension of a hold. It bounds the rate of changes, and so of messages.
+// extensionStep is added to each extension of a hold. It bounds the rate of changes.
 const extensionStep = 500 * time.Millisecond
 
 // Table holds a hold for each region that has waiting viewers. It is safe for concurrent use, and
@@ -82,14 +82,13 @@ func (t *Table) IsHeld(now time.Time, region string) bool {
 	return now.Before(t.current.Load().holds[region].expiresAt)
 }
 
-// ListHolds returns the remaining time of each hold, and a channel that is closed by the next change.
-func (t *Table) ListHolds(now time.Time) (remainingNanoseconds map[string]int64, changed <-chan struct{}) {
-	current := t.current.Load()
+// ListHolds returns the remaining time of each hold.
+func (t *Table) ListHolds(now time.Time) (remainingNanoseconds map[string]int64) {
 	remainingNanoseconds = make(map[string]int64)
-	for region, listed := range current.holds {
+	for region, listed := range t.current.Load().holds {
 		if now.Before(listed.expiresAt) {
 			remainingNanoseconds[region] = int64(listed.expiresAt.Sub(now))
 		}
 	}
-	return remainingNanoseconds, current.replaced
+	return remainingNanoseconds
 }

@@ -46,17 +46,29 @@ func (s *Service) holdRegion(now time.Time, region string) time.Duration {
 
 // WatchMarks relays a hold once, so that it passes a cut between two nodes and cannot circulate.
 func (r *rpcServer) WatchMarks(_ *directorypb.WatchRequest, stream directorypb.Directory_WatchMarksServer) error {
-	for {
-		holds, changed := r.ownHolds.ListHolds(time.Now())
-		relayed, relayedChanged := r.heardHolds.ListHolds(time.Now())
-		if err := stream.Send(&directorypb.AdmissionHolds{RemainingNanoseconds: holds, RelayedNanoseconds: relayed}); err != nil {
+	for stream.Context().Err() == nil {
+		now := time.Now()
+		holds := &directorypb.AdmissionHolds{RemainingNanoseconds: r.ownHolds.ListHolds(now), RelayedNanoseconds: r.heardHolds.ListHolds(now)}
+		if err := stream.Send(holds); err != nil {
 			return err
 		}
+		r.waitForHoldUpdate(stream.Context(), now, holds)
+	}
+	return nil
+}
+
+// waitForHoldUpdate returns when the subscriber that got sent at sentAt needs another message, or ctx ends.
+func (s *Service) waitForHoldUpdate(ctx context.Context, sentAt time.Time, sent *directorypb.AdmissionHolds) {
+	for ctx.Err() == nil {
+		now := time.Now()
+		ownDelay, ownChanged := s.ownHolds.ComputeUpdateDelay(now, sentAt, sent.RemainingNanoseconds)
+		heardDelay, heardChanged := s.heardHolds.ComputeUpdateDelay(now, sentAt, sent.RelayedNanoseconds)
 		select {
-		case <-changed:
-		case <-relayedChanged:
-		case <-stream.Context().Done():
-			return nil
+		case <-time.After(min(ownDelay, heardDelay)):
+			return
+		case <-ownChanged:
+		case <-heardChanged:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -42,23 +42,7 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
-	sender.Go(func() {
-		heartbeats := time.NewTimer(wire.HeartbeatInterval)
-		defer heartbeats.Stop()
-		command, holdsChanged := r.buildHeartbeat()
-		for stream.Send(command) == nil { // Recv reports the same failure.
-			select {
-			case <-ctx.Done():
-				return
-			case command = <-current.commands:
-			case <-heartbeats.C:
-				heartbeats.Reset(timing.GetTimeUntilTick(wire.HeartbeatInterval))
-				command, holdsChanged = r.buildHeartbeat()
-			case <-holdsChanged:
-				command, holdsChanged = r.buildHeartbeat()
-			}
-		}
-	})
+	sender.Go(func() { r.sendSessionCommands(ctx, stream, current.commands) })
 	var server cluster.NodeID
 	defer func() {
 		r.mutex.Lock()
@@ -79,11 +63,29 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	}
 }
 
-// buildHeartbeat also returns a channel that is closed when the heartbeat's holds are outdated.
-func (s *Service) buildHeartbeat() (*directorypb.Command, <-chan struct{}) {
-	now := time.Now()
-	holds, changed := s.knownHolds.ListHolds(now)
-	return &directorypb.Command{Isolated: s.options.Policy.IsIsolated(now), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds}}, changed
+// sendSessionCommands sends commands and heartbeats until ctx ends or a Send fails, which Recv reports too.
+// A new admission hold causes an early heartbeat.
+func (s *Service) sendSessionCommands(ctx context.Context, stream directorypb.Directory_ExchangeReportsServer, commands <-chan *directorypb.Command) {
+	for ctx.Err() == nil {
+		sentAt := time.Now()
+		holds, heartbeatAt := s.knownHolds.ListHolds(sentAt), sentAt.Add(timing.GetTimeUntilTick(wire.HeartbeatInterval))
+		err := stream.Send(&directorypb.Command{Isolated: s.options.Policy.IsIsolated(sentAt), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds}})
+		for isDue := false; err == nil && !isDue; {
+			delay, holdsChanged := s.knownHolds.ComputeUpdateDelay(time.Now(), sentAt, holds)
+			select {
+			case <-ctx.Done():
+				return
+			case command := <-commands:
+				err = stream.Send(command)
+			case <-holdsChanged:
+			case <-time.After(min(delay, time.Until(heartbeatAt))):
+				isDue = true
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
 }
 
 // applyReport returns false if report lists changes to a state that this node has discarded.
