@@ -4,11 +4,11 @@ package placement
 // segment: it serves the viewer from a replica that the planner drains later. Credits bound the copies
 // that this costs. journal/hosting-rule.md has the measurements.
 
-// moveCopyDuration is the media duration that one credit pays for: the newest segment and its successor.
+// moveCopyDuration is the time for which one credit pays for the copies of one replica.
 const moveCopyDuration = 2 * nominalSegmentDuration
 
-// addMoveCredits gives each server the credits of one PlanInterval. It keeps those of one
-// moveCopyDuration, and may overdraw them by one join.
+// addMoveCredits gives each server the credits of one PlanInterval. It keeps those of one moveCopyDuration.
+// A join needs only a positive balance, and hostUntilMove charges the replica's whole lifetime, so a balance can be negative.
 func (r *planningRound) addMoveCredits(meanReplicaCount float64) {
 	limit := int64(r.policy.settings.MoveCopyShare * max(meanReplicaCount, 1) * shareScale)
 	for _, server := range r.topology.servers {

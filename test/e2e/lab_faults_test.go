@@ -133,6 +133,8 @@ func TestLabReadmitsDisplacedViewersWhenTheirServerReturnsToAFullCluster(t *test
 		"at: 0s, type: raid, to: {rank: 4}, viewers: 600, over: 3s",
 		"at: 6s, type: kill, target: {role: full_server}, restart_after: 8s",
 	)
+	// With the race detector, 600 joins in 3 s make the load generator late on three cores, which invalidates
+	// the run. TestLabDropsNoViewerInOverload fills a cluster with it.
 	run.executable = testcluster.BuildUninstrumented(t, "bitlark-lab")
 	outcome := run.runWorkload()
 	if len(outcome.Details.AdmittedRefusalCounts) == 0 {
