@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
+	"bitlark.example/bitlark/internal/priority"
 )
 
 // processFlags are the flags of every node role that are not node settings.
@@ -69,7 +70,9 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 		return checkDirectory(parsed, c.Settings)
 	}
 	defer allocateBallast(directoryBallastBytes)()
-	return runNode(ctx, node.RunDirectory, c.Settings, c.Process.newEnvironment(terminated))
+	environment := c.Process.newEnvironment(terminated)
+	priority.YieldToServers(environment.Logger)
+	return runNode(ctx, node.RunDirectory, c.Settings, environment)
 }
 
 // MetadataCommand runs an embedded etcd member.

@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/node"
+	"bitlark.example/bitlark/internal/priority"
 )
 
 // Run reads a Config and then Commands from input, and writes telemetry samples to output. It
@@ -47,6 +48,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		reader.capacityBps = nodeConfig.Server.CapacityMbps * bitsPerMegabit
 		group.Go(func() error { return node.RunServer(ctx, *nodeConfig.Server, environment) })
 	case nodeConfig.Directory != nil:
+		priority.YieldToServers(logger)
 		group.Go(func() error { return node.RunDirectory(ctx, *nodeConfig.Directory, environment) })
 	case nodeConfig.Metadata != nil:
 		group.Go(func() error { return emulator.ProxyMetadata(ctx, nodeConfig.Proxy) })
