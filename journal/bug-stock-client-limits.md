@@ -30,11 +30,13 @@ The last row is schedule 22 of the 30 of `TestStockViewersMeetEveryDeadline`, 51
 
 ## A drain
 
-A drain ends ffmpeg and VLC after 20 s, because they send each playlist request to their first server for ever. A longer wait only postpones their end, and the drain's.
-`TestDrainOutlastsPlayersThatReturnToTheirFirstServer` shows it. `bitlark drain` alone ends no player: the drained server keeps redirecting until it exits.
+ffmpeg and VLC send each playlist request to their first server for ever, and ffmpeg exits after two refused reloads. SIGTERM ended them 20 s after their move, whatever `drain-timeout` said.
+The server now keeps redirecting them until none has asked for 10 s, or until `drain-timeout`, so the operator decides how long they may play. `bitlark drain` ends no player, and still waits at most 20 s for them.
 
-Such a player has one URL for its whole life, and ffmpeg exits after two refused reloads. Every URL that the cluster knows names one node, so a session cannot outlive a restart of all nodes in turn. A drain that
-waited for the players would let any anonymous viewer block an upgrade.
+**Cost.** With such a player, SIGTERM takes the whole `drain-timeout`, 90 s by default. `TestPlayersContinueThroughFaults` therefore stops these two before it waits for the exit.
+
+**Open.** A player that outlasts `drain-timeout` stops: `TestDrainOutlastsPlayersThatReturnToTheirFirstServer` checks the wait, and has that as an expected failure. Such a player has one URL for its whole life.
+Every URL that the cluster knows names one node, so a session cannot outlive a restart of all nodes in turn. A wait without a limit would let any anonymous viewer block an upgrade.
 
 The remaining choice is which node the URL names. An attempt gave four ffmpeg 5.1 players a multivariant playlist whose variant was at a directory node, on five servers. All four played through two drains and skipped nothing.
 But all four ended when that directory node stopped, which today affects no player. And each reload became a lookup that does not know the viewer's slot: the players changed servers 3 to 17 times in 39 segments,

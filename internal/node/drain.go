@@ -93,8 +93,8 @@ func (s *server) runDrain(ctx context.Context) error {
 	return nil
 }
 
-// waitForDrain starts the drain and waits for it. It does not wait for a part that needs more
-// servers than remain in service, so a whole cluster stops without delay.
+// waitForDrain starts the drain and waits for it, and for the players that need this server's redirects. It does not wait
+// for a part that needs more servers than remain in service, so a whole cluster stops without delay.
 func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error {
 	s.drain.markStarted()
 	s.process.stopDeadline = cmp.Or(s.process.stopDeadline, time.Now().Add(timeout))
@@ -103,7 +103,8 @@ func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error 
 	for {
 		otherCount := s.process.countRemainingServers(s.metadata.GetRoster(), s.self.ID)
 		hasViewers, hasWindow := !s.drain.viewersMoved.Load(), !s.drain.windowCopied.Load()
-		if (!hasViewers || otherCount < 1) && (!hasWindow || otherCount < 2) {
+		isHandedOver := (!hasViewers || otherCount < 1) && (!hasWindow || otherCount < 2)
+		if isHandedOver && (otherCount < 1 || !s.playback.HasReturningPlayers()) {
 			if hasViewers || hasWindow {
 				s.Logger.Warn("too few servers remain for a drain; the window stays in data-dir", "remaining_servers", otherCount)
 			}
@@ -111,6 +112,10 @@ func (s *server) waitForDrain(ctx context.Context, timeout time.Duration) error 
 			return nil
 		}
 		if !timing.SleepFor(ctx, drainPollInterval) {
+			if isHandedOver {
+				s.Logger.Warn("drain-timeout has passed; the HLS players that still ask this server will stop", "drain_timeout", timeout)
+				return nil
+			}
 			return fmt.Errorf("drain-timeout of %v has passed with %d viewers left (window copied: %t); "+
 				"other servers take over as after a crash, and the window stays in data-dir", timeout, s.delivery.GetLoad().ViewerCount, !hasWindow)
 		}

@@ -35,6 +35,7 @@ type videoPlayer interface {
 type pipePlayer struct {
 	frameCount atomic.Int64
 	logPath    string
+	process    *os.Process
 }
 
 func startPipePlayer(t *testing.T, argv ...string) *pipePlayer {
@@ -64,6 +65,7 @@ func startPipePlayer(t *testing.T, argv ...string) *pipePlayer {
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
+	player.process = command.Process
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
@@ -210,11 +212,15 @@ func TestPlayersContinueThroughFaults(t *testing.T) {
 		c.SignalNode(server, syscall.SIGTERM)
 	}
 	waitForPlayback(t, "move", players, minPlaybackTime)
+	for _, name := range []string{"ffmpeg", "VLC"} { // These two keep asking their first server, which waits for them.
+		if err := players[name].(*pipePlayer).process.Kill(); err != nil {
+			t.Fatal(err)
+		}
+		delete(players, name)
+	}
 	for _, server := range firstServers {
 		c.WaitForExit(server, progressTimeout)
 	}
-	delete(players, "ffmpeg") // These two keep asking their first server.
-	delete(players, "VLC")
 	waitForPlayback(t, "exit of the drained server", players, minPlaybackTime)
 	page.saveScreenshot("watch-3-drain")
 

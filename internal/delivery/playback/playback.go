@@ -34,8 +34,8 @@ const (
 	// listingHoldTime is the wait for what a playlist needs to continue the previous one.
 	// With one more listing and playlistHoldTime, it is below the 6 s promise.
 	listingHoldTime = 3500 * time.Millisecond
-	// After its viewers have moved, a draining server redirects until no player has asked for
-	// lingerQuietTime, and for at most maxLingerTime, because some players never stop asking.
+	// After its viewers have moved, a server is drained once no player has asked for
+	// lingerQuietTime, or after maxLingerTime, because some players never stop asking.
 	lingerQuietTime   = 10 * time.Second
 	maxLingerTime     = 20 * time.Second
 	retryInterval     = 400 * time.Millisecond
@@ -129,6 +129,13 @@ func (s *Service) WaitForMovedPlayers(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// HasReturningPlayers reports whether this server has redirected a player within lingerQuietTime.
+// ffmpeg and VLC send each playlist request to their first server, so they stop when that exits.
+func (s *Service) HasReturningPlayers() bool {
+	redirectedAt := s.redirectedAt.Load()
+	return redirectedAt != nil && time.Since(*redirectedAt) < lingerQuietTime
 }
 
 // runSession calls respond with an admitted session. It repeats both steps after a 503 for up to
