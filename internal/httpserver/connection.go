@@ -19,6 +19,8 @@ type connection struct {
 	server     *server
 	socket     net.Conn
 	acceptedAt time.Time
+	// establishedAt precedes acceptedAt by the time in the listener's queue.
+	establishedAt time.Time
 	// ctx ends with the connection, and if the poller has it, when the peer disconnects.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -50,15 +52,6 @@ type connectionKey struct{}
 func getConnection(ctx context.Context) *connection {
 	c, _ := ctx.Value(connectionKey{}).(*connection)
 	return c
-}
-
-// GetRequestStart returns when the connection of request was accepted, or the present time if it has served an
-// earlier request. Accepts keep the order of a client's connections, also across a pause of this process; handlers do not.
-func GetRequestStart(request *http.Request) time.Time {
-	if c := getConnection(request.Context()); c != nil && !c.isReused {
-		return c.acceptedAt
-	}
-	return time.Now()
 }
 
 func (s *server) newConnection(socket net.Conn) *connection {

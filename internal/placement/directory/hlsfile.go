@@ -35,7 +35,7 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 	return f.bodies.UseBody(writer, request, stream, request.PathValue("key"), func(body []byte) error {
 		announcement.Stop()
 		receivedAt := time.Now()
-		request.Header.Set(api.HeaderRequestEnd, receivedAt.UTC().Format(time.RFC3339Nano))
+		request.Header.Set(api.HeaderRequestEnd, httpserver.GetRequestEnd(request).UTC().Format(time.RFC3339Nano))
 		for round := 1; ; round++ {
 			// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
 			// A section is also held: the other nodes may be cut off too, and no file is saved without it.
