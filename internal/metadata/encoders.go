@@ -17,6 +17,8 @@ const encoderPrefix = keyRoot + "encoders/" // Never deleted, so that a late cop
 type EncoderRecord struct {
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
+	// NumberFloor is that of the generation in which the record was read. A restore raises it.
+	NumberFloor uint64 `json:"-"`
 	// Runs are in the order of their starts. Only the last one may save files.
 	Runs []EncoderRun `json:"runs,omitempty"`
 	// Sections has the latest initialization sections, oldest first.
@@ -33,6 +35,8 @@ type EncoderRun struct {
 	ID         string `json:"id"`
 	KeyDigest  []byte `json:"key_digest"`
 	BitrateBps int64  `json:"bitrate_bps,omitempty"`
+	// NumberFloor is that of the generation in which the run has started.
+	NumberFloor uint64 `json:"number_floor,omitempty"`
 	// First has started the run. Last is the latest file whose timestamps are known.
 	First EncoderFile `json:"first"`
 	Last  EncoderFile `json:"last"`
@@ -91,7 +95,7 @@ func (c *Client) GetEncoder(ctx context.Context, stream string) (EncoderRecord, 
 		return EncoderRecord{}, fmt.Errorf("read the encoder of stream %q: %w", stream, err)
 	}
 	record, err := decodeRead[EncoderRecord](result.responses[0])
-	record.Revision = getModRevision(result.responses[0])
+	record.Revision, record.NumberFloor = getModRevision(result.responses[0]), c.GetPosition().Generation.NumberFloor
 	return record, err
 }
 

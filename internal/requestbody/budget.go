@@ -20,7 +20,7 @@ const (
 	// minBodyLimitBytes keeps a low size limit from reducing the number of streams that a node serves.
 	minBodyLimitBytes = 16 << 20
 	// maxStreamUploadCount bounds the requests of one stream, however small their bodies are.
-	maxStreamUploadCount = 64
+	maxStreamUploadCount = 256
 	// requestOverheadBytes is the charge for the connection and the goroutines of an upload.
 	requestOverheadBytes = 64 << 10
 )

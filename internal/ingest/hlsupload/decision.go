@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -54,9 +55,11 @@ type decision struct {
 	// sections has the initialization sections that no run has claimed.
 	sections []metadata.InitializationSection
 	// open is the latest playlist without EXT-X-ENDLIST at this server.
-	open    openPlaylist
-	changed <-chan struct{} // Identifies the state of the queue.
-	madeAt  time.Time
+	open openPlaylist
+	// relistedAt is the start of a second playlist that ends with the index of the current run's newest file, or zero.
+	relistedAt time.Time
+	changed    <-chan struct{} // Identifies the state of the queue.
+	madeAt     time.Time
 }
 
 // getDecision returns the decision for the present history and queue. The requests that wait share it for a moment,
@@ -68,6 +71,9 @@ func (e *encoder) getDecision() *decision {
 	}
 	d := &decision{history: e.history, backlog: e.queue.copyBacklog(), sections: e.listSections(), open: e.listings.getOpenPlaylist(), changed: changed, madeAt: time.Now()}
 	e.decision = d
+	if d.current != nil {
+		d.relistedAt = e.listings.findSecondListing(d.current.newest.Index, d.current.newestAt)
+	}
 	files := slices.Clone(d.backlog.files)
 	for _, recorded := range d.record.Waiting {
 		if !isForgotten(recorded) && !slices.ContainsFunc(d.backlog.files, func(local *file) bool { return local.isRequest(recorded) }) {
@@ -79,20 +85,31 @@ func (e *encoder) getDecision() *decision {
 	})
 	for _, f := range files {
 		e.listings.markFile(f)
+	}
+	e.senders.addFiles(d.backlog.files)
+	for _, source := range d.listRuns() {
+		source.attribution = e.senders.getAttribution(source.Last.Index, cmp.Or(source.Last.RequestID, source.newest.RequestID))
+	}
+	for _, f := range files {
+		f.attribution = e.senders.getAttribution(f.Index, f.RequestID)
 		d.addCandidate(f)
 	}
 	d.proveCandidates(false)
 	for _, c := range d.candidates {
-		if c.RunName == 0 && d.findPredecessorInOtherRun(c) != nil {
+		if previous := d.findPredecessorInOtherRun(c); previous != nil {
 			c.isContinuation, c.isProved, c.isObsolete = false, true, d.isOutlasted(c.file)
+			c.burstInterval, c.isInBurst = measureBurstInterval(previous, c)
 		}
 		for _, previous := range d.candidates {
-			if !c.isContinuation && !previous.isContinuation && previous.isProved && countSteps(previous.Index, c.Index) == 1 && previous.precedes(c.file) && previous.StartedAt.Before(c.StartedAt) {
+			if !c.isContinuation && !previous.isContinuation && previous.isProved && previous.directlyPrecedes(c.file) && previous.StartedAt.Before(c.StartedAt) {
 				c.FirstStartedAt = cmp.Or(previous.FirstStartedAt, c.FirstStartedAt)
 			}
 		}
 	}
 	d.proveCandidates(true)
+	for _, c := range d.candidates { // The current run's own file with that index may follow.
+		c.isProved = c.isProved && (!c.isContinuation || !d.current.attribution.disputes(c.attribution) || d.hasOutwaitedCurrentRun(c))
+	}
 	return d
 }
 
@@ -109,7 +126,9 @@ func (d *decision) addCandidate(f *file) {
 	c.isSuspect = d.isSuspect(f, c.isContinuation)
 	c.isProved = !c.isSuspect && (!c.isContinuation || !d.mayNeedLostSection(f))
 	c.isObsolete = (c.isSuspect || !c.isContinuation) && (d.isOutlasted(f) || (c.isCopy && d.current.dueAt.After(f.StartedAt)))
-	if f.RunName != 0 && !c.isContinuation {
+	if f.attribution.isAmbiguous() {
+		c.isContinuation, c.isSuspect, c.isProved, c.isObsolete = false, true, false, true
+	} else if f.RunName != 0 && !c.isContinuation {
 		c.isSuspect = d.hasLowerName(f)
 		c.isProved = !c.isSuspect
 		c.isObsolete = (c.isSuspect && d.current.newestAt.After(f.StartedAt)) ||
@@ -118,7 +137,7 @@ func (d *decision) addCandidate(f *file) {
 	d.candidates = append(d.candidates, c)
 }
 
-// hasLowerName reports whether f names an earlier run than the current one. Only a series of its files makes it resume.
+// hasLowerName reports whether f names an earlier run than the current one. Only a series of its files, after that one has stopped, makes it resume.
 func (h *history) hasLowerName(f *file) bool {
 	return f.RunName != 0 && h.current != nil && h.current.isRecent() && f.RunName < h.current.First.RunName
 }
@@ -145,13 +164,15 @@ func (d *decision) isContinuation(f *file) bool {
 	lag := current.measureLag(f)
 	follows := func(isContinuation bool) bool {
 		return d.findCandidate(func(c *candidate) bool {
-			return c.isContinuation == isContinuation && !c.isObsolete && countSteps(c.Index, f.Index) == 1 && c.precedes(f)
+			return c.isContinuation == isContinuation && !c.isObsolete && c.directlyPrecedes(f)
 		}) != nil
 	}
 	hasOwnClaim := func(c *candidate) bool { // Another encoder has sent the predecessor since the run's newest file.
-		return !c.isContinuation && !c.isCopy && c.isListed && c.StartedAt.After(current.newestAt) && countSteps(c.Index, f.Index) == 1 && c.precedes(f)
+		return !c.isContinuation && !c.isCopy && c.isListed && c.StartedAt.After(current.newestAt) && c.StartedAt.Before(f.StartedAt) && c.directlyPrecedes(f)
 	}
 	switch {
+	case current.attribution.confirms(f.attribution) && !current.hasEnded():
+		return true
 	case (current.hasEnded() || current.isEnding) && follows(false):
 		return false
 	case lag > paceTolerance && f.RunName == 0 && d.findCandidate(hasOwnClaim) != nil:
@@ -164,21 +185,23 @@ func (d *decision) isContinuation(f *file) bool {
 	return lag <= paceTolerance || !d.hasSectionOfNextRun(f)
 }
 
-// findDisplacedRun returns the earlier run whose section the fragment f needs, or nil. Without a name, f must keep that run's pace.
+// findDisplacedRun returns the earlier run whose section the fragment f needs, or nil. Without a name, f must keep that run's pace or series.
 func (d *decision) findDisplacedRun(f *file) *run {
 	for _, other := range slices.Backward(d.earlier) {
 		if f.needsSection() && len(other.inWindow) > 0 && !other.hasEnded() && other.leadsTo(f) &&
-			((f.RunName == 0 && other.measureLag(f).Abs() <= paceTolerance) || (f.RunName != 0 && f.RunName != d.current.First.RunName)) {
+			(other.attribution.confirms(f.attribution) || (f.RunName == 0 && other.measureLag(f).Abs() <= paceTolerance) || (f.RunName != 0 && f.RunName != d.current.First.RunName)) {
 			return other
 		}
 	}
 	return nil
 }
 
-// findPredecessorInOtherRun returns a proved file of a run that has not started, which c fits better than the current run, or nil.
+// findPredecessorInOtherRun returns a proved file of a run that has not started, which the unnamed c fits better than the current run, or nil.
 func (d *decision) findPredecessorInOtherRun(c *candidate) *candidate {
 	deviation := paceTolerance
-	if c.isContinuation {
+	if c.RunName != 0 || (c.isContinuation && d.current.attribution.confirms(c.attribution)) {
+		return nil
+	} else if c.isContinuation {
 		deviation = min(d.current.measureLag(c.file).Abs(), arrivalDelay)
 	} else if (c.isObsolete && c.isSuspect) || (c.isCopy && !c.isProved) {
 		return nil
@@ -187,17 +210,22 @@ func (d *decision) findPredecessorInOtherRun(c *candidate) *candidate {
 		if other.isContinuation || !other.isProved || !other.precedes(c.file) {
 			return false
 		}
-		interval, advance := c.StartedAt.Sub(other.StartedAt), measureAdvance(other.EncoderFile, c.EncoderFile)
-		if interval >= advance/2 {
-			return (interval - advance).Abs() < deviation
+		interval, isInBurst := measureBurstInterval(other, c)
+		if !isInBurst {
+			return (interval - measureAdvance(other.EncoderFile, c.EncoderFile)).Abs() < deviation
 		}
 		// The files of two encoders can coincide, so one short interval does not outweigh the current run's pace.
-		keepsBurstPace := other.isInBurst && interval <= 2*other.burstInterval+pollInterval
+		isInOwnSeries := c.isContinuation && c.attribution.senderID == d.current.attribution.senderID && c.attribution.disputes(other.attribution)
+		keepsBurstPace := other.isInBurst && interval <= 2*other.burstInterval+pollInterval && !isInOwnSeries
 		fitsBetter := deviation > paceTolerance/2 || (d.current.countMissing(c.Index) > 0 && countSteps(other.Index, c.Index) == 1)
-		c.isInBurst = interval >= 0 && (keepsBurstPace || (fitsBetter && (!c.isContinuation || other.StartedAt.After(d.current.newestAt))))
-		c.burstInterval = interval
-		return c.isInBurst
+		return interval >= 0 && (keepsBurstPace || (fitsBetter && (!c.isContinuation || other.StartedAt.After(d.current.newestAt))))
 	})
+}
+
+// measureBurstInterval returns the time between the requests of two files of one run, and whether it is under half of the media time.
+func measureBurstInterval(earlier, later *candidate) (interval time.Duration, isInBurst bool) {
+	interval = later.StartedAt.Sub(earlier.StartedAt)
+	return interval, interval < measureAdvance(earlier.EncoderFile, later.EncoderFile)/2
 }
 
 // selectNext returns the file that is saved or rejected next, or nil if none is ready.
@@ -228,16 +256,23 @@ func (d *decision) computeDelay(c *candidate) time.Duration {
 		firstIndex = current.getNextIndex()
 	}
 	isPending := func(other *candidate) bool { // It is at another server, or its turn has not come.
-		return (other.isProved || (other.isContinuation && other.isListed)) && !other.isObsolete && other.precedes(c.file)
+		isEarlierRun := !c.isContinuation && !other.isLocal && other.StartedAt.Before(c.StartedAt) && time.Since(other.StartedAt) < saveTimeout
+		return (other.isProved || (other.isContinuation && (other.isListed || isEarlierRun))) && !other.isObsolete && (other.precedes(c.file) || isEarlierRun)
 	}
 	switch {
+	case c.isContinuation && current.countMissing(c.Index) == 0 && c.RunName == 0 && current.hasSaved() && current.measureLag(c.file) > paceTolerance:
+		return listingTimeout // A node that resumes from a pause forwards the files of several runs in any order.
 	case c.isContinuation && current.countMissing(c.Index) == 0:
 		return 0
 	case !c.isContinuation && current != nil && !d.hasOutwaitedCurrentRun(c) && !current.isReplacedBy(c.file):
 		return arrivalDelay
+	case d.findCandidate(isPending) != nil && time.Since(d.advancedAt) < reorderDelay: // The servers are saving a backlog.
+		return saveTimeout - reorderDelay
+	case d.findCandidate(isPending) != nil:
+		return arrivalDelay
 	case !c.isContinuation && c.isFirst():
-		return pollInterval // The handlers of a burst start in any order.
-	case d.backlog.isArriving(firstIndex, c.Index), d.findCandidate(isPending) != nil:
+		return d.computeStartDelay(c)
+	case d.backlog.isArriving(firstIndex, c.Index):
 		return arrivalDelay
 	case c.isContinuation && time.Since(d.advancedAt) < listingTimeout: // Another server may have the next file of a backlog.
 		return arrivalDelay
@@ -245,8 +280,27 @@ func (d *decision) computeDelay(c *candidate) time.Duration {
 	return reorderDelay
 }
 
+// computeStartDelay returns how long the first file c waits for the files of earlier runs.
+func (d *decision) computeStartDelay(c *candidate) time.Duration {
+	isSuccessor := func(later *candidate) bool { return c.precedes(later.file) }
+	followsGap := func(later *candidate) bool {
+		return later.isLocal && isSuccessor(later) && d.findCandidate(func(other *candidate) bool { return other.isLocal && other.directlyPrecedes(later.file) }) == nil
+	}
+	switch current := d.current; {
+	case d.findCandidate(followsGap) != nil: // Other servers get a part of the requests, and must record theirs.
+		return reorderDelay
+	case (current == nil || !current.isRecent() || (current.isInRealTime && current.newest.Index > current.First.Index && !current.isSilent())) &&
+		c.isListed && c.receivedAt.Sub(c.StartedAt) <= paceTolerance && d.findCandidate(isSuccessor) == nil:
+		return pollInterval // Nothing indicates a backlog.
+	}
+	return listingTimeout
+}
+
 // hasOutwaitedCurrentRun reports whether c has left the current run enough time for its next file. Short files would fill the queue.
 func (d *decision) hasOutwaitedCurrentRun(c *candidate) bool {
+	if d.current.attribution.excludes(c.attribution) { // The run's latest file may have been ambiguous.
+		return d.current.isSilentSince(timing.GetLater(d.current.newestAt, d.current.attribution.senderActiveAt))
+	}
 	return d.current.isSilent() || len(d.backlog.files) >= maxWaitingCount || (c.isLocal && time.Since(c.receivedAt) >= arrivalDelay)
 }
 

@@ -25,8 +25,10 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// The writes of one encoder to etcd are limited in bytes, of which each counts at least minRecordBytes.
 	recordBytesPerSecond = 8 << 10
-	recordBurstBytes     = 512 << 10
+	recordBurstBytes     = 2 << 20
 	minRecordBytes       = 4 << 10
+	// waitingFileBytes is the charge for each waiting file beyond maxWaitingCount.
+	waitingFileBytes = 512
 )
 
 var (
@@ -51,6 +53,7 @@ type encoder struct {
 	// Owned by the request that has the turn.
 	history      *history
 	decision     *decision
+	senders      senderTracker
 	needsRecords bool
 	recordWrites *rate.Limiter
 	// closedBroadcastID names the latest broadcast that the cluster has reported as over.
@@ -117,6 +120,7 @@ func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, erro
 	decided := e.getDecision()
 	own, next := decided.findCandidate(func(c *candidate) bool { return c.file == f }), decided.selectNext()
 	switch {
+	case own == nil: // Over maxCandidateCount files are ahead of it.
 	case next == own && (own.isContinuation || !isRoutine):
 		return e.applyFile(ctx, decided, own, isRoutine)
 	case next != nil && !next.isLocal && next.precedes(f) && !isRoutine:
@@ -188,18 +192,22 @@ func (e *encoder) dropFile(decided *decision, c *candidate) (ingest.Result, erro
 // recordWaitingFiles shows the other servers, which may get their successors, the files that wait for proof or for
 // their run. It leaves half of the encoder's writes to starts, ends and sections.
 func (e *encoder) recordWaitingFiles(ctx context.Context, decided *decision) {
-	var added []metadata.EncoderFile
-	var waitingCount int
-	for _, c := range decided.candidates {
-		if c.isLocal && !c.isObsolete && (!c.isProved || !c.isContinuation) && time.Since(c.receivedAt) > pollInterval {
-			if waitingCount++; !decided.isRecorded(c) && waitingCount <= maxWaitingCount {
-				added = append(added, c.EncoderFile)
-			}
-		}
+	if !e.history.hasRecords || e.history.loadedAt.IsZero() || e.recordWrites.Tokens() <= recordBurstBytes/2 {
+		return
 	}
-	if len(added) > 0 && e.history.hasRecords && !e.history.loadedAt.IsZero() && e.recordWrites.Tokens() > recordBurstBytes/2 {
-		record := e.history.buildRecord(nil)
-		record.Waiting = keepLast(append(record.Waiting, added...), maxWaitingCount)
+	waiting := slices.DeleteFunc(slices.Clone(decided.candidates), func(c *candidate) bool {
+		isRoutineGap := c.isProved && c.isContinuation && decided.current.measureLag(c.file) >= -paceTolerance
+		return !c.isLocal || c.isObsolete || isRoutineGap || time.Since(c.receivedAt) <= pollInterval
+	})
+	if waiting = slices.DeleteFunc(waiting, decided.isRecorded); len(waiting) == 0 {
+		return
+	}
+	record := e.history.buildRecord(nil)
+	for _, c := range waiting {
+		record.Waiting = append(record.Waiting, c.EncoderFile)
+	}
+	record.Waiting = trimWaitingFiles(record.Waiting)
+	if slices.ContainsFunc(waiting, func(c *candidate) bool { return slices.ContainsFunc(record.Waiting, c.isRequest) }) {
 		_ = e.swapRecord(ctx, record) // The next step repeats it.
 	}
 }
@@ -209,7 +217,10 @@ func (e *encoder) startRun(ctx context.Context, decided *decision, c *candidate)
 	if err := e.requireRecords(); err != nil {
 		return err
 	}
-	started := &metadata.EncoderRun{ID: newRunID(c.RunName), KeyDigest: e.keyDigest, BitrateBps: c.bitrateBps, First: c.EncoderFile, Last: c.EncoderFile}
+	started := &metadata.EncoderRun{
+		ID: newRunID(c.RunName), KeyDigest: e.keyDigest, BitrateBps: c.bitrateBps, NumberFloor: e.history.record.NumberFloor,
+		First: c.EncoderFile, Last: c.EncoderFile,
+	}
 	setSection(started, c.section)
 	if displaced := decided.findDisplacedRun(c.file); displaced != nil { // ffmpeg does not send its section again.
 		described := *displaced
@@ -232,7 +243,7 @@ func (e *encoder) startRun(ctx context.Context, decided *decision, c *candidate)
 
 // swapRecord returns errChanged unless it fails. The next history shows whether the swap has won.
 func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord) error {
-	byteCount := minRecordBytes
+	byteCount := minRecordBytes + max(len(record.Waiting)-maxWaitingCount, 0)*waitingFileBytes
 	for _, section := range record.Sections {
 		byteCount += len(section.Body)
 	}

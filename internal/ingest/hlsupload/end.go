@@ -60,19 +60,26 @@ func (e *encoder) endRun(ctx context.Context, end playlistEnd) error {
 func (d *decision) isEndOfCurrentRun(end playlistEnd) (bool, error) {
 	current, waitTime := d.current, time.Since(end.receivedAt)
 	mayPrecede := func(c *candidate) bool {
-		return c.isLocal && c.RunName == end.RunName && c.Index <= end.lastIndex && (c.isContinuation || !c.StartedAt.After(end.StartedAt) || c.Index == end.lastIndex) &&
-			c.StartedAt.Before(end.StartedAt.Add(reorderDelay))
+		isAtOtherServer := !c.isObsolete && end.StartedAt.Sub(c.StartedAt) < reorderDelay && waitTime < saveTimeout-reorderDelay
+		return (c.isLocal || isAtOtherServer) && c.RunName == end.RunName && c.Index <= end.lastIndex &&
+			(c.isContinuation || !c.StartedAt.After(end.StartedAt) || c.Index == end.lastIndex) && c.StartedAt.Before(end.StartedAt.Add(reorderDelay))
 	}
-	if d.findCandidate(mayPrecede) != nil || (waitTime < arrivalDelay && d.backlog.isArriving(0, end.lastIndex+1)) {
+	if d.findCandidate(mayPrecede) != nil || d.backlog.omitsFileBefore(end.StartedAt) || (waitTime < arrivalDelay && d.backlog.isArriving(0, end.lastIndex+1)) {
 		return false, errUndecided
 	}
-	isPossible := current != nil && current.First.RunName == end.RunName && current.getNextIndex() <= end.lastIndex+1 &&
+	disprovesEnd := func(c *candidate) bool { // The run has started after end, and has more files.
+		return c.isContinuation && c.Index > end.lastIndex && end.StartedAt.Before(current.First.StartedAt)
+	}
+	isPossible := current != nil && current.First.RunName == end.RunName && current.getNextIndex() <= end.lastIndex+1 && d.findCandidate(disprovesEnd) == nil &&
 		!current.hasSentSince(end.StartedAt.Add(paceTolerance)) && (!current.hasEnded() || *current.EndIndex == end.lastIndex)
 	isSuspect := slices.ContainsFunc(d.earlier, func(other *run) bool {
 		return other.isRecent() && other.First.RunName == end.RunName && other.mayEndWith(end.lastIndex)
 	})
 	switch {
 	case isPossible && !isSuspect && current.newest.Index == end.lastIndex && current.hasSaved() && !current.hasEnded():
+		if end.RunName == 0 && end.StartedAt.Sub(current.newestAt) > paceTolerance && waitTime < listingTimeout { // It may have overtaken the files of a later run.
+			return false, errUndecided
+		}
 		return true, nil
 	case waitTime < reorderDelay: // The playlist may have overtaken the only file of a run.
 		return false, errUndecided
@@ -96,6 +103,7 @@ func (r *run) mayEndWith(index uint64) bool {
 func (r *run) mayEndAt(end playlistEnd, open openPlaylist) bool {
 	isEarly := end.lastIndex >= r.getNextIndex() && (r.newestAt.After(end.StartedAt.Add(paceTolerance)) ||
 		end.StartedAt.Before(r.dueAt.Add(multiplyDuration(r.newest.Duration, r.countMissing(end.lastIndex)))))
+	isEarly = isEarly || end.StartedAt.Before(r.First.StartedAt)
 	// ffmpeg sends one playlist for each file, and none after the last.
 	isRefuted := open.startedAt.After(end.StartedAt.Add(paceTolerance)) || (open.lastIndex == end.lastIndex && open.startedAt.After(r.dueAt.Add(-paceTolerance)))
 	return r.mayEndWith(end.lastIndex) && !isEarly && !isRefuted

@@ -2,6 +2,8 @@ package hlsupload
 
 import (
 	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,13 +39,35 @@ func expectAllSaved(t testing.TB, savedCount, runCount int) {
 func TestManyRunsWithinASecondAreAllSaved(t *testing.T) {
 	const runCount, recordDelay = 14, 300 * time.Millisecond
 	expectAllSaved(t, runFastRuns(t, 3, recordDelay, false), 3)
-	savedCount := runFastRuns(t, runCount, recordDelay, false)
-	knownissue.ExpectFailure(t, func(t testing.TB) { expectAllSaved(t, savedCount, runCount) })
+	expectAllSaved(t, runFastRuns(t, runCount, recordDelay, false), runCount)
 }
 
 func TestFastRunsThatRotateAmongServersAreAllSaved(t *testing.T) {
 	const runCount, recordDelay = 6, 100 * time.Millisecond
 	expectAllSaved(t, runFastRuns(t, runCount, recordDelay, false), runCount)
-	savedCount := runFastRuns(t, runCount, recordDelay, true)
-	knownissue.ExpectFailure(t, func(t testing.TB) { expectAllSaved(t, savedCount, runCount) })
+	expectAllSaved(t, runFastRuns(t, runCount, recordDelay, true), runCount)
+}
+
+// Each server sees a part of the files and playlists, and the fragments of every run have the same indexes and timestamps.
+func TestUnnamedFastRunsThatRotateAmongServersKeepTheirSections(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true), encodeRun(t, 'c', true)}
+	var savedCount, expectedCount, wrongCount int
+	for seed := range uint64(12) {
+		drawn := drawFastRuns(rand.New(rand.NewPCG(seed, 0)), encodings, 6, false)
+		for index := range drawn.requests {
+			drawn.requests[index].serverIndex = index % 3
+		}
+		cluster, _ := drawn.sendRequests(t)
+		saved := strings.Join(labelSaved(cluster, encodings), " ")
+		savedCount, wrongCount = savedCount+len(cluster.saved), wrongCount+strings.Count(saved, "!")
+		expectedCount += len(slices.DeleteFunc(drawn.expected, func(label string) bool { return label == "|" }))
+	}
+	if savedCount < expectedCount/2 {
+		t.Fatalf("%d of %d files are saved, expected most of them", savedCount, expectedCount)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if savedCount != expectedCount || wrongCount > 0 {
+			t.Errorf("%d files are saved, %d with another run's section; expected %d and 0", savedCount, wrongCount, expectedCount)
+		}
+	})
 }

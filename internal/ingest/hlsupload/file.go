@@ -52,6 +52,7 @@ type file struct {
 	isListedFirst bool
 	// isListedLast is true if that playlist has EXT-X-ENDLIST.
 	isListedLast bool
+	attribution  attribution
 	// savedDigests caches the result of computeSavedDigest, by run ID.
 	savedDigests map[string]segment.Digest
 }
@@ -130,7 +131,14 @@ func setSection(recorded *metadata.EncoderRun, section []byte) {
 }
 
 // precedes reports whether f and later can be files of one run, in this order.
-func (f *file) precedes(later *file) bool { return canFollow(f.EncoderFile, later.EncoderFile) }
+func (f *file) precedes(later *file) bool {
+	return canFollow(f.EncoderFile, later.EncoderFile) && !f.attribution.excludes(later.attribution)
+}
+
+// directlyPrecedes reports whether next can be the file that the run of f has sent after it.
+func (f *file) directlyPrecedes(next *file) bool {
+	return countSteps(f.Index, next.Index) == 1 && f.precedes(next)
+}
 
 // canFollow reports whether later advances from earlier in its index and, by an amount that fits,
 // in its fragment number or else its timestamps and continuity counters.

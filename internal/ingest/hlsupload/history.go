@@ -21,7 +21,7 @@ const (
 	optionalRecordTimeout = time.Second
 	requiredRecordTimeout = 5 * time.Second
 	maxRunCount           = 8
-	// maxWaitingCount bounds metadata.EncoderRecord.Waiting.
+	// maxWaitingCount bounds metadata.EncoderRecord.Waiting, except for files whose requests can still be open.
 	maxWaitingCount = 12
 )
 
@@ -51,6 +51,9 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 	previous := e.history
 	if previous.loadedAt.After(since) && time.Since(previous.loadedAt) < historyLifetime && (previous.hasRecords || !e.needsRecords) {
 		return nil
+	}
+	if slices.ContainsFunc(e.queue.copyBacklog().files, e.isRoutine) { // Its save would outdate the new history.
+		return errUndecided
 	}
 	// In this order, the record of the encoder knows every run that the other two reads show.
 	segments, err := e.service.options.Ingest.ListUploads(ctx, e.stream)
@@ -231,9 +234,18 @@ func (h *history) buildRecord(started *metadata.EncoderRun) metadata.EncoderReco
 	record.Waiting = slices.DeleteFunc(slices.Clone(record.Waiting), func(waiting metadata.EncoderFile) bool {
 		_, isSaved := h.findRequest(&file{EncoderFile: waiting})
 		_, isCopy := h.findOriginal(&file{EncoderFile: waiting})
-		return isSaved || isForgotten(waiting) || (started != nil && !isCopy) // SavedDigest lacks the new run's section.
+		return isSaved || isForgotten(waiting) || (started != nil && !isCopy && waiting.RunName == 0) // SavedDigest lacks the new run's section.
 	})
 	return record
+}
+
+// trimWaitingFiles returns the files that the record keeps, oldest first. Of a backlog it keeps those whose turn comes first.
+func trimWaitingFiles(files []metadata.EncoderFile) []metadata.EncoderFile {
+	slices.SortStableFunc(files, func(first, second metadata.EncoderFile) int { return first.StartedAt.Compare(second.StartedAt) })
+	for len(files) > maxWaitingCount && files[len(files)-1].StartedAt.Sub(files[0].StartedAt) > saveTimeout {
+		files = files[1:]
+	}
+	return files[:min(len(files), maxCandidateCount)]
 }
 
 // isForgotten reports whether waiting is too old for a successor.

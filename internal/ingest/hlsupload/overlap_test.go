@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // overlap is two encoders that send together for 12 s. The one at the position survivor then continues, at speed.
@@ -16,9 +14,6 @@ type overlap struct {
 	survivor int
 	speed    float64
 }
-
-// displacedOverlap has an unnamed first encoder that is slow enough for the second to displace it.
-var displacedOverlap = overlap{speed: 0.55}
 
 // runOverlap returns the saved files, and fails if one has a wrong section.
 func (o overlap) runOverlap(t *testing.T, a, b encodedRun) string {
@@ -54,17 +49,10 @@ func TestEncoderThatOutlastsAnOverlapIsSaved(t *testing.T) {
 		for _, runNames := range [][2]int{{}, {1, 2}} {
 			for _, speed := range []float64{0.3, 0.55, 0.9, 1} {
 				for survivor := range 2 {
-					if o := (overlap{runNames, survivor, speed}); !isMP4 || o != displacedOverlap {
-						o.checkSurvivor(t, o.runOverlap(t, a, b))
-					}
+					o := overlap{runNames, survivor, speed}
+					o.checkSurvivor(t, o.runOverlap(t, a, b))
 				}
 			}
 		}
 	}
-}
-
-// Only its pace could show that the displaced encoder, and not a third one whose section is lost, sends the fragments.
-func TestSlowUnnamedEncoderRegainsItsSectionAfterAnOverlap(t *testing.T) {
-	saved := displacedOverlap.runOverlap(t, encodeRun(t, 'a', true), encodeRun(t, 'b', true))
-	knownissue.ExpectFailure(t, func(t testing.TB) { displacedOverlap.checkSurvivor(t, saved) })
 }

@@ -31,7 +31,7 @@ func (h *history) isSuspect(f *file, isContinuation bool) bool {
 // request cannot imitate is a running encoder: its playlists, its pace, or a series of consecutive files.
 func (d *decision) proveCandidates(isContinuation bool) {
 	candidates := slices.DeleteFunc(slices.Clone(d.candidates), func(c *candidate) bool {
-		return c.isObsolete || c.isContinuation != isContinuation || (isContinuation && d.isAheadOfRealTimeRun(c))
+		return c.isObsolete || c.isContinuation != isContinuation || (isContinuation && d.isAheadOfRealTimeRun(c)) || (d.hasLowerName(c.file) && !d.current.hasStopped())
 	})
 	findNext := func(c *candidate) *candidate {
 		if index := slices.IndexFunc(candidates, func(next *candidate) bool { return d.isSeriesLink(c, next) }); index >= 0 {
@@ -80,13 +80,28 @@ func (d *decision) isOfCurrentRun(c *candidate) bool {
 	switch {
 	case !current.hasSaved() && c.Index == current.First.Index:
 		return true
+	case d.mayNeedLostSection(c.file):
+		return false
 	case current.countMissing(c.Index) > 0:
 		hasPace := current.newestAt.Sub(current.dueAt) < arrivalDelay
-		return isOnTime && hasPace && !c.isCopy && !d.mayNeedLostSection(c.file)
+		return isOnTime && hasPace && !c.isCopy
+	case d.continuesBurst(c):
+		return true
 	case c.isCopy:
 		return !lacksPlaylist && d.hasOutwaitedCurrentRun(c) && !d.hasOtherFormat(c)
 	}
 	return isOnTime || (d.hasOutwaitedCurrentRun(c) && (lag < 0 || !lacksPlaylist))
+}
+
+// continuesBurst reports whether the current run is faster than real time, and its next file c has come as fast, with
+// its playlist and before any other file.
+func (d *decision) continuesBurst(c *candidate) bool {
+	current := d.current
+	isBetween := func(other *candidate) bool {
+		return other.StartedAt.After(current.newestAt) && other.StartedAt.Before(c.StartedAt)
+	}
+	return current.hasSaved() && !current.isInRealTime && !current.isEnding && c.isListed && c.StartedAt.Sub(current.newestAt).Abs() < c.getDuration()/2 &&
+		d.findCandidate(isBetween) == nil && !d.hasOtherFormat(c)
 }
 
 // isFirstOfNewRun reports whether c is a first file that has come with a section, or at the pace of a later file that fits no known run.
@@ -99,7 +114,7 @@ func (d *decision) isFirstOfNewRun(c *candidate) bool {
 
 // isSeriesLink reports whether one running encoder can have sent next directly after c.
 func (d *decision) isSeriesLink(c, next *candidate) bool {
-	if countSteps(c.Index, next.Index) != 1 || !c.precedes(next.file) {
+	if !c.directlyPrecedes(next.file) {
 		return false
 	}
 	interval := next.StartedAt.Sub(c.StartedAt)

@@ -10,8 +10,12 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// maxTicketCount bounds the complete files of one stream key. requestbody.Budget bounds the others.
-const maxTicketCount = 48
+const (
+	// maxTicketCount bounds the complete files of one stream key. requestbody.Budget bounds the others.
+	maxTicketCount = 192
+	// maxCandidateCount bounds the files of one decision, whose cost is cubic in their number. Later files wait for their turn.
+	maxCandidateCount = 48
+)
 
 // queue has the requests of one encoder that are in progress on this server.
 type queue struct {
@@ -34,7 +38,10 @@ type ticket struct {
 
 // backlog is a copy of a queue.
 type backlog struct {
+	// files has the oldest maxCandidateCount files, in the order of their requests.
 	files []*file
+	// omittedSince is the start of the next request, or zero if files is complete.
+	omittedSince time.Time
 	// incomplete has the tickets without a file.
 	incomplete []ticket
 }
@@ -72,13 +79,15 @@ func (q *queue) addSection(added metadata.InitializationSection) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !hasRequest(q.sections, added.RequestID) {
-		q.sections = appendSection(q.sections, added)
+		q.sections = mergeSections(q.sections, maxTicketCount, added)
 	}
 }
 
-func (q *queue) copySections() []metadata.InitializationSection {
+// listUnclaimedSections forgets the sections that a run of record has claimed, and returns the others.
+func (q *queue) listUnclaimedSections(record metadata.EncoderRecord) []metadata.InitializationSection {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.sections = slices.DeleteFunc(q.sections, func(section metadata.InitializationSection) bool { return isClaimed(record, section) })
 	return slices.Clone(q.sections)
 }
 
@@ -111,7 +120,16 @@ func (q *queue) copyBacklog() (copied backlog) {
 			copied.incomplete = append(copied.incomplete, *queued)
 		}
 	}
+	slices.SortStableFunc(copied.files, func(first, second *file) int { return first.StartedAt.Compare(second.StartedAt) })
+	if len(copied.files) > maxCandidateCount {
+		copied.files, copied.omittedSince = copied.files[:maxCandidateCount], copied.files[maxCandidateCount].StartedAt
+	}
 	return copied
+}
+
+// omitsFileBefore reports whether files lacks one whose request has started before instant.
+func (b backlog) omitsFileBefore(instant time.Time) bool {
+	return !b.omittedSince.IsZero() && b.omittedSince.Before(instant)
 }
 
 // isArriving reports whether the body of a file from index first to before end is incomplete.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -37,6 +38,8 @@ type run struct {
 	isInRealTime bool
 	// isEnding is true if Last has come with EXT-X-ENDLIST, which may still wait for its proof.
 	isEnding bool
+	// attribution is that of Last in the latest decision.
+	attribution attribution
 	// broadcastID names the run's latest known broadcast, or is empty.
 	broadcastID string
 }
@@ -133,7 +136,7 @@ func (r *run) hasFormatOf(f *file) bool {
 // leadsTo reports whether f lies on the run's timeline, after all of its saved files.
 func (r *run) leadsTo(f *file) bool {
 	switch {
-	case !r.hasFormatOf(f) || f.Index < r.getNextIndex():
+	case !r.hasFormatOf(f) || f.Index < r.getNextIndex() || r.attribution.excludes(f.attribution):
 		return false
 	case !r.hasSaved() && f.Index == r.Last.Index:
 		return f.Digest == r.Last.Digest
@@ -199,12 +202,24 @@ func (r *run) measureLag(f *file) time.Duration {
 }
 
 // isSilent reports whether the run's next file is overdue or will not come.
-func (r *run) isSilent() bool {
+func (r *run) isSilent() bool { return r.isSilentSince(r.newestAt) }
+
+// isSilentSince is isSilent for a run whose latest request has started at activeAt.
+func (r *run) isSilentSince(activeAt time.Time) bool {
 	duration := r.Last.Duration
 	for distance := range uint64(3) { // A single segment may be short.
 		duration = max(duration, r.inWindow[r.newest.Index-distance].Duration)
 	}
-	return r.hasEnded() || time.Since(r.newestAt) >= duration+paceTolerance
+	return r.hasEnded() || time.Since(activeAt) >= duration+paceTolerance
+}
+
+// hasStopped reports whether the run has ended, or has been silent for twice as long as any of its files in the window lasts.
+func (r *run) hasStopped() bool {
+	duration := r.Last.Duration
+	for _, saved := range r.inWindow {
+		duration = max(duration, saved.Duration)
+	}
+	return r.hasEnded() || time.Since(r.newestAt) >= min(2*duration, media.MaxSegmentDuration)+paceTolerance
 }
 
 // hasSentSince reports whether the run has saved a file that was clearly sent after instant.

@@ -457,12 +457,15 @@ func TestRunWhoseStartIsLostDoesNotGetTheSectionOfAKilledRun(t *testing.T) {
 	})
 }
 
-// A run that stalls sends the same requests at the same times.
+// Without the playlists of the lost files, a run that stalls sends the same requests at the same times.
 func TestUnnamedRunThatLosesAsManyFilesAsAKilledRunHadDoesNotGetItsSection(t *testing.T) {
-	actual := scenario{
+	s := scenario{
 		processes: []process{{encodedRun: encodeRun(t, 'a', true), fileCount: 2}, {encodedRun: encodeRun(t, 'b', true), startAt: 24 * time.Second, fileCount: 6}},
-		delays:    loseRequests("b-init b0 b1"),
-	}.runScenario(t, io.Discard)
+		delays:    loseRequests("b-init b0 b1"), expected: "a0 a1",
+	}
+	runScenarios(t, map[string]scenario{"with its playlists": s})
+	s.delays = loseRequests("b-init b0 b-list0 b1 b-list1")
+	actual := s.runScenario(t, io.Discard)
 	if !strings.HasPrefix(actual, "a0 a1") {
 		t.Fatalf("saved %q, expected the first run", actual)
 	}

@@ -13,22 +13,39 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// The record keeps the latest sections up to both limits.
 const (
+	// maxSectionCount does not apply to the sections of runs whose files can still be waiting.
 	maxSectionCount = 8
 	maxSectionBytes = 2 * media.MaxInitializationBytes
 )
 
-// appendSection returns a copy of sections with added, and without those that exceed the limits or are older than any request.
-func appendSection(sections []metadata.InitializationSection, added metadata.InitializationSection) []metadata.InitializationSection {
-	sections = append(slices.Clone(sections), added)
-	for index, byteCount := len(sections)-1, 0; index >= 0; index-- {
-		byteCount += len(sections[index].Body)
-		if byteCount > maxSectionBytes || len(sections)-index > maxSectionCount || added.CompletedAt.Sub(sections[index].CompletedAt) > encoderIdleTimeout {
-			return sections[index+1:]
+// mergeSections returns the latest of sections and added within the limits, oldest first. Above maxSectionBytes or repeatCount it
+// first omits those that equal their predecessors, of which -hls_fmp4_init_resend sends one with each file.
+func mergeSections(sections []metadata.InitializationSection, repeatCount int, added ...metadata.InitializationSection) []metadata.InitializationSection {
+	sections = slices.Concat(sections, added)
+	slices.SortStableFunc(sections, func(first, second metadata.InitializationSection) int {
+		return first.CompletedAt.Compare(second.CompletedAt)
+	})
+	for {
+		byteCount, repeatIndex := 0, 0
+		for index, section := range slices.Backward(sections) {
+			if byteCount += len(section.Body); index > 0 && isSameSection(section, sections[index-1]) {
+				repeatIndex = index
+			}
+		}
+		switch age := sections[len(sections)-1].CompletedAt.Sub(sections[0].CompletedAt); {
+		case age > encoderIdleTimeout, len(sections) > maxSectionCount && age > saveTimeout:
+			sections = sections[1:]
+		case byteCount > maxSectionBytes, len(sections) > repeatCount && repeatIndex > 0:
+			sections = slices.Delete(sections, repeatIndex, repeatIndex+1)
+		default:
+			return sections
 		}
 	}
-	return sections
+}
+
+func isSameSection(first, second metadata.InitializationSection) bool {
+	return first.RunName == second.RunName && bytes.Equal(first.KeyDigest, second.KeyDigest) && bytes.Equal(first.Body, second.Body)
 }
 
 func hasRequest(sections []metadata.InitializationSection, requestID uint64) bool {
@@ -65,7 +82,12 @@ func (e *encoder) storeSection(ctx context.Context, section metadata.Initializat
 		if err := e.service.verifyKey(ctx, e.stream, e.key); err != nil {
 			return err
 		}
-		record.Sections = appendSection(record.Sections, section)
+		later := slices.DeleteFunc(e.listSections(), func(other metadata.InitializationSection) bool { // One write stores a burst.
+			return !other.CompletedAt.After(section.CompletedAt) || hasRequest(record.Sections, other.RequestID)
+		})
+		if record.Sections = mergeSections(record.Sections, maxSectionCount, append(later, section)...); !hasRequest(record.Sections, section.RequestID) {
+			return nil // The record has an equal section, or too many later ones.
+		}
 		return e.swapRecord(ctx, record)
 	})
 }
@@ -73,7 +95,7 @@ func (e *encoder) storeSection(ctx context.Context, section metadata.Initializat
 // listSections returns the sections of the encoder's key, in the record or at this server, that no run has claimed.
 func (e *encoder) listSections() []metadata.InitializationSection {
 	record := e.history.record
-	local := slices.DeleteFunc(e.queue.copySections(), func(section metadata.InitializationSection) bool {
+	local := slices.DeleteFunc(e.queue.listUnclaimedSections(record), func(section metadata.InitializationSection) bool {
 		return hasRequest(record.Sections, section.RequestID)
 	})
 	return slices.DeleteFunc(slices.Concat(record.Sections, local), func(section metadata.InitializationSection) bool {
@@ -88,11 +110,11 @@ func claimSection(record *metadata.EncoderRecord, section *metadata.Initializati
 	record.SectionRequestIDs = append(slices.Clone(keepLast(record.SectionRequestIDs, 2*maxRunCount)), section.RequestID)
 }
 
-// hasNewSection reports whether a section has arrived since the current run's newest file, and isEqual tells how it compares with that run's.
-func (d *decision) hasNewSection(isEqual bool) bool {
-	return slices.ContainsFunc(d.sections, func(section metadata.InitializationSection) bool {
+// listNewSections returns the sections that have arrived since the current run's newest file. isEqual tells how they compare with that run's.
+func (d *decision) listNewSections(isEqual bool) []metadata.InitializationSection {
+	return slices.DeleteFunc(slices.Clone(d.sections), func(section metadata.InitializationSection) bool {
 		isNew := section.CompletedAt.After(d.current.First.StartedAt) && !d.current.hasSentSince(section.CompletedAt)
-		return isNew && section.RunName == d.current.First.RunName && bytes.Equal(section.Body, d.current.Section) == isEqual
+		return !isNew || section.RunName != d.current.First.RunName || bytes.Equal(section.Body, d.current.Section) != isEqual
 	})
 }
 
@@ -115,18 +137,27 @@ func (d *decision) hasOtherFormat(c *candidate) bool {
 // hasSectionOfNextRun reports whether f, which is late for the current run, can belong to a section that has arrived since.
 func (d *decision) hasSectionOfNextRun(f *file) bool {
 	isRetry := f.Digest == d.current.Last.Digest && d.hasSectionAt(f.StartedAt) // Of a file that was rejected for lack of it.
-	return f.needsSection() && !isRetry && d.hasNewSection(false)
+	isEarlier := func(section metadata.InitializationSection) bool { return !section.CompletedAt.After(f.StartedAt) }
+	// A section that follows the run's next file is not that of the file, unless both the section and its earlier files are late.
+	isNextFile := d.current.hasSaved() && d.current.countMissing(f.Index) == 0
+	sections := d.listNewSections(false)
+	return f.needsSection() && !isRetry && len(sections) > 0 && (!isNextFile || slices.ContainsFunc(sections, isEarlier))
 }
 
 // mayNeedLostSection reports whether the continuation f can come from an unknown run instead, whose section and
 // first files were lost. That run has started after the current one, so f must be late by all of the current run's media.
 func (d *decision) mayNeedLostSection(f *file) bool {
 	current := d.current
-	if !f.needsSection() || f.RunName != 0 || !current.hasSaved() || current.Last.Index != current.newest.Index || current.newestAt.IsZero() || current.countMissing(f.Index) == 0 {
+	switch {
+	case !f.needsSection() || f.RunName != 0 || current.newestAt.IsZero() || len(d.listNewSections(true)) > 0:
+		return false
+	case current.NumberFloor < d.record.NumberFloor && len(current.inWindow) == 0: // A restore may have removed any number of later runs.
+		return current.measureLag(f).Abs() > reorderDelay
+	case !current.hasSaved() || current.Last.Index != current.newest.Index || (current.countMissing(f.Index) == 0 && (d.relistedAt.IsZero() || d.relistedAt.After(f.StartedAt))):
 		return false
 	}
 	length := measureAdvance(current.First, current.Last) + multiplyDuration(current.First.Duration, uint64(current.First.FragmentNumber))
-	return current.measureLag(f) >= max(length-paceTolerance, arrivalDelay) && !d.hasNewSection(true)
+	return current.measureLag(f) >= max(length-paceTolerance, arrivalDelay)
 }
 
 // selectSection returns the section for the run of c, nil if that has not arrived, or errUndecided.

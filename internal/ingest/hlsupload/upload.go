@@ -332,7 +332,8 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initialization), media.MaxInitializationBytes)
 	case isMP4 && len(fragments) == 0:
 		section := metadata.InitializationSection{
-			EncoderRequest: described.EncoderRequest, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization), CompletedAt: readEntryTime(request, api.HeaderRequestEnd, described.clockOffset, time.Now()),
+			EncoderRequest: described.EncoderRequest, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization),
+			CompletedAt: readEntryTime(request, api.HeaderRequestEnd, described.clockOffset, httpserver.GetRequestEnd(request)),
 		}
 		source.queue.addSection(section)
 		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)

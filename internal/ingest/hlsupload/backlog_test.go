@@ -1,0 +1,154 @@
+package hlsupload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// routedRequest is a request that a directory node has stamped at sentAt, and that reaches a server after delay.
+type routedRequest struct {
+	encoderRequest
+	serverIndex int
+	delay       time.Duration
+}
+
+// backlogCase is runs of which every request arrives once.
+type backlogCase struct {
+	description string
+	requests    []routedRequest
+	recordDelay time.Duration
+	// expected has the saved files, with "|" before each broadcast.
+	expected []string
+	hasEnd   bool
+}
+
+// addRun appends the requests of source.
+func (b *backlogCase) addRun(random *rand.Rand, source process) {
+	for _, request := range source.listRequests() {
+		request.requestID = random.Uint64() | 1
+		b.requests = append(b.requests, routedRequest{encoderRequest: request})
+	}
+	b.expected, b.hasEnd = append(b.expected, "|"), source.hasEnd
+	for index := range source.fileCount {
+		b.expected = append(b.expected, fmt.Sprint(source.name, index))
+	}
+}
+
+// drawFastRuns returns up to runCount runs without -re, under 0.5 s apart.
+func drawFastRuns(random *rand.Rand, encodings []encodedRun, runCount int, isNamed bool) (drawn backlogCase) {
+	hasEnd, resendsSection := random.IntN(4) > 0, encodings[0].section != "" && random.IntN(4) == 0
+	drawn.recordDelay = []time.Duration{2, 20, 80}[random.IntN(3)] * time.Millisecond
+	drawn.description = fmt.Sprintf("named %v, end %v, resend %v, record delay %v", isNamed, hasEnd, resendsSection, drawn.recordDelay)
+	var startAt time.Duration
+	maxGap := []time.Duration{50, 500}[random.IntN(2)] * time.Millisecond
+	for position := range 2 + random.IntN(runCount-1) {
+		source := process{
+			encodedRun: encodings[random.IntN(len(encodings))], fileCount: 2 + random.IntN(7), hasEnd: hasEnd, resendsSection: resendsSection,
+			startAt: startAt, requestInterval: time.Duration(1+random.IntN(4)) * time.Millisecond,
+		}
+		if isNamed {
+			source.runName = position + 1
+		}
+		drawn.addRun(random, source)
+		startAt = drawn.requests[len(drawn.requests)-1].sentAt + 40*time.Millisecond + drawDuration(random, maxGap)
+	}
+	return drawn
+}
+
+// sendRequests returns the resulting cluster, and the log of the responses.
+func (b backlogCase) sendRequests(t *testing.T) (*fakeCluster, string) {
+	cluster, responses := &fakeCluster{recordDelay: b.recordDelay}, make([]string, len(b.requests))
+	synctest.Test(t, func(*testing.T) {
+		servers, startedAt := []testServer{newTestServer(cluster), newTestServer(cluster), newTestServer(cluster)}, time.Now()
+		var requests sync.WaitGroup
+		for index, request := range b.requests {
+			request.enteredAt = startedAt.Add(request.sentAt)
+			requests.Go(func() {
+				time.Sleep(request.sentAt + request.delay)
+				if status := servers[request.serverIndex].putRequest(request.encoderRequest); !strings.Contains(request.label, "list") {
+					responses[index] = fmt.Sprintf("%v + %v: %s at server %d: %d at %v\n", request.sentAt, request.delay, request.label, request.serverIndex, status, time.Since(startedAt))
+				}
+			})
+		}
+		requests.Wait()
+	})
+	return cluster, strings.Join(responses, "")
+}
+
+func (b backlogCase) checkSaved(t *testing.T, encodings []encodedRun) {
+	cluster, responses := b.sendRequests(t)
+	var actual []string
+	for position, label := range labelSaved(cluster, encodings) {
+		if position == 0 || cluster.records[position].BroadcastID != cluster.records[position-1].BroadcastID {
+			actual = append(actual, "|")
+		}
+		actual = append(actual, label)
+	}
+	if hasEnded := cluster.broadcastID == ""; !slices.Equal(actual, b.expected) || hasEnded != b.hasEnd {
+		t.Errorf("%s: saved %s with the end %v, expected %s\n%s", b.description, strings.Join(actual, " "), hasEnded, strings.Join(b.expected, " "), responses)
+	}
+}
+
+func checkBacklogs(t *testing.T, drawCase func(*rand.Rand, []encodedRun) backlogCase) {
+	for _, isMP4 := range []bool{false, true} {
+		encodings := []encodedRun{encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4), encodeRun(t, 'c', isMP4)}
+		for seed := range *scheduleCount / 10 {
+			t.Run(fmt.Sprintf("%s/seed=%d", encodings[0].extension[1:], seed), func(t *testing.T) {
+				drawCase(rand.New(rand.NewPCG(uint64(seed), 0)), encodings).checkSaved(t, encodings)
+			})
+		}
+	}
+}
+
+func TestRandomFastRunsAreAllSaved(t *testing.T) {
+	checkBacklogs(t, func(random *rand.Rand, encodings []encodedRun) backlogCase {
+		return drawFastRuns(random, encodings, 20, random.IntN(2) == 0)
+	})
+}
+
+func TestNamedFastRunsAtSeveralServersAreAllSaved(t *testing.T) {
+	checkBacklogs(t, func(random *rand.Rand, encodings []encodedRun) backlogCase {
+		drawn, serverCount, isRandom := drawFastRuns(random, encodings, 6, true), 2+random.IntN(2), random.IntN(2) == 0
+		drawn.description += fmt.Sprintf(", %d servers, random %v", serverCount, isRandom)
+		for index := range drawn.requests {
+			if drawn.requests[index].serverIndex = index % serverCount; isRandom {
+				drawn.requests[index].serverIndex = random.IntN(serverCount)
+			}
+		}
+		return drawn
+	})
+}
+
+// A directory node that resumes forwards the requests that have waited for it in any order.
+func TestRunsThatRestartDuringAPauseOfTheDirectoryAreAllSaved(t *testing.T) {
+	checkBacklogs(t, func(random *rand.Rand, encodings []encodedRun) (drawn backlogCase) {
+		var previous process
+		isNamed := random.IntN(2) == 0
+		for position := range 3 {
+			source := process{
+				encodedRun: encodings[random.IntN(len(encodings))], fileCount: 3 + random.IntN(6), hasEnd: random.IntN(3) == 0,
+				startAt: previous.getStopTime() + drawDuration(random, 3*time.Second),
+			}
+			if isNamed {
+				source.runName = position + 1
+			}
+			drawn.addRun(random, source)
+			previous = source
+		}
+		pausesAt := drawDuration(random, previous.startAt)
+		resumesAt := pausesAt + 3*time.Second + drawDuration(random, 25*time.Second)
+		drawn.description, drawn.recordDelay = fmt.Sprintf("named %v, pause from %v to %v", isNamed, pausesAt, resumesAt), 2*time.Millisecond
+		for index, request := range drawn.requests {
+			if pausesAt < request.sentAt && request.sentAt < resumesAt {
+				drawn.requests[index].delay = resumesAt - request.sentAt + drawDuration(random, 600*time.Millisecond)
+			}
+		}
+		return drawn
+	})
+}

@@ -1,0 +1,49 @@
+package hlsupload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// drawOvertaking returns an unnamed encoder in real time, and a faster one that starts later and reaches its indexes.
+func drawOvertaking(random *rand.Rand, a, b encodedRun) (drawn schedule, description string) {
+	speed, startAt := []float64{1.5, 2.2, 3, 5, 10}[random.IntN(5)], 4*time.Second+drawDuration(random, 5*time.Second)
+	for _, source := range []process{{encodedRun: a, fileCount: encodedFileCount}, {encodedRun: b, startAt: startAt, fileCount: encodedFileCount, hasEnd: random.IntN(2) == 0}} {
+		var jitter, previousAt time.Duration
+		for _, request := range source.listRequests() {
+			if request.sentAt-previousAt > time.Second { // It belongs to the next file.
+				jitter = drawDuration(random, 40*time.Millisecond)
+			}
+			if previousAt = request.sentAt; source.startAt != 0 {
+				request.sentAt = startAt + time.Duration(float64(request.sentAt-startAt)/speed)
+			}
+			request.sentAt, request.requestID = request.sentAt+jitter, random.Uint64()|1
+			drawn.requests = append(drawn.requests, request)
+		}
+	}
+	return drawn, fmt.Sprintf("speed %v from %v", speed, startAt)
+}
+
+func TestFasterSecondEncoderDoesNotTakeOverAnUnnamedRun(t *testing.T) {
+	for _, isMP4 := range []bool{false, true} {
+		encodings := []encodedRun{encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4)}
+		for seed := range *scheduleCount / 5 {
+			t.Run(fmt.Sprintf("%s/seed=%d", encodings[0].extension[1:], seed), func(t *testing.T) {
+				drawn, description := drawOvertaking(rand.New(rand.NewPCG(uint64(seed), 0)), encodings[0], encodings[1])
+				cluster := &fakeCluster{}
+				var responses string
+				synctest.Test(t, func(*testing.T) { responses = drawn.sendRequests(cluster) })
+				// Where the two series cross, one pair of files may be rejected.
+				labels := labelSaved(cluster, encodings)
+				if isForeign := func(label string) bool { return label[0] != 'a' || strings.HasSuffix(label, "!") }; slices.ContainsFunc(labels, isForeign) || len(labels) < encodedFileCount-1 {
+					t.Errorf("%s: saved %v, expected %d or more files, all of the first encoder\n%s", description, labels, encodedFileCount-1, responses)
+				}
+			})
+		}
+	}
+}
