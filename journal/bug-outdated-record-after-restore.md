@@ -16,3 +16,18 @@ Waiting only for the record's other holder is not enough: both may have crashed,
 **Cost.** A stream whose pair did not run during the fence gets 503 until every former server has started or is removed, for 315 s at most. Before, it continued once one holder had run.
 
 **Tests.** Those of `internal/ingest/ownership/provisional_test.go`. The reproduction's three variants kept the number and all eight segments, in one run each.
+
+## The mark outlasted its fence
+
+**Found by** a model's reading of the fix, and then reproduced on real processes.
+
+**How it showed.** etcd started on a wrong volume and was fenced, and the owner crashed with a final mark. The right volume returned, and the stream continued on other holders.
+etcd then lost its data. After that restore the former owner started first, and the retry of saved number 86,405 got a second number.
+
+**Cause.** The mark proves that no epoch started before the end of its fence. Only its age tied it to the restore.
+
+**Fix.** The mark is the ID of the fence, and a restore stores the ID of the fence that it ends. The record is final only if they are equal. That replaces the limit of age.
+
+**Cost.** A restore that is repeated after an interruption does not know the ID, so all streams then wait for the former servers.
+
+**Tests.** `TestHolderThatRanOnlyDuringAnEarlierFenceAwaitsServers` and `TestProvisionalRecordNamesTheFenceThatTheRestoreHasEnded`. The reproduction kept its number, in one run.

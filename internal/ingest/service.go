@@ -210,9 +210,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for timing.WaitForTick(ctx, ownership.TickInterval) {
 		s.useNode(func(node *ownership.Node, now time.Time) {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
-			if s.options.Metadata.GetFenceID() != "" {
-				node.HandleFence(now)
-			}
+			node.HandleFence(now, s.options.Metadata.GetFenceID())
 			node.HandleTick(now)
 			if growth := node.TakeSaveDelayGrowth(); growth > 0 {
 				s.options.Egress.PauseGrants(growth)

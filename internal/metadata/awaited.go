@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// awaitedPrefix has an empty value for each server that may still write records back after a restore.
+	// awaitedPrefix has a key for each server that may still write records back after a restore. Its value, like that
+	// of the first key of writeBackPrefix, is the ID of the fence that the restore has ended, or empty.
 	awaitedPrefix = keyRoot + "awaited/"
 	// writeBackPrefix has one key for the WriteBackTime of each restore, and below it one for each released server.
 	// They share the lease of the awaited servers.
@@ -36,9 +37,9 @@ type AwaitedError struct{ NumberFloor uint64 }
 func (AwaitedError) Error() string { return ErrServersAwaited.Error() }
 func (AwaitedError) Unwrap() error { return ErrServersAwaited }
 
-// buildAwaitedCount returns a read whose Count is the number of awaited servers.
+// buildAwaitedCount returns a read whose Count is the number of awaited servers. It returns the first of their keys.
 func buildAwaitedCount(numberFloor uint64) clientv3.Op {
-	return clientv3.OpGet(getAwaitedPrefix(numberFloor), clientv3.WithPrefix(), clientv3.WithCountOnly())
+	return clientv3.OpGet(getAwaitedPrefix(numberFloor), clientv3.WithPrefix(), clientv3.WithLimit(1))
 }
 
 // getAwaitedPrefix is unique to one generation, so a late deletion cannot affect the next.
@@ -65,10 +66,11 @@ func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID) (
 	if err != nil || getLease(current.responses[0]) == clientv3.NoLease {
 		return nil, err
 	}
+	fenceID, lease := getValue(current.responses[0]), clientv3.WithLease(getLease(current.responses[0]))
 	for _, id := range ids {
 		key := getAwaitedPrefix(floor) + string(id)
 		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), compareRevision(removalPrefix+string(id), 0)}
-		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, "", clientv3.WithLease(getLease(current.responses[0])))}, nil))
+		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, fenceID, lease)}, nil))
 	}
 	return writes, nil
 }
@@ -99,14 +101,14 @@ func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeI
 }
 
 // awaitServers makes the records from before generation, and the absent ones, provisional until each of ids is released, or for WriteBackTime.
-func (c *Client) awaitServers(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
+func (c *Client) awaitServers(ctx context.Context, generation Generation, fenceID string, ids []cluster.NodeID) error {
 	lease, err := c.endpoints.grantLease(ctx, WriteBackTime)
 	if err != nil {
 		return err
 	}
-	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), "", clientv3.WithLease(lease.ID))}
+	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), fenceID, clientv3.WithLease(lease.ID))}
 	for _, id := range ids {
-		writes = append(writes, clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), "", clientv3.WithLease(lease.ID)))
+		writes = append(writes, clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), fenceID, clientv3.WithLease(lease.ID)))
 	}
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
 }

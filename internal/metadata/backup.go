@@ -212,7 +212,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
 		return RestoreResult{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
 	}
-	if err := m.client.awaitServers(ctx, generation, formerServers); err != nil {
+	if err := m.client.awaitServers(ctx, generation, previous.ID, formerServers); err != nil {
 		return RestoreResult{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),

@@ -43,6 +43,7 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	record, err := c.decodeStreamReads(stream, result.responses[:2])
 	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor
 	if floor > 0 && record.Epoch <= floor {
+		record.EndedFenceID = getValue(result.responses[2])
 		record.addEndedBroadcasts(result.responses[3])
 	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
@@ -99,7 +100,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	if response.Succeeded {
 		c.retained.observeRecord(record)
 		record.Revision, record.isStoredAsRetired, record.ExpiredHolders = result.revision, record.Retired, nil
-		record.IsProvisional, record.IsReadOnly = false, false
+		record.IsProvisional, record.EndedFenceID, record.IsReadOnly = false, "", false
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -19,8 +18,8 @@ type HeldStream struct {
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
-	// IsFinal is true if Record was provably current during a fence, in which no epoch starts.
-	IsFinal bool `json:"final,omitempty"`
+	// FenceID, unless empty, names a fence during which Record was provably current. No epoch starts during a fence.
+	FenceID string `json:"fence_id,omitempty"`
 	// IdleTime is how long the broadcast had not uploaded after IdleNumber, rounded down to idleTimePrecision. Both are 0
 	// unless its next segment is overdue by that precision.
 	IdleTime   time.Duration `json:"idle_nanos,omitempty"`
@@ -46,22 +45,26 @@ func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	currentAt := s.node.now.Add(s.getCurrentAt().Sub(s.node.now)) // Follows a step of the wall clock.
-	isFinal := !s.node.fencedAt.IsZero() && s.provedAt.After(s.node.fencedAt)
+	fenceID := ""
+	if s.provedAt.After(s.node.fencedAt) {
+		fenceID = s.node.fenceID
+	}
 	idleTime, idleNumber := s.getHeldIdleTime()
-	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), isFinal, idleTime, idleNumber}
+	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), fenceID, idleTime, idleNumber}
 }
 
-// HandleFence reports that the metadata store is fenced. That lasts until a restore, which ends the Node.
-func (n *Node) HandleFence(now time.Time) {
-	n.beginEvent(now)
-	n.fencedAt = cmp.Or(n.fencedAt, now)
+// HandleFence reports the ID of the metadata store's latest fence. Its end, as by a restore, ends the Node.
+func (n *Node) HandleFence(now time.Time, id string) {
+	if n.beginEvent(now); id != n.fenceID {
+		n.fenceID, n.fencedAt = id, now
+	}
 }
 
 // isKnownFinal reports whether the previous process has shown that no awaited server has a successor of record.
-// After Retention, that may have been before an earlier restore.
+// Epochs may have started after any other fence than the one that the restore has ended.
 func (s *stream) isKnownFinal(record metadata.StreamRecord) bool {
 	held := s.heldBeforeStart
-	return held != nil && held.IsFinal && held.Record.Epoch == record.Epoch && s.node.now.Sub(held.CurrentAt) <= Retention
+	return held != nil && held.FenceID != "" && held.FenceID == record.EndedFenceID && held.Record.Epoch == record.Epoch
 }
 
 type streamNumber struct {

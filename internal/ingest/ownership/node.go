@@ -74,7 +74,8 @@ type Node struct {
 	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
 	retainedEntries map[streamNumber]*entry
-	// fencedAt is zero until HandleFence.
+	// fenceID is the latest argument of HandleFence, which has first had it at fencedAt.
+	fenceID  string
 	fencedAt time.Time
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate

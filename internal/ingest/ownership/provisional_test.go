@@ -9,11 +9,14 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
+// lastFenceID names the fence that restoreProvisionally ends.
+const lastFenceID = "last"
+
 // restoreProvisionally starts a generation with record, which is provisional. It restarts the running servers with their held streams.
 func (sim *simulation) restoreProvisionally(record metadata.StreamRecord) {
 	sim.store = store{numberFloor: restoredNumberFloor}
 	sim.record = record
-	sim.record.Revision, sim.record.Writer, sim.record.IsProvisional = 1, metadata.Writer{}, true
+	sim.record.Revision, sim.record.Writer, sim.record.IsProvisional, sim.record.EndedFenceID = 1, metadata.Writer{}, true, lastFenceID
 	for _, s := range sim.servers {
 		if s.node != nil {
 			s.killProcess(0)
@@ -63,7 +66,7 @@ func TestBroadcastThatRanDuringTheFenceAwaitsNoServer(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.isFenced = true
 	for _, s := range sim.servers {
-		s.node.HandleFence(sim.now)
+		s.node.HandleFence(sim.now, lastFenceID)
 	}
 	sim.runFor(time.Second)
 	sim.restoreProvisionally(sim.record)
@@ -84,9 +87,31 @@ func TestHolderThatIsSupersededBeforeTheFenceAwaitsServers(t *testing.T) {
 	for _, s := range sim.listHolders() {
 		s.killProcess(time.Hour)
 	}
-	owner.scheduleCall(0, func(node *ownership.Node) { node.HandleFence(sim.now) })
+	owner.scheduleCall(0, func(node *ownership.Node) { node.HandleFence(sim.now, lastFenceID) })
 	sim.runFor(5 * time.Second)
 	sim.restoreProvisionally(outdated)
+	if sim.runFor(time.Minute); sim.record.Epoch != outdated.Epoch {
+		t.Errorf("record = %+v, expected no successor of the outdated one", sim.record)
+	}
+}
+
+// The first fence is that of a wrong volume, and the right one returns while the owner is down.
+func TestHolderThatRanOnlyDuringAnEarlierFenceAwaitsServers(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	outdated, owner := sim.record, sim.listHolders()[0]
+	sim.isFenced = true
+	owner.node.HandleFence(sim.now, "first")
+	sim.runFor(time.Second)
+	owner.killProcess(time.Hour)
+	sim.isFenced = false
+	if sim.runFor(10 * time.Second); sim.record.Epoch == outdated.Epoch || owner.heldStreams[0].FenceID == "" {
+		t.Fatalf("record = %+v and held stream = %+v, expected a failover and a fence ID", sim.record, owner.heldStreams[0])
+	}
+	for _, s := range sim.listHolders() {
+		s.killProcess(time.Hour)
+	}
+	sim.restoreProvisionally(outdated)
+	owner.startProcess()
 	if sim.runFor(time.Minute); sim.record.Epoch != outdated.Epoch {
 		t.Errorf("record = %+v, expected no successor of the outdated one", sim.record)
 	}
