@@ -23,6 +23,10 @@ In a second execution the pair had saved beyond N, and was cut off from all othe
 Only elapsed time could tell them apart, and no promise depends on a wall clock. Answering 503 in both is no way out: the evidence is lost for good, so a stream would never
 return after the loss of both holders. A higher ceiling only moves the limit, and every restart of both holders would skip that many numbers.
 
+**Attempt.** A review asked whether a limit of a year would do in practice, so two years were reserved. The expected failure passed. Each simulated restart of both holders then skipped 31.5 million
+numbers. In a crash loop that was six million a second, above the million that a restore's floor assumes, so a second restore could reuse numbers. After 69 restarts the
+discontinuity count exceeded the 31 bits that some players parse. It lost, because it trades an outage of days for reused numbers.
+
 ## Still open: an outage between a seal and its swap
 
 The expected failure is `TestBroadcastOutlastsAMetadataOutageThatBeginsDuringASwap`. It needs a change of epoch within about a second of the outage's start.
@@ -47,3 +51,13 @@ reads the record, asks the wrong servers about the wrong epoch, and closes the n
 a server of 074a7c2, which ignores the mark, could not take part during an upgrade, when most drains happen.
 
 A design that was not built saves to all three servers until the swap's outcome is known. It needs a change of holders within an epoch, and routes and locations are ordered by epoch.
+
+**A second attempt** swapped without a seal. A drain recorded the old epoch as an unresolved range, as a jump does, so every recovery already knew its witnesses. The expected failure passed.
+In 200 simulated drains, an outage began at random within the first 3 s:
+
+| | Broadcast stopped | Gap in the numbers | Two owners |
+|---|---|---|---|
+| Today | 17 | 0 | 0 |
+| Attempt | 61 | 123 | 20 |
+
+It lost. The new holders cannot save until two more swaps have resolved the range, so an outage has more time to begin in, and each completed drain skips the reserved numbers.

@@ -41,3 +41,13 @@ ended in one and is new in the other. Its upload must be refused in the first an
 Answering 503 in both is no way out, because no later event tells the two apart. A state that refuses all of n random ended IDs, and accepts a share p of new ones, needs
 n·log2(1/(1−p)) bits. So p is at most 1−2^(−B/n), which falls to 0: the stream could never start again. A larger B only moves the limit. With the rate limit, today's
 256 IDs cover at least 16 minutes, which is three windows.
+
+**Three more attempts** followed a review of the proof. In the simulation, one encoder restarted every 5 s for two hours:
+
+| Attempt | Expected failure | Result |
+|---|---|---|
+| Keep each ID for an hour, whatever the count | Passes, because it takes 22 minutes | The record grew from 5.8 to 25.7 kB, and is written at each start. The first ID saved again afterwards |
+| Forget nothing, and refuse new broadcasts once the list is full | Fails in its set-up | No ended ID saved. All 1,184 starts after the first 256 were refused, which would also stop a daily broadcaster after 256 days |
+| Once the list is full, refuse an unknown ID unless its index is 0 | Passes | The retry of an old index 0 got a second number. An encoder that counts from 1 was refused from its 258th start on |
+
+Each lost. No time bounds a late upload, because a client or a paused proxy may hold it for any time, so an age only moves the limit. The count already covers 16 minutes.

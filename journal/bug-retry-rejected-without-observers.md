@@ -30,3 +30,24 @@ deleted or now require 503. The simulation's check of progress lets a publisher 
 
 The limit of broadcast starts stops the set-up of the reproduction with a full table. A copy starts the same 66,000 broadcasts on 1,100 streams instead of 150, with the
 same check. In one run each, the retry got 409 from 074a7c2, and 200 with its number after the fix.
+
+## Still open: a publisher that only repeats waits for 315 s
+
+The expected failure is `TestPublisherThatRepeatsEvery503IsLiveSoonAfterTheLossOfBothHolders`.
+
+While a save needs only the holders, no answer but 503 is right. In one execution they fail before the upload. In another they save it while they are cut off, and then fail.
+The other servers see the same, and 409 is false in the second. So a third server must know of each save.
+
+**Attempt.** The owner sent each assignment to its voters, and to the backup only after one of them had confirmed it. After a jump, a higher index got 409 once all
+voters had answered without a restart. The expected failure passed. In the simulation, with 20 seeds for each row:
+
+| Fault | Measure | Today | Attempt |
+|---|---|---|---|
+| Both holders, of nine servers | Wait for the 409 | 327 s | 10 to 11 s |
+| Both holders and one voter, or their two regions | The same | 327 s | 327 s |
+| None, with four servers | Median save | 105 ms | 139 ms |
+| The two other servers pause for 8 s | The same | 92 ms | 8.1 s |
+| The two other servers crash | The same | 99 ms | 11.7 s |
+
+It lost. It stalls every broadcast for a fault of servers that hold none of its data, and still leaves the wait after the loss of two regions. It helps only publishers
+that ignore `broadcast-interrupted`, on which the API has always told them to start a new broadcast.
