@@ -30,6 +30,9 @@ The node now takes the client's part. It reads the version, writes the first byt
 was still waiting after the read, and any call that it makes later changes the version. The kernel also tells how long ago the request arrived. Above 2.5 s the call is refused, which replaces the detection of pauses.
 `deploy/haproxy.cfg` gives up an admin call after 10 s.
 
+A later review found that I had put `option abortonclose` in the wrong section. HAProxy 2.6 obeys it only if `defaults` has it too (its issue 2344). The file now sets it there, and turns it off for the backend of ffmpeg's files.
+Of 600 abandoned admin calls, over TLS and plain HTTP to the node, all were open at the node 0.5 s later with the old file, and none with the new one. All 1,200 uploads whose client closed at once arrived whole with both.
+
 | Option, compared by reasoning | Why it lost |
 |---|---|
 | A redirect that carries the version | `curl` does not follow it without `-L` |
@@ -39,10 +42,11 @@ was still waiting after the read, and any call that it makes later changes the v
 **Cost.** An admin change takes one more request and two more etcd reads. etcd keeps one more key for each stream. Raids and their cancellation get 503 while etcd is fenced.
 A call without a version waits for one acknowledgement, which TCP may delay by 40 ms.
 
-**Limits.** A call without the headers can still be applied late if a proxy keeps it open after its client has left: behind HAProxy for up to 10 s, or if the link from the client to the proxy delays it
-(`TestCallThatAProxyKeepsForItsClientDoesNotUndoALaterOne`, an expected failure). The node receives the same packets as for a client that sends that call now and waits, which it must apply. A 503 in both cases would
-refuse every call without the headers for ever, and so every script of 074a7c2. etcd's own membership changes take no condition; they are sent once.
+**Limits.** A call without the headers can still be applied late if the link from the client to a proxy delays the request, and its close even longer
+(`TestCallThatAProxyKeepsForItsClientDoesNotUndoALaterOne`, an expected failure). The proxy acknowledges the node's byte itself. So the proxy and the node receive the same packets as from a client that sends that call now and waits,
+which must be applied. A 503 in both cases is no delay: the repeated call looks the same again, so no call without the headers would ever succeed behind a proxy, although the manual of 074a7c2 shows only such calls.
+That would trade a late takedown for one that a script can never make. etcd's own membership changes take no condition; they are sent once.
 
 **Tests.** `TestLateCopiesOfAllWritesChangeNothing` records every write, replays all of them after each step, and fails if the package has a key that no step writes.
 `TestFailedCommandCannotFollowALaterOne`, `TestNoRaidFollowsATakedown`, `TestRepeatedAndLateCallsDoNotUndoLaterOnes`, `TestLateDrainAndRemovalSpareTheNextProcess`,
-`TestLateCallWithoutAVersionDoesNotUndoALaterOne` and `TestNginxSettingsCancelAnAbandonedAdminCall` cover the rest.
+`TestLateCallWithoutAVersionDoesNotUndoALaterOne` and `TestProxySettingsCancelAnAbandonedAdminCall` cover the rest.
