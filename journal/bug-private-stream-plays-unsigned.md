@@ -46,11 +46,9 @@ node that restarted. Nodes now also pass on whatever supersedes a summary in the
 
 ## Open: nodes that are cut off together
 
-They confirm each other's view, so a stream that becomes private on the other side stays public for them: `TestNodesThatAreCutOffTogetherServeNoStreamThatHasBecomePrivate`.
-They serve only segments that did not pass a node that knows of the change.
-
-No node can fix that. They see the same if etcd and the unreachable nodes have stopped, and then running broadcasts and viewers must continue. A majority does not help, because
-etcd and one restarted node are enough for a declaration. The only safe rule would be 503 for every stream in each etcd outage during which any one node is down.
+They confirmed each other's view, so a stream that became private on the other side stayed public for them. I had argued that a majority cannot help, because etcd and one restarted node are enough for a declaration. It does help the
+usual case, a cut-off host or region: those [now refuse stored segments](bug-cut-off-servers-serve-takedown.md), and their broadcasts lack their voters. That page has the proof for the rest, in which half of the hosts are cut off
+(`TestNodesThatAreCutOffTogetherServeNoStreamThatHasBecomePrivate`).
 
 ## Tests
 

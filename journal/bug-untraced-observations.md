@@ -21,7 +21,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2. Not reproduced in 4 pauses at 9a9aa73 and 12 at 0ea1930, with six streams each. At 9a9aa73 the backlog overflowed a queue of 24 files and took over 5 s to save. [It now holds 48](bug-ffmpeg-runs.md) |
 | An abandoned broadcast stayed live beyond 95 s | [Traced and fixed](bug-idle-broadcast-stays-live.md#after-a-failover) for a failover. After a restore or a restart of both holders, the 90 s still begin again |
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared. Reproduced only on a busy machine: [see below](#slow-saves) |
-| A holder that was cut off served one segment 8.1 s after a takedown | Once, in seed 1505 at 168e9e4 |
+| A holder that was cut off served one segment 8.1 s after a takedown | Once, in seed 1505 at 168e9e4. [Reproduced and fixed](bug-cut-off-servers-serve-takedown.md) |
 | Abandoned broadcasts stayed live beyond 90 s | Six runs with faults at 168e9e4 and 93e177f; not compared with the documented extensions |
 | A killed, unnamed ffmpeg run lost its last one or two files across a pause of all directory nodes | Twice, at 686ea40 and ee271c1 |
 | A lower run name interrupts a running higher one whose files last 6 to 10 s | Seen after 65473fe |

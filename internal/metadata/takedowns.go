@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -63,6 +64,18 @@ func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord
 // WatchTakedowns calls observe with all takedowns, by stream, at first and after each change until ctx ends.
 func (c *Client) WatchTakedowns(ctx context.Context, observe func(map[string]Takedown)) {
 	followValues(ctx, c, takedownPrefix, observe)
+}
+
+// ListTakedowns returns all takedowns, by stream. It returns none from an etcd that has lost data, which accepts no new one.
+func (c *Client) ListTakedowns(ctx context.Context) (map[string]Takedown, error) {
+	takedowns, _, err := listValues[Takedown](ctx, c, takedownPrefix)
+	if err == nil {
+		_, err = c.commitVerified(ctx, readAccess)
+	}
+	if errors.Is(err, ErrHistoryLost) {
+		return nil, nil
+	}
+	return takedowns, err
 }
 
 // RepublishTakedowns writes takedowns that this server has applied to a fenced etcd that lacks them.

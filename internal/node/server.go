@@ -166,10 +166,13 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
 	handler := s.enforceTakedowns(mux, takedownsPath, takedowns)
-	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
-	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
-	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), s.self, s.takedowns, adminTransport))
+	takedownView := admin.NewTakedownView(s.self, s.metadata, s.takedowns, adminTransport)
+	handler = takedownView.NewGuard(handler)
+	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
+	s.addServices(takedownView.Run, func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
+	adminHandler := takedownView.NewPollHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
+	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
 	readInitialWindow := initialwindow.NewCachedReader()
 	if listen, _ := netip.ParseAddrPort(settings.Listen); listen.Addr().IsLoopback() { // Loopback uses no default route.

@@ -20,15 +20,15 @@ type knownTakedowns = map[string]metadata.Takedown
 // takedownTable has the takedowns that a server has applied. It is safe for concurrent use.
 type takedownTable struct {
 	server *server
-	mu     sync.Mutex // Serializes applyTakedowns.
+	mu     sync.Mutex // Serializes ApplyTakedowns.
 	// appliedEpochs is empty until the services run.
 	appliedEpochs map[string]uint64
 	// known is replaced and never modified.
 	known atomic.Pointer[knownTakedowns]
 }
 
-// applyTakedowns applies the newest takedown of each stream in t.known and added. A later one may have the same LastNumber.
-func (t *takedownTable) applyTakedowns(added knownTakedowns) {
+// ApplyTakedowns applies the newest takedown of each stream in t.known and added. A later one may have the same LastNumber.
+func (t *takedownTable) ApplyTakedowns(added knownTakedowns) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	known := make(knownTakedowns)
@@ -49,11 +49,14 @@ func (t *takedownTable) applyTakedowns(added knownTakedowns) {
 	t.known.Store(&known)
 }
 
+// GetTakedowns implements admin.TakedownTable.
+func (t *takedownTable) GetTakedowns() knownTakedowns { return *t.known.Load() }
+
 // ApplyRevocation implements admin.Recipient.
 func (t *takedownTable) ApplyRevocation(revocation metadata.Revocation) error {
 	err := t.server.metadata.ApplyRevocation(revocation)
 	if err == nil && revocation.Takedown.Epoch > (*t.known.Load())[revocation.Stream].Epoch {
-		t.applyTakedowns(knownTakedowns{revocation.Stream: revocation.Takedown})
+		t.ApplyTakedowns(knownTakedowns{revocation.Stream: revocation.Takedown})
 	}
 	return err
 }
@@ -70,7 +73,7 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 	table.known.Store(&stored)
 	closeLoaded := sync.OnceFunc(func() { close(loaded) })
 	s.addServices(newStateFile(path, table.known.Load, s.Logger).saveChanges, func(ctx context.Context) error {
-		s.metadata.WatchTakedowns(ctx, func(listed knownTakedowns) { table.applyTakedowns(listed); closeLoaded() })
+		s.metadata.WatchTakedowns(ctx, func(listed knownTakedowns) { table.ApplyTakedowns(listed); closeLoaded() })
 		return nil
 	})
 	s.takedowns = table
