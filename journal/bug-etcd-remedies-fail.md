@@ -24,18 +24,35 @@ The rule now needs a revision that both have, or a fence that no restore has end
 The reproduction of [an outdated list](bug-outdated-initial-cluster.md) then failed in four of five runs: the original list gives the original cluster ID, so three intact members waited for two empty ones.
 A member now ignores one that does not list it, which sends it no log (`TestAddedMemberStartsBesideAnEmptyOneWithTheOriginalList`). Five of five runs pass.
 
-etcd serves no client before its first quorum, so that check missed members that start after all have stopped. Until then a member now answers the question itself, on etcd's client listener, and closes other connections.
-If no majority has confirmed it, it pauses raft's messages and asks a second time, so one of two that start together finds the other (`TestOneOfTwoMixedVolumesWaitsWithoutAQuorum`). Each check waits up to 2 s for a silent host.
+etcd serves no client before its first quorum, so that check missed members that start after all have stopped. Until then a member now answers the question itself, on etcd's client listener, and closes other connections (`TestOneOfTwoMixedVolumesWaitsWithoutAQuorum`).
+Each check waits up to 2 s for a silent host.
 
-A member that had missed a loss and a restore waited as intended, but started once the other two were restarted. They did not know its client URL, so they did not ask it, and panicked or elected it.
-A member that has found another history on a majority now records that in `volume-state.json`, and starts only beside a member that may have its own (`TestMemberThatMissedALossDoesNotStartWhileTheOthersAreDown`).
-One that returns for the first time while the others are down has no such record, and is still not asked. That is the open part below.
+## Members that meet after their start
 
-**Open part.** Both checks lose if the members cannot reach each other at their start and meet later. They then elected a leader or panicked in every run of
-`TestMixedVolumesThatMeetAfterTheirStartElectNoLeader`, an expected failure. The nodes fence the result, and a restore or a replacement follows. A member that waited for every silent one could not start with one host down.
-A proxy in front of raft could compare at each connection; I did not build it. It could not cover a majority on old copies that no node has fenced yet: until they elect a leader, they equal members that lag.
+That check lost if the members could not reach each other at their start: in a partition, or if one had missed a loss and a restore, so that the others did not know its client URL. They then elected a leader or panicked.
+I first added a second check just after raft's start, and a mark on a volume that had once found another history on a majority. Each covered one order of starts. I had rejected waiting for silent members, because a cluster must start with one host down.
 
-Looking for other such waits, I found that a second metadata node on a running one's `data-dir` hung and ignored SIGTERM, inside etcd's lock of its database. It now takes a lock of its own first, and exits with an error.
+But raft needs no silent member either. A starting member now drops its raft messages to and from each member that it could not check, and repeats that check until the member runs. One with another history stays cut off,
+and `/healthz` names it. One that answers only on its peer port is admitted: an empty member and one of 074a7c2 do so before their first quorum. That replaced the second check and the mark.
+
+On separate processes, one or two right volumes started during a partition, beside empty volumes or old copies. A member panicked after the heal in 6 of 8 runs before, and in 0 of 4 now. The right volumes outlasted all of these runs.
+
+| Until two or three members are healthy, s; three runs each | Before | After |
+|---|---|---|
+| All three start | 0.4 to 0.6 | 0.5 to 0.7 |
+| Two start | 0.9 to 1.2 | 0.8 to 1.2 |
+| One starts beside a paused one, which then resumes | 0.7 to 0.9 | 1.4 to 1.8 |
+| Two start, in a cluster with one member of 074a7c2 | 0.8 to 4.4 | 0.8 to 4.4 |
+
+A new cluster token would not have helped: a copy keeps its token, and empty members could not agree on a new one without a setting.
+
+**Limits.** A minority can still need replacement: one that runs while a majority returns empty or old, or that starts together with a majority of old copies, which equal lagging members until they elect a leader.
+The other right volumes then still have a quorum. etcd's pause does not cover the messages that a leader posts before its stream is open. The member answers none of them, so by my reading it gives no vote. It may panic and start again, or accept entries if the leader's log has its own last index and term.
+
+## Other waits
+
+Looking for other waits, I found that a second metadata node on a running one's `data-dir` hung and ignored SIGTERM, inside etcd's lock of its database. It now takes a lock of its own first, and exits with an error.
 A joining member waits inside etcd for each silent peer in turn, and once ignored SIGTERM for 18 s. The node now exits without waiting for that start.
 
-**Tests.** `TestRightVolumesReturnOneAtATime`, `TestJoiningMetadataNodeStopsWhileItsPeerIsSilent`, `TestSecondMemberOnOneDataDirectoryFails`, `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.
+**Tests.** `TestRightVolumesReturnOneAtATime`, `TestMixedVolumesThatMeetAfterTheirStartElectNoLeader`, `TestMemberThatMissedALossJoinsNoMembersThatStartAfterIt`, `TestMemberThatStartsAloneJoinsEachKindOfPeer`,
+`TestJoiningMetadataNodeStopsWhileItsPeerIsSilent`, `TestSecondMemberOnOneDataDirectoryFails`, `TestRightVolumeIsNotFencedAfterAWrongOne`, `TestNodeWithoutADiskFencesEachLoss`, `TestMemberThatNeverHadAQuorumStops` and `TestBackupOfALostHistoryFails`.

@@ -30,4 +30,6 @@ the others reuse numbers (`TestEmptyNodesDoNotTrustARolledBackEtcd`, an expected
 No rule can prevent that. In one execution, the whole cluster loses power at time T and returns. In another, all disks are copied at T, two new servers join and save a new stream, and then the copies return while those two
 are paused. Every running node has the same disk and receives the same messages in both, and no record names the two servers. Number 1 of that stream is right in the first, and reused in the second.
 A 503 in both would last until an operator's command, after every restart of all etcd members, because no finite wait excludes a longer pause. A cluster must recover from a power failure by itself.
+Waiting for every server that the copy names would not cover those two, and one dead host would then stop all broadcasts after each restart of etcd, although a cluster must survive the loss of a host.
+A jump of all numbers to the wall clock at each restart of etcd would need no witness. But a running broadcast of the two servers would still get a second owner, their saved segments a false 404, and a revoked key would return.
 An operator who puts a copy back can exclude the case: run `bitlark etcd restore` before any server starts.

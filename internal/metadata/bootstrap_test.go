@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
@@ -178,55 +177,114 @@ func TestOneOfTwoMixedVolumesWaitsWithoutAQuorum(t *testing.T) {
 	for index := range 2 {
 		go func() { results <- etcd.StartMember(t, index) }()
 	}
-	if err := errors.Join(<-results, <-results); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+	if err := errors.Join(<-results, <-results); err == nil {
+		expectSeparation(t, etcd.Members[:2]...)
+	} else if !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
 		t.Errorf("concurrent starts = %v, expected ErrOtherHistoryRuns", err)
 	}
 }
 
-func TestMemberThatMissedALossDoesNotStartWhileTheOthersAreDown(t *testing.T) {
-	t.Parallel()
-	etcd := prepareMixedVolumes(t)
-	requireSuccess(t, errors.Join(etcd.StartMember(t, 1), etcd.StartMember(t, 2)))
-	waitForServingMembers(t, etcd.Members[1:]...)
-	for _, others := range []string{"running", "down"} {
-		if err := etcd.StartMember(t, 0); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
-			t.Fatalf("start while the others are %s = %v, expected ErrOtherHistoryRuns", others, err)
+// expectSeparation asserts that the first of members reports a conflict, and that none of them follows a leader or must be replaced.
+func expectSeparation(t *testing.T, members ...*etcdserver.Member) {
+	t.Helper()
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if err := members[0].CheckHistory(); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+			return fmt.Errorf("health = %v, expected ErrOtherHistoryRuns", err) //nolint:errorlint // It may be nil.
 		}
-		stopMembers(etcd)
+		return nil
+	})
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) { // Several election timeouts.
+		for index, member := range members {
+			if member.Server.Leader() != 0 || len(member.GetDivergence()) > 0 {
+				t.Fatalf("member %d has the leader %v and %d divergences, expected neither", index, member.Server.Leader(), len(member.GetDivergence()))
+			}
+		}
 	}
-	requireSuccess(t, errors.Join(etcd.StartMember(t, 1), etcd.StartMember(t, 2)))
 }
 
-// Its members run in a child process, because raft may panic.
+func TestMemberThatMissedALossJoinsNoMembersThatStartAfterIt(t *testing.T) {
+	t.Parallel()
+	etcd := prepareMixedVolumes(t)
+	startOthers := func() {
+		requireSuccess(t, errors.Join(etcd.StartMember(t, 1), etcd.StartMember(t, 2)))
+		waitForServingMembers(t, etcd.Members[1:]...)
+	}
+	// The others do not know its client URL, so they do not check it.
+	stopMembers(etcd)
+	for index := 1; index < 3; index++ {
+		etcd.Settings[index].DataDir = t.TempDir()
+	}
+	startOthers()
+	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
+	waitForVolumeStates(t, &metadatatest.Etcd{Secrets: etcd.Secrets, Endpoints: etcd.Endpoints[1:], Members: etcd.Members[1:], Settings: etcd.Settings[1:]})
+	if err := etcd.StartMember(t, 0); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+		t.Fatalf("start beside the others = %v, expected ErrOtherHistoryRuns", err)
+	}
+	stopMembers(etcd)
+	requireSuccess(t, etcd.StartMember(t, 0))
+	startOthers()
+	testwait.WaitUntil(t, time.Minute, func() error {
+		_, err := openMaintenance(t, etcd).CreateBackup(t.Context(), time.Now())
+		return err
+	})
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if err := etcd.Members[0].CheckHistory(); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
+			return fmt.Errorf("health = %v, expected ErrOtherHistoryRuns", err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
+	if etcd.Members[1].Server.Leader() == etcd.Members[0].Server.MemberID() {
+		t.Error("the member that has missed the loss is the leader")
+	}
+}
+
+// startWithoutContact starts member index, which can open no connection of its own until heal is called.
+func startWithoutContact(t *testing.T, etcd *metadatatest.Etcd, index int) (member *etcdserver.Member, heal func()) {
+	var isHealed atomic.Bool
+	member, err := etcdserver.StartMember(etcd.Settings[index], etcd.Secrets, func(ctx context.Context, address string) (net.Conn, error) {
+		if !isHealed.Load() {
+			return nil, os.ErrDeadlineExceeded
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	requireSuccess(t, err)
+	t.Cleanup(member.Close)
+	return member, func() { isHealed.Store(true) }
+}
+
 func TestMixedVolumesThatMeetAfterTheirStartElectNoLeader(t *testing.T) {
 	t.Parallel()
-	const childVariable, preparedMarker = "BITLARK_TEST_MIXED_VOLUMES", "the volumes have different histories"
-	if os.Getenv(childVariable) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
-		output, err := child.CombinedOutput()
-		if !strings.Contains(string(output), preparedMarker) {
-			t.Fatalf("set-up: %v\n%s", err, output)
-		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if err != nil {
-				t.Errorf("a right and a wrong volume have exchanged raft messages: %v", err)
-			}
-		})
-		return
-	}
 	etcd := prepareMixedVolumes(t)
 	requireSuccess(t, etcd.StartMember(t, 0))
-	fmt.Println(preparedMarker)
-	// The second member cannot reach the first while it starts.
-	second, err := etcdserver.StartMember(etcd.Settings[1], etcd.Secrets, func(context.Context, string) (net.Conn, error) { return nil, os.ErrDeadlineExceeded })
-	if err != nil {
-		return
-	}
-	defer second.Close()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if etcd.Members[0].Server.Leader() != 0 {
-			t.Fatal("the members have elected a leader")
-		}
+	second, heal := startWithoutContact(t, etcd, 1)
+	expectSeparation(t, etcd.Members[0], second)
+	heal()
+	expectSeparation(t, second, etcd.Members[0])
+}
+
+func TestMemberThatStartsAloneJoinsEachKindOfPeer(t *testing.T) {
+	for name, preparePeer := range map[string]func(*testing.T, *metadatatest.Etcd){
+		"starting": func(t *testing.T, etcd *metadatatest.Etcd) {
+			etcd.StopMember[1]()
+			requireSuccess(t, etcd.StartMember(t, 1))
+		},
+		"running without a quorum": func(*testing.T, *metadatatest.Etcd) {},
+		"starting without a state file, as in 074a7c2": func(t *testing.T, etcd *metadatatest.Etcd) {
+			etcd.StopMember[1]()
+			requireSuccess(t, os.Remove(filepath.Join(etcd.Settings[1].DataDir, "etcd", "volume-state.json")))
+			requireSuccess(t, etcd.StartMember(t, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd := metadatatest.StartEtcd(t, 3)
+			waitForVolumeStates(t, etcd)
+			etcd.StopMember[0]()
+			etcd.StopMember[2]()
+			preparePeer(t, etcd)
+			first, heal := startWithoutContact(t, etcd, 0)
+			heal()
+			waitForServingMembers(t, first, etcd.Members[1])
+		})
 	}
 }

@@ -91,11 +91,12 @@ func (s *metadataState) checkHealth() error {
 	if s.startErr != nil {
 		return s.startErr
 	}
-	if s.etcd.Server.Leader() == 0 {
+	historyErr := s.etcd.CheckHistory()
+	if s.etcd.Server.Leader() == 0 && !errors.Is(historyErr, etcdserver.ErrOtherHistoryRuns) {
 		return errors.New("etcd has no leader")
 	}
-	if err := s.etcd.CheckHistory(); err != nil {
-		return err
+	if historyErr != nil {
+		return historyErr
 	}
 	if alarms := s.listAlarms(); len(alarms) > 0 {
 		return fmt.Errorf("etcd refuses writes because of the alarm %v", alarms[0].Alarm)

@@ -84,7 +84,7 @@ func (a *agreement) checkConfirmed() error {
 		return nil
 	}
 	for _, result := range a.results {
-		if errors.Is(result, metadata.ErrDiverged) {
+		if errors.Is(result, metadata.ErrDiverged) || errors.Is(result, ErrOtherHistoryRuns) {
 			return result
 		}
 	}

@@ -52,6 +52,7 @@ type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 type peerMember struct {
 	id        types.ID
 	clientURL string
+	peerURL   string
 }
 
 func checkNotDiverged(etcdDirectory string) error {
@@ -72,7 +73,7 @@ func (m *Member) GetDivergence() <-chan error { return m.divergence }
 func (m *Member) listPeers() (peers []peerMember) {
 	for _, member := range m.Server.Cluster().Members() {
 		if member.ID != m.Server.MemberID() && len(member.ClientURLs) > 0 {
-			peers = append(peers, peerMember{member.ID, member.ClientURLs[0]})
+			peers = append(peers, peerMember{member.ID, member.ClientURLs[0], member.PeerURLs[0]})
 		}
 	}
 	return peers
@@ -130,6 +131,9 @@ func (m *Member) comparePeer(ctx context.Context, peer peerMember, identity *tls
 				m.agreement.results[peer] = result
 			}
 		})
+	}
+	if slices.Contains(m.uncheckedPeers, peer) {
+		m.admitPeer(ctx, peer, identity, dial, recordResult)
 	}
 	connection, err := connectPeer(peer.clientURL, identity, dial)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type Member struct {
 	directoryLock *fileutil.LockedFile
 	agreement     *agreement
 	divergence    chan error
+	// uncheckedPeers get no raft message until admitPeer has checked them. It is immutable after the start.
+	uncheckedPeers []peerMember
 	// refusedEndpointCount is that of the last caller that admitCaller has refused.
 	refusedEndpointCount atomic.Int64
 }
@@ -97,7 +100,7 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	if err != nil {
 		return nil, err
 	}
-	hasMajority, err := volume.checkRunningMembers(options.Dir, clusterTLS, dial)
+	compatibleURLs, err := volume.checkRunningMembers(clusterTLS, dial)
 	if err != nil {
 		return nil, err
 	}
@@ -150,16 +153,14 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 		return nil, fmt.Errorf("start etcd member %q: %w", settings.ID, err)
 	}
 	close(member.started)
-	if !hasMajority && len(volume.PeerClientURLs) > 0 { // Of two members that start together, at least one now finds the other.
-		member.Server.PauseSending()
+	if len(volume.PeerClientURLs) > 0 {
+		member.uncheckedPeers = slices.DeleteFunc(member.listPeers(), func(peer peerMember) bool { return slices.Contains(compatibleURLs, peer.clientURL) })
+		for _, peer := range member.uncheckedPeers {
+			member.Server.CutPeer(peer.id)
+		}
 		for _, listener := range member.Clients {
 			go member.serveStateUntilReady(listener, volume.State, clusterTLS)
 		}
-		if _, err := volume.checkRunningMembers(options.Dir, clusterTLS, dial); err != nil {
-			member.Close()
-			return nil, err
-		}
-		member.Server.ResumeSending()
 	}
 	if err := setPeerTimeout(member.Peers[0].Addr()); err != nil {
 		member.Close()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/jsonfile"
@@ -25,7 +26,7 @@ const (
 	volumeCheckTimeout = 2 * time.Second
 )
 
-// ErrOtherHistoryRuns indicates that a member has not started, because raft would append another history to its own.
+// ErrOtherHistoryRuns indicates that a member has not started or exchanges no message with another, because raft would append another history to its own.
 var ErrOtherHistoryRuns = errors.New("a running etcd member has another history than this data-dir; " +
 	"stop each member that has a wrong volume, or else replace this one")
 
@@ -36,9 +37,6 @@ type volumeState struct {
 	State metadata.MemberState `json:"state"`
 	// PeerClientURLs has the client URL of each other member.
 	PeerClientURLs []string `json:"peer_client_urls"`
-	// IsMinority is true if a start has found another history on a majority. The silence of those members is then no
-	// reason to start: they may not know this member's client URL, and so would not check it at their own start.
-	IsMinority bool `json:"is_minority,omitempty"`
 }
 
 // recordVolumeState keeps the file of volumeState current until the member stops.
@@ -74,37 +72,41 @@ func readVolumeState(etcdDirectory string) (volumeState, error) {
 	return volume, nil
 }
 
-// checkRunningMembers reports whether a majority has the history of v. Otherwise it returns ErrOtherHistoryRuns if a
-// member that answers has another one, or if v.IsMinority and none may have the same.
-func (v volumeState) checkRunningMembers(etcdDirectory string, identity *tls.Config, dial DialFunc) (hasMajority bool, conflict error) {
+// checkRunningMembers returns the client URLs of members that may have the history of v. Unless a majority has it, the
+// error is ErrOtherHistoryRuns if a member that answers has another one.
+func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (compatibleURLs []string, conflict error) {
 	ctx, cancel := context.WithTimeout(context.Background(), volumeCheckTimeout)
 	defer cancel()
-	results := make(chan error, len(v.PeerClientURLs))
-	for _, clientURL := range v.PeerClientURLs {
-		go func() { results <- checkRunningMember(ctx, v.State, clientURL, identity, dial) }()
+	type result struct {
+		clientURL string
+		err       error
 	}
-	agreeingCount, differingCount, hasCompatiblePeer := 1, 0, false
+	results := make(chan result, len(v.PeerClientURLs))
+	for _, clientURL := range v.PeerClientURLs {
+		go func() { results <- result{clientURL, checkRunningMember(ctx, v.State, clientURL, identity, dial)} }()
+	}
+	agreeingCount := 1
 	for range v.PeerClientURLs {
-		if err := <-results; errors.Is(err, metadata.ErrDiverged) {
-			conflict = fmt.Errorf("%w: %w", ErrOtherHistoryRuns, err)
-			differingCount++
-		} else if err == nil {
+		checked := <-results
+		if isCompatible(checked.err) {
+			compatibleURLs = append(compatibleURLs, checked.clientURL)
+		}
+		if errors.Is(checked.err, metadata.ErrDiverged) {
+			conflict = fmt.Errorf("%w: %w", ErrOtherHistoryRuns, checked.err)
+		} else if checked.err == nil {
 			agreeingCount++
-		} else if errors.Is(err, errPeerStarting) {
-			hasCompatiblePeer = true
 		}
 		if 2*agreeingCount > len(v.PeerClientURLs)+1 {
-			return true, nil
+			return compatibleURLs, nil
 		}
 	}
-	switch {
-	case !v.IsMinority && 2*differingCount > len(v.PeerClientURLs)+1:
-		v.IsMinority = true
-		return false, errors.Join(conflict, jsonfile.WriteValue(filepath.Join(etcdDirectory, volumeFileName), v))
-	case v.IsMinority && conflict == nil && agreeingCount == 1 && !hasCompatiblePeer:
-		return false, fmt.Errorf("%w: a majority had another one at an earlier start, and no member with this one answers", ErrOtherHistoryRuns)
-	}
-	return false, conflict
+	return compatibleURLs, conflict
+}
+
+// isCompatible reports whether result, which checkRunningMember has returned, is an answer that shows no other history.
+func isCompatible(result error) bool {
+	_, isAnswer := errors.AsType[rpctypes.EtcdError](result) // It has no leader, for example.
+	return result == nil || isAnswer || errors.Is(result, errPeerStarting)
 }
 
 // checkRunningMember returns nil only if the member at clientURL has a quorum and state.
