@@ -120,6 +120,7 @@ func TestNamedFastRunsAtSeveralServersAreAllSaved(t *testing.T) {
 			if drawn.requests[index].serverIndex = index % serverCount; isRandom {
 				drawn.requests[index].serverIndex = random.IntN(serverCount)
 			}
+			drawn.requests[index].sentAt += drawDuration(random, 10*time.Millisecond) // The balancer reorders them.
 		}
 		return drawn
 	})

@@ -234,7 +234,7 @@ func (d *decision) selectNext() *candidate {
 	isUsable := func(c *candidate) bool { return c.isProved && !c.isObsolete && (c.isLocal || c.isCopy) }
 	if next = d.findCandidate(func(c *candidate) bool { return isUsable(c) && c.isContinuation }); next == nil {
 		for _, c := range d.candidates {
-			if isUsable(c) && (next == nil || cmp.Or(cmp.Compare(c.RunName, next.RunName), c.StartedAt.Compare(next.StartedAt)) < 0) {
+			if isUsable(c) && (next == nil || compareRuns(c, next) < 0) {
 				next = c
 			}
 		}
@@ -249,6 +249,11 @@ func (d *decision) selectNext() *candidate {
 	return next
 }
 
+// compareRuns orders two files that do not continue the current run.
+func compareRuns(first, second *candidate) int {
+	return cmp.Or(cmp.Compare(first.RunName, second.RunName), first.StartedAt.Compare(second.StartedAt))
+}
+
 // computeDelay returns how long after its arrival c waits for the files that should precede it.
 func (d *decision) computeDelay(c *candidate) time.Duration {
 	current, firstIndex := d.current, uint64(0)
@@ -256,7 +261,7 @@ func (d *decision) computeDelay(c *candidate) time.Duration {
 		firstIndex = current.getNextIndex()
 	}
 	isPending := func(other *candidate) bool { // It is at another server, or its turn has not come.
-		isEarlierRun := !c.isContinuation && !other.isLocal && other.StartedAt.Before(c.StartedAt) && time.Since(other.StartedAt) < saveTimeout
+		isEarlierRun := !c.isContinuation && !other.isLocal && compareRuns(other, c) < 0 && !c.precedes(other.file) && time.Since(other.StartedAt) < saveTimeout
 		return (other.isProved || (other.isContinuation && (other.isListed || isEarlierRun))) && !other.isObsolete && (other.precedes(c.file) || isEarlierRun)
 	}
 	switch {

@@ -47,6 +47,7 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 					return refusal
 				}
 			}
+			f.waitForUsualServer(ctx, stream)
 			err := f.forwardRequest(writer, request, stream, body)
 			isLastRound := round >= maxForwardRounds && !api.MayBeInitializationSection(request)
 			if err == nil || isLastRound || !timing.SleepFor(ctx, forwardRoundDelay) || time.Since(receivedAt) > api.InitializationSectionTimeout {

@@ -85,6 +85,7 @@ type Service struct {
 	replicaListQueues sync.Map      // Region to *replicaListQueue.
 	takedowns         sync.Map      // Stream name to its metadata.Takedown.
 	retries           retryLog
+	pauses            pauseDetector
 	cutOffTickCount   atomic.Int64 // Consecutive calls of recordReachability without a server.
 	// ownHolds were set by this node. heardHolds have come straight from the nodes that set them. knownHolds has all.
 	ownHolds, heardHolds, knownHolds *admissionhold.Table
@@ -179,6 +180,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for timing.WaitForTick(groupContext, placement.PlanInterval) {
 		s.planReplicas()
 		s.recordReachability()
+		s.pauses.recordTick(time.Now())
 	}
 	server.Stop()
 	return group.Wait()
