@@ -77,29 +77,33 @@ An independent, model-run test of that version (0ea1930) then found that it reje
 
 A further such test found that the first form of that resumption, by pace, locked out a slow encoder with the higher name. Names now need no pace: a higher one always wins, and a lower one resumes after three
 files in a row (`TestEncoderThatOutlastsAnOverlapIsSaved`). That test also showed a slow, displaced, unnamed fMP4 encoder continue its dead successor, with the wrong section. Its own previous file now contradicts that,
-and it gets 400. It cannot be told from a third run whose section and first files are lost, so `TestSlowUnnamedEncoderRegainsItsSectionAfterAnOverlap` is an expected failure.
+and it gets 400. [Its series now identifies it](bug-ffmpeg-two-encoders.md).
 
 It also found two ways in which a burst took over an unnamed run in real time, with wrong sections: the backlog of a paused directory node passed for that run's next files, and a second encoder's burst
 claimed the run's own next file. A suspect file that is early for such a run now waits for that run's own, and a burst takes only files at its own pace (`TestBurstDoesNotTakeOverARunInRealTime`).
-In the reproduction of the backlog, 2 of 10 streams still had one wrong fragment, which came under 1 s before the right one was due; before, 8 were damaged and 4 never recovered.
+In the reproduction of the backlog, 2 of 10 streams still had one wrong fragment, which came under 1 s before the right one was due; before, 8 were damaged and 4 never recovered. [The kernel's times](bug-ffmpeg-directory-pause.md) fixed those.
 
 The first test's matrix of real ffmpeg processes was then run once at 9ffaff0. Its long runs and its seven kinds of fault (kills, pauses of servers, directory nodes and etcd, nginx, HAProxy and an upgrade) lost nothing.
-Two workloads still lose files. Eight runs without `-re` and without a pause, 57 files in all, overflow the queue: 42 to 51 are saved, where 074a7c2 saved about 40 and the first fix 1 to 19.
+Two workloads [lost files until later](bug-ffmpeg-fast-runs.md). Eight runs without `-re` and without a pause, 57 files in all, overflowed the queue: 42 to 51 were saved, where 074a7c2 saved about 40 and the first fix 1 to 19.
 Three such runs whose requests rotate among servers lost up to 3 of 18 files, in 2 of 4 streams; 074a7c2 and the first fix saved them out of order.
 
-A second run at ee271c1, with pauses of all directory nodes, lost the last file of one killed, unnamed fMP4 run: 1 of 36 files in 1 of 20 streams. It was not traced, and the two changes after 9ffaff0 may have caused it.
+A second run at ee271c1, with pauses of all directory nodes, lost the last file of one killed, unnamed fMP4 run: 1 of 36 files in 1 of 20 streams. It is [traced and fixed](bug-ffmpeg-directory-pause.md).
 
 ## What cannot be decided without a name
 
-A server's input is each request's name, bytes and arrival time. In each case, two histories give the same input and need different results, unless the server decodes the video.
+A server's input is each request's name, bytes and arrival time. In each case, two histories give the same input and need different results, unless the server decodes the video. Even that fails if both runs have one video format.
+The source address is the proxy's or the same host's, and each request has a new port. A late stamp needs a proxy, because nodes take the time from the kernel.
 
 | Two histories | Answer | Why not reject both |
 |---|---|---|
 | Run B's fragment 3 arrives on time. Or it is lost, and run A's fragment 3, which never arrived, comes at that instant | Saved. `TestLateFragmentOfAnUnnamedRunDoesNotReplaceALostOne` is the expected failure | After each kill, every file of the next run would be rejected for 5 minutes |
-| Run A stalls for 20 s. Or A is killed, and B loses its section and as many files as A had sent | Saved. `TestUnnamedRunThatLosesAsManyFilesAsAKilledRunHadDoesNotGetItsSection` is the expected failure | One stall early in a run would end it for good |
-| The same, but files are missing too | 400, until the run regains its pace or resends its section | It is rejected |
+| Run A stalls for 20 s. Or A is killed, and B loses its section and as many files and playlists as A had sent | Saved. `TestUnnamedRunThatLosesAsManyFilesAsAKilledRunHadDoesNotGetItsSection` is the expected failure | One stall early in a run would end it for good |
+| The same, but files are missing too, or B's playlists arrive | 400, until the run regains its pace or resends its section | It is rejected |
 | A restart on the same input sends one file and is killed. Or a proxy repeats file 0 | A repetition | It is not saved |
 | A restart on the same input sends two files. Or a proxy repeats those after the end | A restart | Every restart on the same input would be lost |
+
+Rejecting both was built for the first case: no unnamed fragment that an earlier run can have sent was saved. It lost files in 59 of the 150 fMP4 seeds without any fault, and in the test's own scenario all of
+the second run from file 3. The second case is every stall or slow file that exceeds 8 s and the run's length so far. ffmpeg sends its section once, so such a run would never recover.
 
 With MPEG-TS the first case needs equal counters on every PID too, which is one in 16 for each track. A repeated fragment can replace a lost one only if both runs have one video format.
 
@@ -107,9 +111,6 @@ With MPEG-TS the first case needs equal counters on every PID too, which is one 
 
 A start and an end each write to etcd once more, and so does a file that waits. A restart without a name or `EXT-X-ENDLIST` waits until the old run's next file is 1 s overdue, and one on the same input
 starts one file later. Of two unnamed encoders with one key, the first keeps the stream. Nodes of 074a7c2 answer 404 to a URL with a run name.
-
-A node holds at most 64 requests of a stream. Ten runs of six files in one second exceeded that, and lost 1 to 22 files on three busy cores; 074a7c2 saved all 60. At intervals of 0.5 s all were saved.
-Fast runs whose requests rotate among servers lost up to 3 of 18 files, which the older builds reorder. No fix was tried for either; both are expected failures in `fastruns_test.go`.
 
 ## Tests
 

@@ -35,7 +35,7 @@ A server's state is for one key, and the key is checked again after the body.
 
 ## Cost
 
-One more key for each stream in etcd, of about 3 KB with usual sections. A server limits each key's writes to 8 KiB/s after 512 KiB. A request for a `.mp4` file may be open
+One more key for each stream in etcd, of about 3 KB with usual sections. A server limits each key's writes to 8 KiB/s after 2 MiB. A request for a `.mp4` file may be open
 for 2 minutes instead of 30 s. A new unnamed run whose section has not arrived within 1 s of its first file waits 2 s, or 8 s if the section equals a known run's.
 
 ## Tests

@@ -9,6 +9,7 @@ its files of every stream were lost: 3 to 6 of 20.
 
 **Fix.** `deploy/nginx.conf` sets `max_fails=0`, so a failure moves only its own request to the next node, and its buffer holds any redirect.
 
-**Cost.** While a directory node's host is unreachable, each request that nginx sends there first waits for `proxy_connect_timeout`, 1 s.
+**Cost.** While a directory node's host is unreachable, each request that nginx sends there first waits for `proxy_connect_timeout`, 1 s. With all packets of one of three nodes dropped
+for about 80 s, eight streams with two restarts each saved 359 of 360 files, in order and with their sections. The lost one was sent at the start of the cut.
 
 **Test.** `TestNginxExcludesNoRunningDirectoryNode`.

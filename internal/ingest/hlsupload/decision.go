@@ -43,7 +43,7 @@ type candidate struct {
 // in etcd and the requests, so every server reaches the same result. The rule has three parts:
 //
 //  1. A file belongs to a run if its name, index, timestamps and counters continue that run's. If they continue
-//     several runs, the one whose pace it keeps best has sent it.
+//     several runs, the one whose pace it keeps best has sent it. senderTracker separates encoders that send at the same time.
 //  2. A file that can be a late or repeated one of a known run has no effect without proof (see proof.go).
 //  3. The current run's files are saved in the order of their indexes. Once it is silent, the other runs
 //     follow in the order of their requests. A file that it has outlasted is dropped.
@@ -74,6 +74,28 @@ func (e *encoder) getDecision() *decision {
 	if d.current != nil {
 		d.relistedAt = e.listings.findSecondListing(d.current.newest.Index, d.current.newestAt)
 	}
+	e.addCandidates(d)
+	d.proveCandidates(false)
+	for _, c := range d.candidates {
+		if previous := d.findPredecessorInOtherRun(c); previous != nil {
+			c.isContinuation, c.isProved, c.isObsolete = false, true, d.isOutlasted(c.file)
+			c.burstInterval, c.isInBurst = measureBurstInterval(previous, c)
+		}
+		for _, previous := range d.candidates {
+			if !c.isContinuation && !previous.isContinuation && previous.isProved && previous.directlyPrecedes(c.file) && previous.StartedAt.Before(c.StartedAt) {
+				c.FirstStartedAt = cmp.Or(previous.FirstStartedAt, c.FirstStartedAt)
+			}
+		}
+	}
+	d.proveCandidates(true)
+	for _, c := range d.candidates { // The current run's own file with that index may follow.
+		c.isProved = c.isProved && (!c.isContinuation || !d.current.attribution.disputes(c.attribution) || d.hasOutwaitedCurrentRun(c))
+	}
+	return d
+}
+
+// addCandidates gives d the files that wait at this server or in the record, with what their playlists and series say.
+func (e *encoder) addCandidates(d *decision) {
 	files := slices.Clone(d.backlog.files)
 	for _, recorded := range d.record.Waiting {
 		if !isForgotten(recorded) && !slices.ContainsFunc(d.backlog.files, func(local *file) bool { return local.isRequest(recorded) }) {
@@ -94,23 +116,6 @@ func (e *encoder) getDecision() *decision {
 		f.attribution = e.senders.getAttribution(f.Index, f.RequestID)
 		d.addCandidate(f)
 	}
-	d.proveCandidates(false)
-	for _, c := range d.candidates {
-		if previous := d.findPredecessorInOtherRun(c); previous != nil {
-			c.isContinuation, c.isProved, c.isObsolete = false, true, d.isOutlasted(c.file)
-			c.burstInterval, c.isInBurst = measureBurstInterval(previous, c)
-		}
-		for _, previous := range d.candidates {
-			if !c.isContinuation && !previous.isContinuation && previous.isProved && previous.directlyPrecedes(c.file) && previous.StartedAt.Before(c.StartedAt) {
-				c.FirstStartedAt = cmp.Or(previous.FirstStartedAt, c.FirstStartedAt)
-			}
-		}
-	}
-	d.proveCandidates(true)
-	for _, c := range d.candidates { // The current run's own file with that index may follow.
-		c.isProved = c.isProved && (!c.isContinuation || !d.current.attribution.disputes(c.attribution) || d.hasOutwaitedCurrentRun(c))
-	}
-	return d
 }
 
 func (d *decision) addCandidate(f *file) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // drawOvertaking returns an unnamed encoder in real time, and a faster one that starts later and reaches its indexes.
@@ -46,4 +48,31 @@ func TestFasterSecondEncoderDoesNotTakeOverAnUnnamedRun(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The next server has not seen the two series, so it knows neither their paces nor which of them is the run.
+func TestUnnamedEncodersThatPassEachOtherDuringAFailoverKeepTheirSections(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	var wrongCount int
+	for seed := range uint64(20) {
+		drawn, _ := drawOvertaking(rand.New(rand.NewPCG(seed, 0)), encodings[0], encodings[1])
+		for _, request := range drawn.requests {
+			index, _ := parseFileIndex(request.name)
+			if isAhead := request.sentAt < time.Duration(index+1)*fileDuration; isAhead && drawn.failovers == nil {
+				drawn.failovers = []time.Duration{request.sentAt - time.Millisecond}
+			}
+		}
+		cluster := &fakeCluster{}
+		synctest.Test(t, func(*testing.T) { drawn.sendRequests(cluster) })
+		saved := strings.Join(labelSaved(cluster, encodings), " ")
+		if !strings.HasPrefix(saved, "a0 a1") {
+			t.Fatalf("seed %d: saved %q, expected the first files of the first encoder", seed, saved)
+		}
+		wrongCount += strings.Count(saved, "!")
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if wrongCount > 0 {
+			t.Errorf("%d segments have another run's section, expected 0", wrongCount)
+		}
+	})
 }

@@ -67,6 +67,7 @@ func (l *senderList) addFile(f *trackedFile) {
 	default:
 		if alternative != nil {
 			f.alternativeID, alternative.dispute = alternative.id, &dispute{f, *own}
+			alternative.dispute.winner.dispute = nil // A list of all earlier ones would grow without bound.
 		}
 		own.addSuccessor(f, *l)
 	}
