@@ -12,5 +12,7 @@
 The cost: if both holders are full, a further region gets `stale-replica` for that stream. The same run now peaks at 30 Mbit/s, and admits 13 of its 14 viewers.
 
 **Joins.** The server waited 0.4 s for a lookup and 1 s for the stream's location before it read etcd. Without a heartbeat of any directory node for 1.2 s, the second wait is now 0.4 s. The joins take 0.81 s.
+A later model-run test, with a round trip of 40 ms, still got refusals in the first 0.5 s of the pause: the heartbeats were judged only at the start of the wait. It now ends as soon as they are 1.2 s old, and those joins take up to 1.38 s.
+A read of etcd after 0.4 s in any case would be faster, but each slow directory node would then add load to etcd, and send replicas to the holders.
 
-**Tests.** `TestCopiesStayWithinTheCapacityOfTheirSource`, `TestServerThatHearsNoDirectoryNodeLocatesAStreamInTimeForAJoin`.
+**Tests.** `TestCopiesStayWithinTheCapacityOfTheirSource`, `TestServerThatHearsNoDirectoryNodeLocatesAStreamInTimeForAJoin`, `TestServerLocatesAStreamInEtcdOnceTheHeartbeatsStopDuringItsCall`.

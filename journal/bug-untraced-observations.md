@@ -38,7 +38,6 @@ Only read, not run:
 
 - Copies from before a restore may go unrepaired once a record names them, and a record's final mark may outlast a fence on a wrong volume.
 - A restore keeps an outdated record of an ffmpeg run. If the window is lost too, an unnamed fMP4 run can get an older section.
-- The write-back after a loss of etcd grows with the square of the number of servers.
 - With `max_fails=0`, nginx keeps trying an unreachable directory node.
 
 ## Slow saves

@@ -234,6 +234,8 @@ type testCluster struct {
 	servers  []*testServer
 	// wrapEgress applies to the servers that start after it is set.
 	wrapEgress func(Egress) Egress
+	// changeOptions, unless nil, does too.
+	changeOptions func(*Options)
 }
 
 func startCluster(t *testing.T, regionCount, serversPerRegion int) *testCluster {
@@ -263,15 +265,18 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	logger := slog.New(slog.DiscardHandler)
 	network := peer.NewNetwork(c.fabric.NewOptions(self.ID))
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
-	server.Service, err = New(Options{
+	options := Options{
 		Suspensions: suspension.NewDetector(nil), GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
 		Self: self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:           c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
 		GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		UploadBudget:     requestbody.NewBudget(testMaxSegmentBytes),
 		MaxSegmentBytes:  testMaxSegmentBytes, MaxBitrateBps: testBitrateBps, Logger: logger, Metrics: prometheus.NewRegistry(),
-	})
-	if err != nil {
+	}
+	if c.changeOptions != nil {
+		c.changeOptions(&options)
+	}
+	if server.Service, err = New(options); err != nil {
 		c.t.Fatal(err)
 	}
 	server.RegisterRoutes(server.mux)

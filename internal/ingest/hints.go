@@ -29,19 +29,29 @@ func (s *Service) ListHeldStreams() []ownership.HeldStream {
 // restoreRecords writes the held records that the last restore lacks, because none of their holders was
 // running. It must precede the node's reads of them, or the node would take its segments for expired.
 func (s *Service) restoreRecords(ctx context.Context, numberFloor uint64) {
-	defer close(s.recordsRestored)
-	for numberFloor > 0 {
-		err := s.writeRecordsBack(ctx, numberFloor)
+	if numberFloor == 0 || !s.repeatWriteBack(ctx, func(ctx context.Context) error { return s.writeRecordsBack(ctx, numberFloor) }) {
+		close(s.recordsRestored)
+		return
+	}
+	s.tasks.Go(func() { // The server answers its partners meanwhile, or they would jump.
+		defer close(s.recordsRestored)
+		s.repeatWriteBack(s.lifetime, s.options.Metadata.FinishWriteBack)
+	})
+}
+
+// repeatWriteBack reports whether writeBack has succeeded. It sets no timeout: each request to etcd has its own, and
+// their sum depends on the distance to etcd's leader.
+func (s *Service) repeatWriteBack(ctx context.Context, writeBack func(context.Context) error) bool {
+	for {
+		err := writeBack(ctx)
 		if err == nil || errors.Is(err, metadata.ErrHistoryLost) || !timing.SleepFor(ctx, hintInterval) {
-			return
+			return err == nil
 		}
 		s.options.Logger.Warn("the stream records from before the restore are not written back yet", "error", err)
 	}
 }
 
 func (s *Service) writeRecordsBack(ctx context.Context, numberFloor uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
 	var calls errgroup.Group
 	for _, held := range s.options.HeldStreams {
 		if held.Record.Epoch < numberFloor {
@@ -49,10 +59,7 @@ func (s *Service) writeRecordsBack(ctx context.Context, numberFloor uint64) erro
 			calls.Go(func() error { return s.restoreRecord(ctx, held.BuildRestoredRecord(time.Now())) })
 		}
 	}
-	if err := calls.Wait(); err != nil {
-		return err
-	}
-	return s.options.Metadata.FinishWriteBack(ctx)
+	return calls.Wait()
 }
 
 // restoreRecord replaces only an absent record, or one of an earlier epoch. A restore gives each takedown a record.

@@ -52,20 +52,30 @@ func (c *Client) storeDraining(ctx context.Context, minOtherCount int) (isStored
 		return true, nil
 	}
 	conditions, otherCount := own.compareUnchanged(), 0
+	var candidates []cluster.NodeID
 	for _, listed := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-		if otherCount == minOtherCount || !listed.Live || listed.Draining || listed.ID == draining.ID {
-			continue
+		if listed.Live && !listed.Draining && listed.ID != draining.ID {
+			candidates = append(candidates, listed.ID)
 		}
-		current, err := c.readRegistration(ctx, listed.ID)
+	}
+	for otherCount < minOtherCount && len(candidates) > 0 {
+		ids := candidates[:min(minOtherCount-otherCount, len(candidates))]
+		candidates = candidates[len(ids):]
+		current, err := c.readRegistration(ctx, ids...) // Each read can take three round trips between regions.
 		if err != nil {
 			return false, err
 		}
-		other, err := decodeRead[cluster.Member](current[memberPrefix+string(listed.ID)])
-		if err != nil {
-			return false, err
-		}
-		if getModRevision(current[leasePrefix+string(listed.ID)]) != 0 && !other.Draining {
-			conditions, otherCount = append(conditions, current.compareUnchanged()...), otherCount+1
+		for _, id := range ids {
+			other, err := decodeRead[cluster.Member](current[memberPrefix+string(id)])
+			if err != nil {
+				return false, err
+			}
+			if getModRevision(current[leasePrefix+string(id)]) != 0 && !other.Draining {
+				for _, key := range listRegistrationKeys(id) {
+					conditions = append(conditions, compareRevision(key, getModRevision(current[key])))
+				}
+				otherCount++
+			}
 		}
 	}
 	if otherCount < minOtherCount {

@@ -151,9 +151,17 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 	return nil
 }
 
-// readRegistration reads the keys on which a change of the registration of id depends. A restore may delete it.
-func (c *Client) readRegistration(ctx context.Context, id cluster.NodeID) (readSet, error) {
+// readRegistration reads the keys on which a change of the registration of each of ids depends. A restore may delete it.
+func (c *Client) readRegistration(ctx context.Context, ids ...cluster.NodeID) (readSet, error) {
+	keys := []string{generationKey}
+	for _, id := range ids {
+		keys = append(keys, listRegistrationKeys(id)...)
+	}
 	return readKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
 		return c.commitMembership(ctx, readAccess, reads...)
-	}, memberPrefix+string(id), leasePrefix+string(id), removalPrefix+string(id), generationKey)
+	}, keys...)
+}
+
+func listRegistrationKeys(id cluster.NodeID) []string {
+	return []string{memberPrefix + string(id), leasePrefix + string(id), removalPrefix + string(id)}
 }

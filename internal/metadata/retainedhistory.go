@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/cluster"
 )
@@ -45,6 +46,8 @@ type EndedBroadcast struct {
 type historyKeeper struct {
 	// startGeneration is that of the position with which the process has started.
 	startGeneration Generation
+	// unwrittenEnds are the ends of earlier processes that FinishWriteBack, their only user, has not written yet.
+	unwrittenEnds []EndedBroadcast
 
 	mu          sync.Mutex // Guards the fields below.
 	numberFloor uint64
@@ -56,6 +59,7 @@ type historyKeeper struct {
 func newHistoryKeeper(retained RetainedHistory, startGeneration Generation) *historyKeeper {
 	keeper := &historyKeeper{
 		startGeneration: startGeneration, numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends),
+		unwrittenEnds: retained.Ends,
 	}
 	keeper.keepServers(retained.Servers, knownServerLifetime)
 	return keeper
@@ -98,20 +102,15 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 }
 
 // FinishWriteBack gives a restored etcd this server's RetainedHistory, and then states that the server has no more
-// records to write back.
+// records to write back. After an error, the next call continues with what is missing. Calls must not overlap.
 func (c *Client) FinishWriteBack(ctx context.Context) error {
 	retained, generation := c.GetRetainedHistory(), c.GetPosition().Generation
 	released := []cluster.NodeID{c.self.Load().ID}
 	if retained.NumberFloor != generation.NumberFloor {
-		writes, err := c.buildAwaitedWrites(ctx, retained.Servers)
-		if err != nil {
-			return fmt.Errorf("write back %d former servers: %w", len(retained.Servers), err)
-		}
-		for _, end := range retained.Ends {
-			key := getEndedPrefix(end.Stream) + strconv.FormatUint(end.Hash, 10)
-			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
-		}
-		if err := c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes); err != nil {
+		var writes errgroup.Group
+		writes.Go(func() error { return c.writeServersBack(ctx, generation, retained.Servers) })
+		writes.Go(func() error { return c.writeEndsBack(ctx, generation) })
+		if err := writes.Wait(); err != nil {
 			return fmt.Errorf("write back %d former servers and %d ended broadcasts: %w", len(retained.Servers), len(retained.Ends), err)
 		}
 		// A data-dir of 074a7c2 has a position and no list, and waiting would bring none.
@@ -119,16 +118,61 @@ func (c *Client) FinishWriteBack(ctx context.Context) error {
 			released = append(released, UnknownServers)
 		}
 	}
+	var releases errgroup.Group
 	for _, id := range released {
-		if _, err := c.ReleaseAwaitedServer(ctx, id); err != nil {
+		releases.Go(func() error {
+			_, err := c.ReleaseAwaitedServer(ctx, id)
 			return err
-		}
+		})
+	}
+	if err := releases.Wait(); err != nil {
+		return err
 	}
 	c.retained.mu.Lock()
 	defer c.retained.mu.Unlock()
 	if c.retained.numberFloor != generation.NumberFloor {
 		c.retained.numberFloor = generation.NumberFloor
 		c.retained.keepServers(retained.Servers, WriteBackTime) // Another loss may precede their return.
+	}
+	return nil
+}
+
+// writeServersBack omits the servers that are awaited or released. Each server would otherwise cause a write for every other.
+func (c *Client) writeServersBack(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
+	prefixes := []string{getAwaitedPrefix(generation.NumberFloor), getWriteBackKey(generation.NumberFloor)}
+	stored, err := c.endpoints.commitOperations(ctx,
+		clientv3.OpGet(prefixes[0], clientv3.WithPrefix(), clientv3.WithKeysOnly()), clientv3.OpGet(prefixes[1], clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	if err != nil {
+		return err
+	}
+	isKnown := make(map[cluster.NodeID]bool)
+	for index, prefix := range prefixes {
+		for _, entry := range stored.Responses[index].GetResponseRange().Kvs {
+			isKnown[cluster.NodeID(entry.Key[len(prefix):])] = true
+		}
+	}
+	if ids = slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return isKnown[id] }); len(ids) == 0 {
+		return nil
+	}
+	writes, err := c.buildAwaitedWrites(ctx, ids)
+	if err != nil {
+		return err
+	}
+	return c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes)
+}
+
+// writeEndsBack has few transactions in flight, because all servers call it at once.
+func (c *Client) writeEndsBack(ctx context.Context, generation Generation) error {
+	for ends := range slices.Chunk(c.retained.unwrittenEnds, maxBatchesInFlight*maxBatchSize) {
+		var writes []clientv3.Op
+		for _, end := range ends {
+			key := getEndedPrefix(end.Stream) + strconv.FormatUint(end.Hash, 10)
+			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
+		}
+		if err := c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes); err != nil {
+			return err
+		}
+		c.retained.unwrittenEnds = c.retained.unwrittenEnds[len(ends):]
 	}
 	return nil
 }

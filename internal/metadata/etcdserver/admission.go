@@ -23,10 +23,7 @@ func (m *Member) admitPeer(ctx context.Context, peer peerMember, identity *tls.C
 		if err != nil {
 			continue
 		}
-		checkContext, cancel := context.WithTimeout(ctx, volumeCheckTimeout)
-		err = checkRunningMember(checkContext, state, peer.clientURL, identity, dial)
-		cancel()
-		switch {
+		switch err := checkRunningMember(ctx, state, peer.clientURL, identity, dial); {
 		case errors.Is(err, metadata.ErrDiverged):
 			recordResult(fmt.Errorf("%w: %s", ErrOtherHistoryRuns, err.Error())) // ErrDiverged would count toward this member's exit.
 			timing.SleepFor(ctx, comparisonInterval)

@@ -75,7 +75,7 @@ func readVolumeState(etcdDirectory string) (volumeState, error) {
 // checkRunningMembers returns the client URLs of members that may have the history of v. Unless a majority has it, the
 // error is ErrOtherHistoryRuns if a member that answers has another one.
 func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (compatibleURLs []string, conflict error) {
-	ctx, cancel := context.WithTimeout(context.Background(), volumeCheckTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	type result struct {
 		clientURL string
@@ -111,9 +111,15 @@ func isCompatible(result error) bool {
 
 // checkRunningMember returns nil only if the member at clientURL has a quorum and state.
 func checkRunningMember(ctx context.Context, state metadata.MemberState, clientURL string, identity *tls.Config, dial DialFunc) error {
-	if other, err := readStartingMember(ctx, clientURL, identity, dial); err == nil {
+	startContext, cancel := context.WithTimeout(ctx, volumeCheckTimeout)
+	defer cancel()
+	if other, err := readStartingMember(startContext, clientURL, identity, dial); err == nil {
 		return fmt.Errorf("%s: %w", clientURL, cmp.Or(state.CheckCompatible(other), errPeerStarting))
+	} else if startContext.Err() != nil {
+		return err
 	}
+	ctx, cancel = context.WithTimeout(ctx, comparisonTimeout) // The member is not silent, but the rest can take seven round trips.
+	defer cancel()
 	connection, err := connectPeer(clientURL, identity, dial)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/placement/directory/wire"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -16,6 +17,20 @@ func TestServerThatHearsNoDirectoryNodeLocatesAStreamInTimeForAJoin(t *testing.T
 		startedAt := time.Now()
 		if location, _, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 || time.Since(startedAt) > timeouts.PathAllowance {
 			t.Errorf("location = %+v, %v after %v, expected epoch 3 within %v", location, err, time.Since(startedAt), timeouts.PathAllowance)
+		}
+	})
+}
+
+func TestServerLocatesAStreamInEtcdOnceTheHeartbeatsStopDuringItsCall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		server := f.servers["east-server-0"]
+		time.Sleep(time.Second)
+		f.unreachableServer.Store(server.id)
+		silentSince := time.Now()
+		time.Sleep(timeouts.PathAllowance) // The join's lookup.
+		const maxDelay = 3 * wire.HeartbeatInterval
+		if location, _, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 || time.Since(silentSince) > maxDelay {
+			t.Errorf("location = %+v, %v after %v of silence, expected epoch 3 within %v", location, err, time.Since(silentSince), maxDelay)
 		}
 	})
 }

@@ -95,12 +95,12 @@ func New(options Options) *Agent {
 // LocateStream returns the location of stream and the servers to pull it from, best first. Its
 // error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
 func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
-	timeout := callTimeout
-	if heardAt := a.heardAt.Load(); heardAt != nil && time.Since(*heardAt) > heartbeatTimeout { // A join must have time left for etcd.
-		timeout = timeouts.PathAllowance
-	}
-	askContext, cancel := context.WithTimeout(ctx, timeout)
+	askContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer time.AfterFunc(timeouts.PathAllowance, func() { // A join must have time left for etcd.
+		a.waitForSilence(askContext)
+		cancel()
+	}).Stop()
 	response, err := a.askForLocation(askContext, stream, true)
 	if err == nil {
 		// Only this question waits for etcd. If it fails, a read by this server would add to etcd's load.
@@ -123,6 +123,19 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 	}
 	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
+}
+
+// waitForSilence returns once the heartbeats of all directory nodes have stopped, or ctx ends.
+func (a *Agent) waitForSilence(ctx context.Context) {
+	for ctx.Err() == nil {
+		delay := heartbeatTimeout
+		if heardAt := a.heardAt.Load(); heardAt != nil {
+			if delay -= time.Since(*heardAt); delay <= 0 {
+				return
+			}
+		}
+		timing.SleepFor(ctx, delay)
+	}
 }
 
 // GetLocationHint returns the location that a directory node has in memory, or the zero value. It causes no etcd request.

@@ -1,0 +1,61 @@
+package metadata_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/peer/peertest"
+)
+
+// writeCountingKV counts the puts of each transaction, whether or not their conditions hold.
+type writeCountingKV struct {
+	etcdserverpb.KVClient
+	putCount *atomic.Int64
+}
+
+func (k writeCountingKV) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, options ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	k.countPuts(request)
+	return k.KVClient.Txn(ctx, request, options...)
+}
+
+func (k writeCountingKV) countPuts(request *etcdserverpb.TxnRequest) {
+	for _, operation := range request.GetSuccess() {
+		if k.countPuts(operation.GetRequestTxn()); operation.GetRequestPut() != nil {
+			k.putCount.Add(1)
+		}
+	}
+}
+
+func TestWriteBackRepeatsNoServerThatTheRestoreKnows(t *testing.T) {
+	t.Parallel()
+	var servers []cluster.NodeID
+	for index := range 1200 {
+		servers = append(servers, cluster.NodeID(fmt.Sprint("server-", index)))
+	}
+	etcd := metadatatest.StartEmptyEtcd(t, 1)
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: servers[:1199]})
+	requireSuccess(t, err)
+	options := etcd.NewOptions(t, newMember(servers[0]))
+	options.RetainedHistory.Servers = servers
+	client := newClient(t, options)
+	var putCount atomic.Int64
+	client.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return writeCountingKV{next, &putCount} })
+	peertest.StartService(t, client.Run)
+	requireSuccess(t, client.WaitForRegistration(t.Context()))
+	requireSuccess(t, client.FinishWriteBack(t.Context()))
+	if actual := putCount.Load(); actual > 100 {
+		t.Errorf("the server has sent %d writes, expected far fewer than the %d servers", actual, len(servers))
+	}
+	if isAwaited, err := client.ReleaseAwaitedServer(t.Context(), servers[1199]); err != nil || !isAwaited {
+		t.Errorf("the server that the backup lacks is awaited: %v, %v; expected true", isAwaited, err)
+	}
+}
