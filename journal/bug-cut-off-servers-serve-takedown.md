@@ -8,7 +8,7 @@ every window fetch and HLS segment on the other side still got 200. A stream tha
 **Cause.** A node without etcd served as long as any one other node answered it. Live delivery stopped, because it needs a freshness proof, but stored segments needed nothing. A server without etcd also learned of a takedown only
 by one direct message or through a replica.
 
-**Fix.** A server delivers stored segments only within 6 s of a confirmation by etcd, or by half of its *witnesses*. Those are up to seven hosts with its own, the same number in each of its nearest regions. After 3 s without etcd it
+**Fix.** A server delivers stored segments only within 6 s of a confirmation by etcd, or by a [quorum](#a-small-region-disabled-the-witnesses) of its *witnesses*, which are hosts of other servers. After 3 s without etcd it
 polls them twice a second, and merges their takedowns. The polls connect it to them, so it also gets their private streams. After a gap, etcd counts only once the takedowns have been listed again: a lease can be renewed before the watch resumes.
 The reproduction now gets 503 during the cut and 410 after it, also if only etcd stays unreachable.
 
@@ -19,16 +19,40 @@ The reproduction now gets 503 during the cut and 410 after it, also if only etcd
 | The stream's voters | An ended broadcast and a former holder have none |
 | The same rule for live requests and playlists | They would get 503 instead of their redirect to another region |
 
-**Cost.** From 4 to 6 s after the cut, a cut-off region of three or more, or a cut-off host of three or more, answers 503 for the segments that it stores, after a wait of 0.9 s. So does a server in an etcd outage during which most of its witnesses fail.
-In an etcd outage each server has up to six more connections. After a gap of 6 s it lists the takedowns once. Neither was measured at scale.
+**Cost.** From 4 to 6 s after the cut, a server without etcd and a quorum answers 503 for the segments that it stores, after a wait of 0.9 s. So does every server in an etcd outage during which half of the hosts or of the regions fail, unless that is one host.
+In an etcd outage each server polls up to 15 hosts of a small fleet, and 27 in 14 equal regions. After a gap of 6 s it lists the takedowns once. Neither was measured at scale.
 
 **Tests.** Those of `internal/admin/takedownview_test.go`.
 
-## Open: half of the hosts are cut off together
+## A small region disabled the witnesses
 
-They have their quorum, so they miss a takedown or a new private stream on the other side (`TestMajorityThatIsCutOffDeliversNoSegmentAfterATakedown` and
-`TestNodesThatAreCutOffTogetherServeNoStreamThatHasBecomePrivate`, expected failures). With three or more hosts or regions, that needs etcd's quorum on the smaller side. With two regions, it is the cut between them.
+**Found by** an independent, model-run test of the first fix. Only the title of its report remains, so the cases come from the code.
+
+**How it showed.** With three hosts in one region and one in another, any single host with a server and a directory node that was cut off kept serving a taken-down stream. So did four neighboring regions of nine.
+
+**Cause.** The witnesses were up to seven hosts, the same number in each of the nearest regions, and half of them sufficed. The smallest region thus set the number for all, until a server's own host was half. Distant regions did not count.
+
+**Fix.** Every region has witnesses, and hosts and regions are counted separately: the quorum is more than half of both, or all witnesses but one. Up to 16 hosts, each is a witness. Above that, a region's sample stands for all of its hosts.
+The result is then still exact for cuts between regions and for single hosts. For a cut through the regions of a larger fleet it is an estimate, by which some servers of a large minority can have a quorum.
+
+| Option, compared by reasoning | Why it lost |
+|---|---|
+| Only a majority of hosts | A region with most hosts would serve when it is cut off, which takes one fault |
+| Equal weight for each region | Two regions of one host each would outvote one of a hundred |
+| Half instead of a majority | One of two regions would serve when it loses every link, which takes one fault in the guide's layout |
+| Gossip of the reachable hosts | Exact at any size, but each hop uses up part of the 6 s |
+
+**Cost.** If one of two regions has etcd's majority, against the guide's advice, and fails with two or more hosts, the other answers 503 for stored segments until etcd is back. Two cases of `TestEtcdOutageWithAFurtherFailureStopsNoSegment`
+had required one host of five, and two of six, to serve without etcd. They receive the same messages as a cut-off minority, so such cases now require 503.
+
+**Tests.** `TestWitnessQuorumIsExactForEveryPartitionOfASmallFleet`, `TestWitnessQuorumOfALargeFleetIsExactForWholeRegionsAndSingleHosts`, and six cases of `TestServersThatAreCutOffTogetherDeliverNoSegmentAfterATakedown` that failed before.
+
+## Open: a quorum is cut off together
+
+Its servers miss a takedown or a new private stream on the other side (`TestMajorityThatIsCutOffDeliversNoSegmentAfterATakedown` and
+`TestNodesThatAreCutOffTogetherServeNoStreamThatHasBecomePrivate`, expected failures). That needs etcd's quorum on a side with at most one host of servers, or with a minority both of the hosts and of the regions.
 
 No rule on their side can prevent it. In one execution, etcd and one server are cut off from the rest, and accept the change. In another, etcd has stopped and that server has crashed. The rest receive the same messages in both.
 A 503 in both breaks two promises in the second: saved segments stay fetchable after any one crash, and an etcd outage stops no viewer. It would not end by itself either, because no wait tells a cut from a crash.
+Requiring all witnesses but one in every case would leave only that execution. But two crashes during an etcd outage would then drop the HLS viewers of streams that neither has touched.
 A 503 for the change itself would not stop the segments, and a private stream is a node's setting, which has no call to refuse.

@@ -47,7 +47,7 @@ node that restarted. Nodes now also pass on whatever supersedes a summary in the
 ## Open: nodes that are cut off together
 
 They confirmed each other's view, so a stream that became private on the other side stayed public for them. I had argued that a majority cannot help, because etcd and one restarted node are enough for a declaration. It does help the
-usual case, a cut-off host or region: those [now refuse stored segments](bug-cut-off-servers-serve-takedown.md), and their broadcasts lack their voters. That page has the proof for the rest, in which half of the hosts are cut off
+usual case, a cut-off host or region: those [now refuse stored segments](bug-cut-off-servers-serve-takedown.md), and their broadcasts lack their voters. That page has the proof for the rest, in which a quorum of the hosts is cut off
 (`TestNodesThatAreCutOffTogetherServeNoStreamThatHasBecomePrivate`).
 
 ## Tests

@@ -49,7 +49,7 @@ type TakedownTable interface {
 }
 
 // TakedownView stops the delivery of stored segments at a server that may have missed a takedown. That is one which
-// reaches neither etcd nor half of its witnesses. See journal/bug-cut-off-servers-serve-takedown.md.
+// reaches neither etcd nor a quorum of its witnesses. See journal/bug-cut-off-servers-serve-takedown.md.
 type TakedownView struct {
 	self      cluster.Member
 	source    TakedownSource
@@ -57,6 +57,7 @@ type TakedownView struct {
 	transport http.RoundTripper
 	// watchedAt is the latest contact with etcd at which the watch of the takedowns was not behind.
 	watchedAt atomic.Pointer[time.Time]
+	witnesses atomic.Pointer[witnessSet]
 	// answeredAt has, for each witness, the send time of the latest poll that it has answered.
 	answeredAt sync.Map
 }
@@ -72,6 +73,7 @@ type takedownList struct {
 func NewTakedownView(self cluster.Member, source TakedownSource, table TakedownTable, transport http.RoundTripper) *TakedownView {
 	view := &TakedownView{self: self, source: source, table: table, transport: transport}
 	view.watchedAt.Store(new(time.Time))
+	view.witnesses.Store(new(witnessSet))
 	return view
 }
 
@@ -80,9 +82,7 @@ func (v *TakedownView) Run(ctx context.Context) error {
 	v.watchedAt.Store(new(time.Now()))
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	polls.Go(func() {
-		cluster.RunPerKey(ctx, v.source, func(roster *cluster.Roster) []witness { return selectWitnesses(roster, v.self) }, v.pollWitness)
-	})
+	polls.Go(func() { cluster.RunPerKey(ctx, v.source, v.updateWitnesses, v.pollWitness) })
 	for timing.WaitForTick(ctx, viewCheckInterval) {
 		contactAt := v.source.GetLastContact()
 		if contactAt.Sub(*v.watchedAt.Load()) >= maxViewAge { // A lease can be renewed before the watch has resumed.
@@ -98,6 +98,13 @@ func (v *TakedownView) Run(ctx context.Context) error {
 	return nil
 }
 
+// updateWitnesses returns the hosts to poll.
+func (v *TakedownView) updateWitnesses(roster *cluster.Roster) []witness {
+	witnesses := selectWitnesses(roster, v.self)
+	v.witnesses.Store(&witnesses)
+	return witnesses.listOtherHosts(v.self)
+}
+
 // getWatchAge also covers a suspension of the machine, which backdates the last contact.
 func (v *TakedownView) getWatchAge() time.Duration {
 	return max(time.Since(*v.watchedAt.Load()), time.Since(v.source.GetLastContact()))
@@ -105,7 +112,6 @@ func (v *TakedownView) getWatchAge() time.Duration {
 
 // pollWitness merges the takedowns of one server of host while etcd is silent, and of the next after an error.
 func (v *TakedownView) pollWitness(ctx context.Context, host witness) {
-	v.answeredAt.Store(host, time.Time{})
 	defer v.answeredAt.Delete(host)
 	var digest string
 	for serverIndex := 0; timing.WaitForTick(ctx, timeouts.ProofInterval); {
@@ -157,13 +163,11 @@ func (v *TakedownView) isCurrent() bool {
 	if v.getWatchAge() < maxViewAge {
 		return true
 	}
-	hostCount, answerCount := 1, 1 // This server's own host.
-	for _, answeredAt := range v.answeredAt.Range {
-		if hostCount++; time.Since(answeredAt.(time.Time)) < maxViewAge {
-			answerCount++
-		}
-	}
-	return 2*answerCount >= hostCount
+	ownHost := getWitness(v.self)
+	return v.witnesses.Load().hasQuorum(func(host witness) bool {
+		answeredAt, found := v.answeredAt.Load(host)
+		return host == ownHost || (found && time.Since(answeredAt.(time.Time)) < maxViewAge)
+	})
 }
 
 // NewGuard returns a handler that answers 503 to each request for a stored segment while the view is not current. Live
@@ -179,7 +183,7 @@ func (v *TakedownView) NewGuard(next http.Handler) http.Handler {
 			}
 			api.SetPlaybackHeaders(writer.Header())
 			api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"server %s is cut off from etcd and from most other servers, so it cannot tell whether the stream is private or taken down", v.self.ID))
+				"server %s reaches neither etcd nor a majority of the hosts and regions, so it cannot tell whether the stream is private or taken down", v.self.ID))
 		})
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -43,12 +43,16 @@ type viewServer struct {
 	receivedTakedownSum int
 }
 
-func startViewFleet(t *testing.T, ids string) *viewFleet {
-	var members []cluster.Member
+func parseServers(ids string) (members []cluster.Member) {
 	for id := range strings.FieldsSeq(ids) {
 		parts := strings.Split(id, ".")
 		members = append(members, cluster.Member{ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: parts[0], PeerAddress: parts[0] + parts[1] + ":7000", Live: true})
 	}
+	return members
+}
+
+func startViewFleet(t *testing.T, ids string) *viewFleet {
+	members := parseServers(ids)
 	fleet := &viewFleet{Roster: cluster.NewRoster(members), servers: make(map[string]*viewServer)}
 	var views []*TakedownView
 	for _, member := range members {
@@ -153,10 +157,17 @@ func (f *viewFleet) expectStatus(t testing.TB, servers, path string, duration ti
 
 func TestServersThatAreCutOffTogetherDeliverNoSegmentAfterATakedown(t *testing.T) {
 	for name, test := range map[string]struct{ fleet, cutOff string }{
-		"one of three regions":       {"a.1 a.2 a.3 a.4 b.1 b.2 c.1 c.2", "a.1 a.2 a.3 a.4"},
-		"one of three hosts":         {"a.1.x a.1.y a.1.z a.2 a.3", "a.1.x a.1.y a.1.z"},
-		"one host of two regions":    {"a.1.x a.1.y a.2 b.1 b.2", "a.1.x a.1.y"},
-		"three of the eight regions": {"a.1 b.1 c.1 d.1 e.1 f.1 g.1 h.1", "a.1 b.1 c.1"},
+		"one of three regions":         {"a.1 a.2 a.3 a.4 b.1 b.2 c.1 c.2", "a.1 a.2 a.3 a.4"},
+		"one of three hosts":           {"a.1.x a.1.y a.1.z a.2 a.3", "a.1.x a.1.y a.1.z"},
+		"one host of two regions":      {"a.1.x a.1.y a.2 b.1 b.2", "a.1.x a.1.y"},
+		"three of the eight regions":   {"a.1 b.1 c.1 d.1 e.1 f.1 g.1 h.1", "a.1 b.1 c.1"},
+		"four neighboring regions":     {"a.1 b.1 c.1 d.1 e.1 f.1 g.1 h.1 i.1", "a.1 b.1 c.1 d.1"},
+		"a host beside a small region": {"a.1 a.2 a.3 b.1", "a.1"},
+		"a small region":               {"a.1 a.2 a.3 b.1", "b.1"},
+		"two small regions":            {"a.1 b.1 c.1 c.2 c.3 c.4", "a.1 b.1"},
+		"a large region":               {"a.1 a.2 a.3 a.4 a.5 b.1 c.1", "a.1 a.2 a.3 a.4 a.5"},
+		"one of two regions":           {"a.1 a.2 a.3 b.1 b.2", "a.1 a.2 a.3"},
+		"half of the hosts":            {"a.1 a.2 a.3 a.4", "a.1 a.2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -199,8 +210,10 @@ func TestEtcdOutageWithAFurtherFailureStopsNoSegment(t *testing.T) {
 		{"a.1.x", "a.1.y a.1.z"},
 		{"a.1", "a.2.x a.2.y"},
 		{"a.1 a.2", "a.3.x a.3.y a.3.z"},
-		{"a.1", "b.1 b.2 b.3 b.4"},
-		{"a.1 b.1", "c.1 c.2 c.3 c.4"},
+		{"a.1", "b.1.w b.1.x b.1.y b.1.z"},
+		{"a.1 a.2 a.3", "b.1"},
+		{"a.1 a.2 a.3", "a.4 a.5"},
+		{"a.1 a.2 a.3 b.1 b.2", "c.1 c.2 c.3 c.4"},
 		{"a.1.x b.1.x c.1.x", "b.1.y c.1.y"},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {

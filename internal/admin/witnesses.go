@@ -6,11 +6,24 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// maxWitnessCount bounds the hosts that one server polls while etcd is silent, with its own.
-const maxWitnessCount = 7
+const (
+	// witnessSampleSize is the number of hosts up to which each is a witness. Beyond it, a region has its share, rounded up.
+	witnessSampleSize = 16
+	// minRegionWitnessCount distinguishes a silent region from the crash of one host.
+	minRegionWitnessCount = 2
+)
 
 // witness is a host whose servers can tell a server without etcd of takedowns.
 type witness struct{ region, host string }
+
+// witnessRegion has the witnesses that represent the hostCount running hosts of one region.
+type witnessRegion struct {
+	witnesses []witness
+	hostCount int
+}
+
+// witnessSet has the witnesses of one server, including its own host.
+type witnessSet []witnessRegion
 
 func getWitness(server cluster.Member) witness { return witness{server.Region, server.GetHost()} }
 
@@ -20,31 +33,55 @@ func listRunningServers(roster *cluster.Roster, self cluster.Member, region stri
 		func(server cluster.Member) bool { return !server.Live || server.Draining })
 }
 
-// selectWitnesses returns the same number of hosts in each of the regions nearest to self, but omits the host of self.
-// So one region has less than half of the hosts if there are three, and half if there are two.
-func selectWitnesses(roster *cluster.Roster, self cluster.Member) (witnesses []witness) {
-	var hostsByRegion [][]witness
-	hostCount := maxWitnessCount
+// selectWitnesses returns hosts of every region that has self or a running server.
+func selectWitnesses(roster *cluster.Roster, self cluster.Member) (set witnessSet) {
+	totalHostCount := 0
 	for _, region := range append([]string{self.Region}, roster.ListNearestRegions(self.Region)...) {
-		var hosts []witness
+		servers := listRunningServers(roster, self, region)
 		if region == self.Region {
-			hosts = append(hosts, getWitness(self))
+			servers = slices.Insert(servers, 0, self)
 		}
-		for _, server := range listRunningServers(roster, self, region) {
-			if host := getWitness(server); len(hosts) < hostCount && !slices.Contains(hosts, host) {
-				hosts = append(hosts, host)
+		var hosts []witness
+		isListed := make(map[witness]bool, len(servers))
+		for _, server := range servers {
+			if host := getWitness(server); !isListed[host] {
+				hosts, isListed[host] = append(hosts, host), true
 			}
 		}
 		if len(hosts) > 0 {
-			hostsByRegion = append(hostsByRegion, hosts)
-			hostCount = min(len(hosts), maxWitnessCount/len(hostsByRegion))
-		}
-		if len(hostsByRegion) == maxWitnessCount {
-			break
+			set, totalHostCount = append(set, witnessRegion{hosts, len(hosts)}), totalHostCount+len(hosts)
 		}
 	}
-	for _, hosts := range hostsByRegion {
-		witnesses = append(witnesses, hosts[:hostCount]...)
+	for index, region := range set {
+		share := (witnessSampleSize*region.hostCount + totalHostCount - 1) / totalHostCount
+		set[index].witnesses = region.witnesses[:min(max(share, minRegionWitnessCount), region.hostCount)]
 	}
-	return witnesses[1:]
+	return set
+}
+
+// listOtherHosts returns the witnesses except the host of self.
+func (s witnessSet) listOtherHosts(self cluster.Member) (hosts []witness) {
+	for _, region := range s {
+		hosts = append(hosts, region.witnesses...)
+	}
+	return slices.DeleteFunc(hosts, func(host witness) bool { return host == getWitness(self) })
+}
+
+// hasQuorum reports whether the witnesses that answer represent a majority both of the hosts and of the regions. One
+// silent witness never ends the quorum, because saved segments stay fetchable after any one crash.
+func (s witnessSet) hasQuorum(isAnswering func(witness) bool) bool {
+	silentCount, answeringRegionCount, hostCount, answeringHostCount := 0, 0, 0, 0.0
+	for _, region := range s {
+		answerCount := 0
+		for _, host := range region.witnesses {
+			if isAnswering(host) {
+				answerCount++
+			}
+		}
+		silentCount += len(region.witnesses) - answerCount
+		answeringRegionCount += min(answerCount, 1)
+		hostCount += region.hostCount
+		answeringHostCount += float64(region.hostCount*answerCount) / float64(len(region.witnesses))
+	}
+	return silentCount <= 1 || (2*answeringHostCount > float64(hostCount) && 2*answeringRegionCount > len(s))
 }
