@@ -63,7 +63,7 @@ func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) co
 
 // browserWindow is one page in a window of its own.
 type browserWindow struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 

@@ -250,9 +250,16 @@ export class Player {
       }
     });
     hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails }) => (this.server = getResponseHeader(networkDetails, "Bitlark-Server") ?? ""));
+    let lastListedNumber = Infinity;
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
-      Object.assign(hls.config, buildLatencyConfig(this.isLive, details));
       this.#setPlaylistUrl(details.url);
+      if (details.startSN > lastListedNumber + 1) {
+        // hls.js gives each omitted number a target duration. After the jump of a restore, its timestamp arithmetic would block the tab.
+        this.#joinAt(this.#position);
+        return;
+      }
+      lastListedNumber = details.endSN;
+      Object.assign(hls.config, buildLatencyConfig(this.isLive, details));
       this.raid.readHeaders(details.url, (name) => getResponseHeader(networkDetails, name));
     });
     hls.on(Hls.Events.MEDIA_ATTACHED, () => {
@@ -290,6 +297,13 @@ export class Player {
     this.#previousTime = 0;
     this.#rejectedFragment = undefined;
     this.server = "";
+  }
+
+  /** @param {Position | undefined} position */
+  #joinAt(position) {
+    this.#stopPlayback();
+    this.#position = position;
+    this.joinStream();
   }
 
   #resetPosition() {
@@ -376,9 +390,7 @@ export class Player {
     const rejected = this.#rejectedFragment;
     const isBufferExhausted = this.#video.readyState === HTMLMediaElement.HAVE_CURRENT_DATA && !this.#video.seeking; // The shorter track ends it.
     if (rejected && (isBufferExhausted || this.#video.currentTime > rejected.start - TOLERANCE_SECONDS / 2)) {
-      this.#stopPlayback();
-      this.#position = { segmentNumber: rejected.sn, offsetSeconds: 0 };
-      this.joinStream();
+      this.#joinAt({ segmentNumber: rejected.sn, offsetSeconds: 0 });
       return;
     }
     const details = this.#hls?.latestLevelDetails;
