@@ -165,6 +165,8 @@ func (m serverMetadata) PublishWindows(_ context.Context, streams []string, _ ti
 	return nil
 }
 
+func (*fakeMetadata) WriteBackTakenDownEnds(context.Context, metadata.StreamRecord) error { return nil }
+
 func (*fakeMetadata) FinishWriteBack(context.Context) error { return nil }
 
 func (m *fakeMetadata) ListWindowServers(_ context.Context, stream string) ([]cluster.NodeID, error) {

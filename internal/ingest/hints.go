@@ -69,6 +69,9 @@ func (s *Service) restoreRecord(ctx context.Context, held metadata.StreamRecord)
 		held.Revision = current.Revision
 		current, _, err = s.options.Metadata.SwapStream(ctx, held)
 	}
+	if err == nil && current.Epoch > held.Epoch {
+		return s.options.Metadata.WriteBackTakenDownEnds(ctx, ownership.BuildTakedownRecord(held))
+	}
 	return err
 }
 

@@ -47,6 +47,7 @@ type Metadata interface {
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
 	RepublishTakedowns(ctx context.Context, takedowns map[string]metadata.Takedown) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
+	WriteBackTakenDownEnds(ctx context.Context, retired metadata.StreamRecord) error
 	FinishWriteBack(ctx context.Context) error
 	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -32,7 +33,7 @@ type RetainedHistory struct {
 	NumberFloor uint64 `json:"number_floor,omitempty"`
 	// Servers are those that were recently in the roster of an intact etcd, ascending.
 	Servers []cluster.NodeID `json:"servers,omitempty"`
-	// Ends are the latest in the records that this server has stored, oldest first.
+	// Ends are the latest in the records that this server has stored, or has read after a takedown, oldest first.
 	Ends []EndedBroadcast `json:"ends,omitempty"`
 }
 
@@ -41,6 +42,9 @@ type EndedBroadcast struct {
 	Stream string `json:"stream"`
 	Hash   uint64 `json:"hash"`
 }
+
+// HashBroadcastID returns the element of StreamRecord.EndedBroadcasts for broadcastID.
+func HashBroadcastID(broadcastID string) uint64 { return xxh3.HashString(broadcastID) }
 
 // historyKeeper maintains a RetainedHistory. It is safe for concurrent use.
 type historyKeeper struct {
@@ -164,12 +168,7 @@ func (c *Client) writeServersBack(ctx context.Context, generation Generation, id
 // writeEndsBack has few transactions in flight, because all servers call it at once.
 func (c *Client) writeEndsBack(ctx context.Context, generation Generation) error {
 	for ends := range slices.Chunk(c.retained.unwrittenEnds, maxBatchesInFlight*maxBatchSize) {
-		var writes []clientv3.Op
-		for _, end := range ends {
-			key := getEndedPrefix(end.Stream) + strconv.FormatUint(end.Hash, 10)
-			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
-		}
-		if err := c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes); err != nil {
+		if err := c.writeEnds(ctx, generation, ends); err != nil {
 			return err
 		}
 		c.retained.unwrittenEnds = c.retained.unwrittenEnds[len(ends):]
@@ -177,9 +176,36 @@ func (c *Client) writeEndsBack(ctx context.Context, generation Generation) error
 	return nil
 }
 
+// WriteBackTakenDownEnds writes the ends of retired back if a takedown has reached its epoch. retired succeeds a
+// held record from before the restore, which that takedown may not have seen. The call precedes FinishWriteBack.
+func (c *Client) WriteBackTakenDownEnds(ctx context.Context, retired StreamRecord) error {
+	current, err := c.ReadRevocation(ctx, retired.Stream)
+	if err != nil || current.Takedown.Epoch < retired.Epoch {
+		return err
+	}
+	var ends []EndedBroadcast
+	for _, hash := range retired.EndedBroadcasts {
+		ends = append(ends, EndedBroadcast{retired.Stream, hash})
+	}
+	return c.writeEnds(ctx, c.GetPosition().Generation, ends)
+}
+
+func (c *Client) writeEnds(ctx context.Context, generation Generation, ends []EndedBroadcast) error {
+	var writes []clientv3.Op
+	for _, end := range ends {
+		key := end.getKey()
+		writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
+	}
+	return c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes)
+}
+
 func getEndedPrefix(stream string) string { return endedPrefix + stream + "/" }
 
-// addEndedBroadcasts adds the result of a read of getEndedPrefix to r.
+func (e EndedBroadcast) getKey() string {
+	return getEndedPrefix(e.Stream) + strconv.FormatUint(e.Hash, 10)
+}
+
+// addEndedBroadcasts adds the result of a read below getEndedPrefix to r.
 func (r *StreamRecord) addEndedBroadcasts(read *etcdserverpb.ResponseOp) {
 	for _, entry := range read.GetResponseRange().Kvs {
 		hash, err := strconv.ParseUint(string(entry.Key[len(getEndedPrefix(r.Stream)):]), 10, 64)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,9 +42,14 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
 	}
 	record, err := c.decodeStreamReads(stream, result.responses[:2])
+	if record.NeedsKey { // No swap has stored the end of a takedown.
+		c.retained.observeRecord(record)
+	}
 	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor
 	if floor > 0 && record.Epoch <= floor {
 		record.EndedFenceID = getValue(result.responses[2])
+	}
+	if floor > 0 {
 		record.addEndedBroadcasts(result.responses[3])
 	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
@@ -67,7 +73,8 @@ func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 
 // SwapStream stores record if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
-// The error is ErrMemberLive if one of record.ExpiredHolders holds its lease.
+// The error is ErrMemberLive if one of record.ExpiredHolders holds its lease. An end of record.BroadcastID
+// that a server has written back is a conflict, until record has it.
 func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
 	if err := c.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
@@ -87,9 +94,16 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	} else if record.Retired != record.isStoredAsRetired {
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
+	conflictReads := buildStreamReads(record.Stream)
+	// The caller's record may precede the write-back of its broadcast's end, or may have dropped that end again.
+	end := EndedBroadcast{record.Stream, HashBroadcastID(record.BroadcastID)}
+	checksEnd := c.GetPosition().Generation.NumberFloor > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
+	if checksEnd {
+		conditions, conflictReads = append(conditions, compareRevision(end.getKey(), 0)), append(conflictReads, clientv3.OpGet(end.getKey()))
+	}
 	keyReads := buildKeyReads(record.Stream) // With them, an owner needs no further read for IsKeyCurrent.
 	result, err := c.swaps.commitOperations(ctx, activePrefix+record.Stream,
-		clientv3.OpTxn(conditions, append(writes, keyReads...), append(buildStreamReads(record.Stream), keyReads...)))
+		clientv3.OpTxn(conditions, append(writes, keyReads...), append(conflictReads, keyReads...)))
 	if err == nil {
 		err = c.cacheKeyReads(record.Stream, result.responses[0].GetResponseTxn().Responses, result.revision, time.Time{})
 	}
@@ -109,6 +123,9 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 		return c.SwapStream(ctx, record)
 	}
 	if err != nil || !result.isRepeated {
+		if checksEnd {
+			current.addEndedBroadcasts(response.Responses[2])
+		}
 		return current, false, err
 	}
 	// The conflict may be with another attempt of this same call.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
@@ -290,17 +288,17 @@ func listFormerHolders(previous, next metadata.StreamRecord) (ids []cluster.Node
 func endBroadcast(record *metadata.StreamRecord) {
 	if record.BroadcastID != "" {
 		kept := record.EndedBroadcasts[max(len(record.EndedBroadcasts)+1-maxEndedBroadcasts, 0):]
-		record.EndedBroadcasts = append(slices.Clone(kept), xxh3.HashString(record.BroadcastID))
+		record.EndedBroadcasts = append(slices.Clone(kept), metadata.HashBroadcastID(record.BroadcastID))
 		record.BroadcastID = ""
 	}
 }
 
 func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
-	return slices.Contains(record.EndedBroadcasts, xxh3.HashString(broadcastID))
+	return slices.Contains(record.EndedBroadcasts, metadata.HashBroadcastID(broadcastID))
 }
 
 // isLastBroadcast reports whether broadcastID has ended, and no other has started since.
 func isLastBroadcast(record metadata.StreamRecord, broadcastID string) bool {
 	count := len(record.EndedBroadcasts)
-	return record.BroadcastID == "" && count > 0 && record.EndedBroadcasts[count-1] == xxh3.HashString(broadcastID)
+	return record.BroadcastID == "" && count > 0 && record.EndedBroadcasts[count-1] == metadata.HashBroadcastID(broadcastID)
 }

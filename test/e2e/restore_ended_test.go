@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// waitForStateFile waits until the file name of server id contains text, or until it does not.
+func waitForStateFile(t *testing.T, c *testcluster.Cluster, id, name, text string, expected bool) {
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if content, err := os.ReadFile(filepath.Join(c.GetNode(id).DataDir, name)); strings.Contains(string(content), text) != expected {
+			return fmt.Errorf("%s of %s = %q, expected it to contain %q: %v: %w", name, id, content, text, expected, err)
+		}
+		return nil
+	})
+}
+
+func TestBroadcastStaysEndedAcrossATakedownAndARestore(t *testing.T) {
+	for _, steps := range [][]string{
+		{"takedown", "restore"},
+		{"takedown", "restore", "takedown"},
+		{"kill holders", "takedown", "restore", "start holders"},
+		{"kill holders", "restore", "unconfirmed takedown", "start holders"},
+	} {
+		t.Run(strings.Join(steps, ","), func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 4})
+			key, backupPath := c.CreateKey("show"), filepath.Join(t.TempDir(), "backup.json")
+			c.RunCommand("etcd", "backup", backupPath)
+			waitForUploadStatus(t, c, http.StatusCreated, "show", key, "ended", 0)
+			stream := c.GetStream("show")
+			var stoppedIDs []string
+			for _, step := range steps {
+				switch step {
+				case "takedown":
+					waitForStatus(t, http.StatusNoContent, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
+					for _, id := range []string{stream.Owner, stream.Backup} {
+						waitForStateFile(t, c, id, "held-streams.json", "show", stoppedIDs != nil)
+					}
+				case "unconfirmed takedown":
+					waitForStatus(t, http.StatusServiceUnavailable, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
+					waitForUploadStatus(t, c, http.StatusUnauthorized, "show", key, "ended", 1)
+				case "kill holders":
+					stoppedIDs = []string{stream.Owner, stream.Backup}
+					c.KillNode(stream.Owner)
+					c.KillNode(stream.Backup)
+				case "start holders":
+					c.RestartNodes(stoppedIDs...)
+				case "restore":
+					runningIDs := slices.DeleteFunc(c.ListIDs(cluster.RoleServer, cluster.RoleDirectory), func(id string) bool { return slices.Contains(stoppedIDs, id) })
+					c.KillNode(etcdID)
+					c.WipeDisk(etcdID)
+					c.RestartNodes(etcdID)
+					waitForHistoryLostGaugeOf(t, c, runningIDs, 1)
+					c.RunCommand("etcd", "restore", backupPath)
+					waitForHistoryLostGaugeOf(t, c, runningIDs, 0)
+				}
+			}
+			key = c.CreateKey("show")
+			waitForUploadStatus(t, c, http.StatusConflict, "show", key, "ended", 1)
+			waitForUploadStatus(t, c, http.StatusCreated, "show", key, "next", 0)
+		})
+	}
+}
