@@ -1,4 +1,4 @@
-# An outage during a small segment got a fast link refused
+# An outage during a small segment got a fast link refused (partly open)
 
 **Found by** an independent, model-run test of delivery. After 0.5 s of packet loss during a 30 kB segment, the server predicted 22 s for the next one of 1.5 MB.
 
@@ -18,3 +18,20 @@ A body of the declared size then said nothing about one of four times that, whic
 
 **Tests.** `TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused`, `TestOutageInOneSmallBodyShowsNoSlowLink`, `TestOutagesInTwoSmallBodiesDoNotOutweighALargeOne`. The second had also required the false refusal.
 `TestSlowLinkThatHasHadOnlySmallBodiesIsRefusedInTime` replaces that part: it checks the 6 s on a slow link, for each kind of client.
+
+## That limit made a body late: fixed
+
+**Found by** an independent, model-run test of the fix. On a link of a third of the bitrate, a backlog of 180, 180 and 520 kB ended 7.3 s after its save, without a marker or a refusal.
+
+**Cause.** The prediction of 2 s made the link count as adequate, and an adequate link gets an old segment with the deadline of a first body. The body met that deadline, so it was not reset.
+
+**Fix.** The limit extends no deadline. It applies only while the chosen body's own deadline is over 2.4 s away, which leaves time for the early reset. Later, the measurements decide.
+
+**Test.** `TestSlowLinkGetsNoLateBodyAfterABacklogOfSmallOnes`.
+
+## Open: an old segment after outages
+
+That fix has a cost. A fast link that has had only small bodies, with outages in the last two, is again refused a large segment that is already 2.6 s old, or skips it.
+A slow link gives the same reports. If both get the body, the slow one learns of its reset after 4.6 s at the earliest, and a new connection of 1.5 s makes its refusal late. So the answer is 503.
+
+**Test.** The case "with an old segment" of `TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused`, an expected failure.

@@ -20,6 +20,7 @@ Each row has two executions that look the same to every running node, and an exp
 |---|---|---|---|
 | After a reset, a viewer that drops the response's token gets another body at a new address | A new viewer joins | One slow link would stop all joins of its stream | `TestResetBodyIsRefusedOnlyToItsOwnViewer` |
 | A new viewer with that address and `User-Agent` is refused once | The slow viewer repeats its join | It is the answer today, and this row is its cost | The same |
+| After a reset, a viewer gets another body from a server that has no announcement: that server is cut off, the slot has ended, or the viewer has no token and a loopback address | A new viewer joins, or one resumes after a crash of its server | It would refuse every join, and drop displaced viewers. Longer announcements would only move the limit, and refuse more joins of others | `TestRepetitionOfALostRequestIsRefusedWithoutAnAnnouncement` |
 | A body is late behind a proxy that buffers it, if the client ignores `Bitlark-Body-Timeout` | A fast link acknowledges the same bytes | It would refuse every fast link | `TestBodyBehindABufferingProxyIsInTimeOrRefused` |
 | After a reset, the refusal is late because the client waits at paused nodes | The client has left | No request arrives that could get it. A verdict before 2 s would reset adequate links | `TestRefusalAfterAResetIsInTimeIfTheClientAsksPausedNodes` |
 | A redirect has no answer in time, because its region pauses | The region runs | No viewer could be moved. Another order of standbys only changes which nodes must pause | `TestRedirectIsAnsweredInTimeIfItsRegionPauses` |

@@ -3,11 +3,13 @@ package delivery
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 func TestNewestSegmentOfABacklogIsInTimeOnALinkNearTheBitrate(t *testing.T) {
@@ -84,6 +86,40 @@ func TestResetBodyIsRefusedOnlyToItsOwnViewer(t *testing.T) {
 					}
 				})
 				time.Sleep(time.Second) // The links finish their last packets.
+			})
+		})
+	}
+}
+
+func TestRepetitionOfALostRequestIsRefusedWithoutAnAnnouncement(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		address            string
+		delay              time.Duration
+		losesAnnouncements bool
+	}{
+		"at a server that is cut off": {"192.0.2.1", time.Millisecond, true},
+		"after the end of the slot":   {"192.0.2.1", timeouts.SlotLease + timeouts.SilenceTimeout + maintenanceInterval, false},
+		"from a loopback address":     {"127.0.0.1", time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWithCapacity(t, 100*shapedBitrateBps, func(t *testing.T, f *fixture) {
+				for _, server := range f.servers {
+					server.options.GetClientAddress = func(*http.Request) netip.Addr { return netip.MustParseAddr(testCase.address) }
+				}
+				f.saveShapedSegment()
+				if _, isComplete := f.receiveOnLink(f.startNetwork(), shapedJoinURL, 20*time.Second); isComplete {
+					t.Fatal("a body of 20s is complete, expected a reset")
+				}
+				if time.Sleep(testCase.delay); testCase.losesAnnouncements {
+					f.servers["b"].lostRequests.Clear()
+				}
+				response := f.sendRequest(http.MethodGet, replaceServer(shapedJoinURL, "b"))
+				knownissue.ExpectFailure(t, func(t testing.TB) {
+					if response.Code != http.StatusServiceUnavailable {
+						t.Errorf("status = %d, expected 503", response.Code)
+					}
+				})
+				time.Sleep(time.Second) // The link finishes its last packet.
 			})
 		})
 	}

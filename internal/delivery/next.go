@@ -128,9 +128,8 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
 		BitrateBps: proven.Location.BitrateBps, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
 	}
-	if state.Estimate, p.needsMeasurement = p.extrapolateEstimate(findLargestAbove(proven.Snapshot, after), state.BitrateBps); p.needsMeasurement {
-		state.BitrateBps = 0 // No measurement can be compared with it.
-	}
+	var limited selection.Estimate
+	state.Estimate, limited = p.extrapolateEstimate(findLargestAbove(proven.Snapshot, after), state.BitrateBps)
 	if self := &p.service.options.Self; state.IsNewPath && p.Region != self.Region {
 		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {
 			state.NewPathRoundTrip = cluster.EstimateRoundTrip(origin, self.Coordinates)
@@ -148,7 +147,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	if state.Now = time.Now(); cmp.Or(successor, newest).SavedAt.Before(p.receivedAt) {
 		state.ReplayedUntil = p.replayedUntil
 	}
-	switch p.choice = selection.ChooseSegment(state); p.choice.Action {
+	switch p.choice, p.needsMeasurement = selection.ChooseWithLimitedEstimate(state, limited); p.choice.Action {
 	case selection.SendSuccessor:
 		p.body = successor
 	case selection.SendNewest:
@@ -156,14 +155,14 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	}
 }
 
-// extrapolateEstimate returns the estimate for a body of size bytes. isLimited is true if only much smaller bodies suggest a slower link.
-func (p *poll) extrapolateEstimate(size int, bitrateBps int64) (estimate selection.Estimate, isLimited bool) {
-	unlimited, limited := p.estimate, p.estimate.LimitExtrapolation(size, bitrateBps)
+// extrapolateEstimate returns the estimate for a body of size bytes. limited differs from it if only much smaller bodies suggest a slower link.
+func (p *poll) extrapolateEstimate(size int, bitrateBps int64) (unlimited, limited selection.Estimate) {
+	unlimited, limited = p.estimate, p.estimate.LimitExtrapolation(size, bitrateBps)
 	if p.after > 0 && p.after == p.history.GetHighestNumber() { // The measured body was complete.
 		unlimited = p.estimate.BoundExtrapolation(p.previousEstimate, size)
 		limited = p.estimate.BoundExtrapolation(p.previousEstimate.LimitExtrapolation(size, bitrateBps), size)
 	}
-	return limited, limited != unlimited
+	return unlimited, limited
 }
 
 // findLargestAbove returns the size of the largest retained segment above after.

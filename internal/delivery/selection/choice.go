@@ -98,6 +98,28 @@ func ChooseSegment(state State) Choice {
 	return choice
 }
 
+// ChooseWithLimitedEstimate is ChooseSegment with limited, a result of LimitExtrapolation, in place of state.Estimate. If the link
+// is slow after all, only an early reset is in time. So a body whose own deadline is too near for one is chosen by state.Estimate.
+func ChooseWithLimitedEstimate(state State, limited Estimate) (choice Choice, needsMeasurement bool) {
+	if limited == state.Estimate {
+		return ChooseSegment(state), false
+	}
+	assumed := state
+	assumed.Estimate, assumed.BitrateBps = limited, 0 // No measurement can be compared with the bitrate.
+	if choice = ChooseSegment(assumed); state.IsFirst {
+		return choice, true
+	}
+	deadline := state.Newest.getDeadline()
+	if choice.Action == SendSuccessor {
+		deadline = state.Successor.getDeadline()
+	}
+	if deadline.Sub(state.Now) <= timeouts.SegmentDuration+timeouts.PathAllowance {
+		return ChooseSegment(state), false
+	}
+	choice.Deadline = timing.GetEarlier(choice.Deadline, deadline)
+	return choice, true
+}
+
 // chooseByDeadline returns the successor if it is in time, and is owed or leaves time for the newest. Otherwise
 // it returns the newest. It refuses a link that carries that within timeouts.SegmentDuration only below the bitrate.
 func chooseByDeadline(state State) Choice {
