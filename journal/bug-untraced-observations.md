@@ -19,26 +19,24 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 |---|---|
 | Two fMP4 files that had got 409 were saved 8 s later in the next run, with the wrong section and no marker. A second forwarded copy is suspected | Once, at 0514afc, on saturated cores. Not seen again on real processes. A forwarded copy now [keeps the time of its first arrival](bug-ffmpeg-runs.md), and `TestForwardedCopiesKeepTheirTimeAcrossAPause` shows the suspected sequence: without that time, two fragments get the next run's section |
 | Six ffmpeg streams of one directory node saved nothing for 35 s after its pause of 35 s, and nothing was logged | 1 of 7 such pauses at 0514afc; 0 of 2 at 074a7c2. Not reproduced in 4 pauses at 9a9aa73 and 12 at 0ea1930, with six streams each. At 9a9aa73 the backlog overflowed a queue of 24 files and took over 5 s to save. [It now holds 48](bug-ffmpeg-runs.md) |
-| An abandoned broadcast stayed live beyond 95 s | [Traced and fixed](bug-idle-broadcast-stays-live.md#after-a-failover) for a failover. After a restore or a restart of both holders, the 90 s still begin again |
+| An abandoned broadcast stayed live beyond 95 s | [Traced and fixed](bug-idle-broadcast-stays-live.md#after-a-failover) for a failover, and [for a restore or a restart of both holders](bug-idle-broadcast-stays-live.md#after-a-restart-of-both-holders) |
 | Saves took 1.0 to 1.7 s during drains, and just after etcd lost its majority | Five runs; 074a7c2 had none in the one that was compared. Reproduced only on a busy machine: [see below](#slow-saves) |
 | A holder that was cut off served one segment 8.1 s after a takedown | Once, in seed 1505 at 168e9e4. [Reproduced and fixed](bug-cut-off-servers-serve-takedown.md) |
-| Abandoned broadcasts stayed live beyond 90 s | Six runs with faults at 168e9e4 and 93e177f; not compared with the documented extensions |
-| A killed, unnamed ffmpeg run lost its last one or two files across a pause of all directory nodes | Twice, at 686ea40 and ee271c1 |
-| A lower run name interrupts a running higher one whose files last 6 to 10 s | Seen after 65473fe |
+| Abandoned broadcasts stayed live beyond 90 s | Six runs with faults at 168e9e4 and 93e177f, which were not kept. [Two causes are fixed](bug-idle-broadcast-stays-live.md#after-a-restart-of-both-holders) |
+| A killed, unnamed ffmpeg run lost its last one or two files across a pause of all directory nodes | Twice, at 686ea40 and ee271c1. [Reproduced and fixed](bug-ffmpeg-directory-pause.md) |
+| A lower run name interrupts a running higher one whose files last 6 to 10 s | Seen after 65473fe. [Traced and fixed](bug-ffmpeg-two-encoders.md#with-names) |
 | The black-box check reported `overload/expired-token-outranked` after `wipe-etcd-in-restart` | 1 of 3 runs, and also at 9a9aa73 |
 | Two of 50 concurrent key calls without a version, for one stream, got 503 | Once; none at 074a7c2 |
 | A new stream got no acknowledgement for 30 s | Once, among 1,100 streams on shared cores; not in two further runs |
-| A drained server with a stalled disk had not exited 6 s after SIGTERM | Once |
+| A drained server with a stalled disk had not exited 6 s after SIGTERM | Once. [Reproduced and fixed](bug-stalled-disk-blocks-exit.md) |
+| A metadata node exited with 1 after SIGTERM | Once. [Reproduced and fixed](bug-metadata-exit-status.md) |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
 12 broadcasts each, exactly the 23 broadcasts of which that server was a holder stopped, and the other 13 paused for at most 0.6 s. A restarted holder needs a new epoch, which a fence must refuse; the manual now says so.
 
-Only read, not run:
-
-- Copies from before a restore may go unrepaired once a record names them, and a record's final mark may outlast a fence on a wrong volume.
-- A restore keeps an outdated record of an ffmpeg run. If the window is lost too, an unnamed fMP4 run can get an older section.
-- With `max_fails=0`, nginx keeps trying an unreachable directory node.
+Three leads from reading the code were reproduced and fixed: [unrepaired copies from before a restore](bug-copies-outside-restored-record.md), [a final mark that outlasted its fence](bug-outdated-record-after-restore.md#the-mark-outlasted-its-fence)
+and [an outdated record of an ffmpeg run](bug-ffmpeg-record-after-restore.md). That nginx keeps trying an unreachable directory node is a [measured cost](bug-nginx-excludes-running-nodes.md).
 
 ## Slow saves
 

@@ -24,6 +24,7 @@ import (
 // RunMetadata runs an embedded etcd member until ctx ends. etcd opens its own sockets, so
 // environment.Listen applies only to the listener of /healthz and /metrics.
 func RunMetadata(ctx context.Context, settings config.Metadata, environment Environment) error {
+	stopContext := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	environment = environment.applyDefaults(settings.ID)
@@ -67,7 +68,9 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 		}
 		return nil
 	})
-	err = group.Wait()
+	if err = group.Wait(); stopContext.Err() != nil { // The stop can close the listener before it cancels the group.
+		err = nil
+	}
 	if state.startErr == nil {
 		state.etcd.Close()
 	}
