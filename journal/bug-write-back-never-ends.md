@@ -19,7 +19,7 @@ member in the same process on three cores, two runs each:
 So 1,200 servers would have needed over a minute there, with 38,000 transactions in flight and a timeout of 3 s, and now need 3 to 40 s. That is calculated; no run had 1,200 clients. No request comes near etcd's limits of size.
 
 **Other timeouts over several requests.** I read each one that was added since 074a7c2, and timed the admin calls in four regions at 250 ms, one of them without a member. All succeeded within their 5 s: raids in up to 3.0 s, a key in 3.8 s,
-a takedown in 4.0 s, a drain in 4.1 s and a removal in 1.7 s. The drain now reads the other servers in one request. A starting etcd member had 2 s for up to nine round trips with another, and now has 5 s more once that has answered.
+a takedown in 4.0 s, a drain in 4.1 s and a removal in 1.7 s. Through a distant follower, [some did not](bug-timeouts-far-from-etcd.md). The drain now reads the other servers in one request. A starting etcd member had 2 s for up to nine round trips with another, and now has 5 s more once that has answered.
 
 **Cost.** At 250 ms the broadcasts resume 8 to 14 s after the restore, against 8 to 11 s at 074a7c2, in one run each. In four regions at 150 ms they took 5 to 11 s.
 

@@ -26,6 +26,8 @@ const (
 	// deliveryTimeout covers two new connections between regions. It leaves time for another attempt after a takeover.
 	deliveryTimeout    = 1500 * time.Millisecond
 	deliveryRetryDelay = 100 * time.Millisecond
+	// revocationTimeout covers a commit of up to commandTimeout, and then the holders' confirmation. Clients wait 10 s.
+	revocationTimeout = 8500 * time.Millisecond
 )
 
 // receipt is a server's answer to a revocation that it has applied.
@@ -80,7 +82,11 @@ type Revoker struct {
 
 // RotateKey overrides that of metadata.Client.
 func (r Revoker) RotateKey(ctx context.Context, stream string) (string, error) {
-	key, err := r.Client.RotateKey(ctx, stream)
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	commitContext, cancelCommit := context.WithTimeout(ctx, commandTimeout)
+	defer cancelCommit()
+	key, err := r.Client.RotateKey(commitContext, stream)
 	if err != nil {
 		return "", err
 	}
@@ -89,8 +95,10 @@ func (r Revoker) RotateKey(ctx context.Context, stream string) (string, error) {
 
 // TakeDownStream overrides that of metadata.Client.
 func (r Revoker) TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error {
+	commitContext, cancelCommit := context.WithTimeout(ctx, commandTimeout)
+	defer cancelCommit()
 	var formerHolders []cluster.NodeID
-	err := r.Client.TakeDownStream(ctx, stream, func(record metadata.StreamRecord) metadata.StreamRecord {
+	err := r.Client.TakeDownStream(commitContext, stream, func(record metadata.StreamRecord) metadata.StreamRecord {
 		formerHolders = record.FormerHolders
 		return retireRecord(record)
 	})

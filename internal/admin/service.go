@@ -74,19 +74,19 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 		api.RouteRemoveNode:   api.NewJSONHandler(s.removeNode),
 		api.RouteListStreams:  api.NewJSONHandler(s.listStreams),
 		api.RouteStreamHealth: api.NewJSONHandler(s.getStreamHealth),
-		api.RouteAnnounceRaid: newStreamHandler(s.announceRaid),
-		api.RouteCancelRaid:   newStreamHandler(s.cancelRaid),
-		api.RouteTakeDown:     newStreamHandler(s.takeDownStream),
+		api.RouteAnnounceRaid: newStreamHandler(commandTimeout, s.announceRaid),
+		api.RouteCancelRaid:   newStreamHandler(commandTimeout, s.cancelRaid),
+		api.RouteTakeDown:     newStreamHandler(revocationTimeout, s.takeDownStream),
 	} {
 		mux.Handle(pattern, s.options.Directory.RequireAdmin(handler))
 	}
 }
 
 // newStreamHandler returns a handler that calls serve with the request's stream, for at most
-// commandTimeout. serve returns an error only if it has written nothing.
-func newStreamHandler(serve func(ctx context.Context, writer http.ResponseWriter, request *http.Request, stream string) error) http.HandlerFunc {
+// timeout. serve returns an error only if it has written nothing.
+func newStreamHandler(timeout time.Duration, serve func(ctx context.Context, writer http.ResponseWriter, request *http.Request, stream string) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
 		stream, err := api.GetStreamName(request)
 		if err == nil {

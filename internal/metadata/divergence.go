@@ -6,19 +6,21 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	grpcmetadata "google.golang.org/grpc/metadata"
+
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // ComparisonHeader marks the gRPC requests of CompareHistories. A member must answer them while it holds all others.
 const ComparisonHeader = "bitlark-history-comparison"
 
-// restoreComparisonTimeout is the time that a restore waits for a member that may be down.
-const restoreComparisonTimeout = 2 * time.Second
+// restoreComparisonTimeout is the time that a restore waits for a member that may be down. A connection takes four round
+// trips, a local read one, and a linearizable read through a follower three, or four after another in progress.
+const restoreComparisonTimeout = 9 * timeouts.PathAllowance
 
 // ErrDiverged indicates that two members of one etcd cluster have different contents at one revision. Raft
 // does not detect that after a majority has lost data: it takes entries of equal index and term for equal.

@@ -122,9 +122,16 @@ func TestRestoreRefusesEndpointsWithDifferentHistories(t *testing.T) {
 	other.StartClient(t, cluster.Member{ID: "a"})
 	waitForServingMembers(t, etcd.Members...)
 	etcd.Endpoints = append(etcd.Endpoints, other.Endpoints...)
-	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
-	if !errors.Is(err, metadata.ErrDiverged) {
-		t.Errorf("restore = %v, expected ErrDiverged", err)
+	// With these single members, the longer round trip gives the comparison the time that it takes through distant followers.
+	for _, roundTrip := range []time.Duration{0, 550 * time.Millisecond} {
+		options := etcd.NewOptions(t, cluster.Member{})
+		options.Dial = metadatatest.NewDelayedDial(func() time.Duration { return roundTrip })
+		maintenance, err := metadata.NewMaintenance(options)
+		requireSuccess(t, err)
+		t.Cleanup(maintenance.Close)
+		if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}); !errors.Is(err, metadata.ErrDiverged) {
+			t.Errorf("restore with a round trip of %v = %v, expected ErrDiverged", roundTrip, err)
+		}
 	}
 }
 

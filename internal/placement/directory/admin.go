@@ -16,10 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/placement/directory/wire"
 )
 
-const (
-	rotateKeyTimeout    = 5 * time.Second
-	listReplicasTimeout = 1500 * time.Millisecond
-)
+const listReplicasTimeout = 1500 * time.Millisecond
 
 // RequireAdmin returns a handler that calls next only for requests with the admin token, and attaches their api.Command.
 func (s *Service) RequireAdmin(next http.Handler) http.Handler {
@@ -39,9 +36,7 @@ func (s *Service) rotateKey(request *http.Request) (api.KeyResult, error) {
 	if err != nil {
 		return api.KeyResult{}, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), rotateKeyTimeout)
-	defer cancel()
-	key, err := s.options.Metadata.RotateKey(ctx, stream)
+	key, err := s.options.Metadata.RotateKey(request.Context(), stream) // admin.Revoker sets the timeouts.
 	return api.KeyResult{Key: key}, err
 }
 

@@ -76,3 +76,14 @@ func TestSlowConfirmationAsksOneDirectoryNode(t *testing.T) {
 		}
 	})
 }
+
+// A confirmation through a distant follower takes four round trips of 250 ms.
+func TestServerFarFromEtcdLearnsThatAStreamIsOffline(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Second)
+		f.metadata.barrierDelay.Store(int64(1050 * time.Millisecond))
+		if _, _, err := f.servers["east-server-0"].LocateStream(t.Context(), "unknown"); !errors.Is(err, cluster.ErrStreamUnknown) {
+			t.Errorf("error = %v, expected ErrStreamUnknown", err)
+		}
+	})
+}

@@ -88,9 +88,13 @@ func (m *fakeMetadata) WatchStreams(ctx context.Context, observer metadata.Strea
 	return nil
 }
 
-func (m *fakeMetadata) WaitForStreamWatch(context.Context) error {
+func (m *fakeMetadata) WaitForStreamWatch(ctx context.Context) error {
 	m.barrierCount.Add(1)
-	time.Sleep(time.Duration(m.barrierDelay.Load()))
+	select {
+	case <-time.After(time.Duration(m.barrierDelay.Load())):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Now().Before(m.loadedAt) {

@@ -38,7 +38,11 @@ func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.Locat
 	location := r.findLocation(request.Stream)
 	var err error
 	if !request.SkipConfirmation && (location == nil || !location.Live) { // The watch may have missed a new broadcast.
-		ctx, cancel := context.WithTimeout(ctx, locateBarrierTimeout)
+		timeout := barrierTimeout // An unknown stream has no answer without etcd.
+		if location != nil {
+			timeout = locateBarrierTimeout
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		location, err = r.confirmLocation(ctx, request.Stream)
 	}

@@ -175,7 +175,11 @@ func (a *Agent) HasWaitingViewers(region string) bool { return a.holds.IsHeld(ti
 // callDirectory asks the directory nodes in order. A node of the server's region that answers
 // moves to the front, so a paused node delays only one call.
 func callDirectory[Response any](ctx context.Context, a *Agent, waitsForEtcd bool, call func(context.Context, directorypb.DirectoryClient) (*Response, error)) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if waitsForEtcd {
+		timeout = timeouts.HoldTime // A confirmation takes up to four round trips between regions.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	order := a.getCallOrder()
 	delay, startedAt := a.hedgeDelay.GetDelay(minHedgeDelay), time.Now()
