@@ -75,6 +75,7 @@ func (d *decision) isEndOfCurrentRun(end playlistEnd) (bool, error) {
 	isSuspect := slices.ContainsFunc(d.earlier, func(other *run) bool {
 		return other.isRecent() && other.First.RunName == end.RunName && other.mayEndWith(end.lastIndex)
 	})
+	namesLaterRun := end.RunName != 0 && (current == nil || end.RunName > current.First.RunName)
 	switch {
 	case isPossible && !isSuspect && current.newest.Index == end.lastIndex && current.hasSaved() && !current.hasEnded():
 		if end.RunName == 0 && end.StartedAt.Sub(current.newestAt) > paceTolerance && waitTime < listingTimeout { // It may have overtaken the files of a later run.
@@ -82,6 +83,8 @@ func (d *decision) isEndOfCurrentRun(end playlistEnd) (bool, error) {
 		}
 		return true, nil
 	case waitTime < reorderDelay: // The playlist may have overtaken the only file of a run.
+		return false, errUndecided
+	case namesLaterRun && waitTime < arrivalDelay: // A server that is saving a backlog does not record the files behind it.
 		return false, errUndecided
 	case !isPossible, isSuspect && !current.mayEndAt(end, d.open):
 		return false, nil

@@ -46,6 +46,23 @@ func TestFastRunsThatRotateAmongServersAreAllSaved(t *testing.T) {
 	const runCount, recordDelay = 6, 100 * time.Millisecond
 	expectAllSaved(t, runFastRuns(t, runCount, recordDelay, false), runCount)
 	expectAllSaved(t, runFastRuns(t, runCount, recordDelay, true), runCount)
+	expectAllSaved(t, runFastRuns(t, runCount, recordDelay*6/5, true), runCount)
+}
+
+func TestEndOfANamedRunWaitsForTheStartOfThatRun(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', false), encodeRun(t, 'b', false)}
+	drawn, random := backlogCase{description: "files 3 s after their playlists"}, rand.New(rand.NewPCG(0, 0))
+	for position, encoded := range encodings {
+		drawn.addRun(random, process{
+			encodedRun: encoded, fileCount: 2, runName: position + 1, hasEnd: true, startAt: time.Duration(position) * 10 * time.Second, requestInterval: time.Millisecond,
+		})
+		for index, request := range drawn.requests {
+			if strings.HasSuffix(request.name, ".ts") {
+				drawn.requests[index].delay = 3 * time.Second
+			}
+		}
+		drawn.checkSaved(t, encodings)
+	}
 }
 
 // Each server sees a part of the files and playlists, and the fragments of every run have the same indexes and timestamps.

@@ -49,7 +49,7 @@ type history struct {
 // refreshHistory replaces e.history, unless that is recent and was loaded after since.
 func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 	previous := e.history
-	if previous.loadedAt.After(since) && time.Since(previous.loadedAt) < historyLifetime && (previous.hasRecords || !e.needsRecords) {
+	if previous.loadedAt.After(since) && time.Since(previous.loadedAt) < e.getHistoryLifetime() && (previous.hasRecords || !e.needsRecords) {
 		return nil
 	}
 	if slices.ContainsFunc(e.queue.copyBacklog().files, e.isRoutine) { // Its save would outdate the new history.
@@ -71,6 +71,15 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 	}
 	loaded.loadedAt, e.history = time.Now(), loaded
 	return nil
+}
+
+// getHistoryLifetime is shorter while several servers save a backlog. Each file then waits until its server has seen the previous one's save.
+func (e *encoder) getHistoryLifetime() time.Duration {
+	isAtOtherServer := func(c *candidate) bool { return !c.isLocal && !c.isObsolete && time.Since(c.StartedAt) < saveTimeout }
+	if e.decision != nil && e.decision.findCandidate(isAtOtherServer) != nil {
+		return pollInterval / 2
+	}
+	return historyLifetime
 }
 
 // invalidateHistory makes the next step read the cluster's state, which this server is changing.
