@@ -9,7 +9,7 @@
 Each directory node now relays the holds that it has first-hand, marked so that they go no further. A hold passes if any directory node reaches both sides. Relaying without a limit was not built:
 each transit lengthens a hold, so one could circulate for ever.
 
-**Cost.** While a hold exists anywhere nearby, every directory node sends its subscribers up to four messages a second for each held region. 074a7c2 ignores the relayed holds.
+**Cost.** While a hold exists anywhere nearby, every directory node sends its subscribers messages: at first up to four a second for each held region, and [now](bug-cpu-shortage.md) about one in 2 s. 074a7c2 ignores the relayed holds.
 
 **Test.** `TestAdmissionHoldPassesACutBetweenTwoNodes`.
 

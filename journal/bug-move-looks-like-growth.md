@@ -9,7 +9,7 @@ a growing audience, so the fourth viewer's replica was kept for `ShrinkDelay`.
 **Fix.** A reserved slot counts only from its first response. Two servers report at different instants, so the directory node also raises its count of the
 audience only by admissions, which exclude moves.
 
-**Tests.** `TestViewerOnTwoServersIsNoGrowth`, `TestMovingViewerCountsOnOneServer`. The end-to-end test is unchanged.
+**Tests.** `TestMovingViewerCountsOnOneServer`. [A later fix](bug-small-raid-loses-replica.md) removed the threshold and its test, so the end-to-end test now always waits for `ShrinkDelay`.
 
 ## Two other tests that could fail by chance
 
