@@ -20,8 +20,9 @@ const (
 	metadataTimeout = 3 * time.Second
 	// repairGrantTimeout is below the silence after which the requester asks another source.
 	repairGrantTimeout = 2300 * time.Millisecond
-	// maxStoredSends bounds the segments that wait to be read from disk and sent.
-	maxStoredSends = 512
+	// maxStoredSends bounds the segments that wait to be read from disk and sent. It exceeds the egress queue of
+	// repair, so a busy link refuses a fetch instead of dropping it, and leaves room for the tails of takeovers.
+	maxStoredSends = 8192
 )
 
 // effects implements ownership.Effects. Its methods run while Service.mu is held.

@@ -15,6 +15,9 @@ import (
 const (
 	maxFetchesPerStream = 16
 	maxFetchesPerNode   = 64
+	// maxRepairRoundTrips overrides both limits. It is about the number of segments of DefaultDuration in a
+	// window, so shorter segments add fetches, but few bytes in flight.
+	maxRepairRoundTrips = 160
 	// RepairConnectionCount is the number of connections on which a source answers. One carries a TCP
 	// window in each round trip, which is under 1 Gbit/s between continents.
 	RepairConnectionCount = 4
@@ -121,12 +124,13 @@ func (s *stream) advanceRepair() {
 		r.retries, r.isStalled = nil, false
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
-	fetchLimit := maxFetchesPerStream
+	minFetchLimit := 1 + (len(s.window.entries)+r.countFetchable())/maxRepairRoundTrips
+	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
 	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
 	}
-	// Every stream may have one fetch, because a source reserves bandwidth only while it gets requests.
-	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit && (n.fetchCount < maxFetchesPerNode || len(r.fetches) == 0) &&
+	// Every stream may have at least one fetch, because a source reserves bandwidth only while it gets requests.
+	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit && (n.fetchCount < maxFetchesPerNode || len(r.fetches) < minFetchLimit) &&
 		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() {
 		next := r.takeNextFetch()
 		key := next.key

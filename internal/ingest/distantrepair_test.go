@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+)
+
+// latencyConn delivers each write after latency, in order and at any rate.
+type latencyConn struct {
+	net.Conn
+	latency *atomic.Int64
+
+	mu sync.Mutex
+	// lastDelivery, unless nil, is closed once the latest write has been delivered.
+	lastDelivery chan struct{}
+}
+
+func (c *latencyConn) Write(data []byte) (int, error) {
+	latency := time.Duration(c.latency.Load())
+	if latency == 0 {
+		return c.Conn.Write(data)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	copied, previous, delivery := bytes.Clone(data), c.lastDelivery, make(chan struct{})
+	c.lastDelivery = delivery
+	time.AfterFunc(latency, func() {
+		defer close(delivery)
+		if previous != nil {
+			<-previous
+		}
+		_, _ = c.Conn.Write(copied) // The reader reports a closed connection.
+	})
+	return len(data), nil
+}
+
+func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
+	const roundTrip, duration = 300 * time.Millisecond, 50 * time.Millisecond
+	for streamCount, segmentCount := range map[int]int{1: 3600, 64: 210} {
+		t.Run(fmt.Sprint(streamCount, " streams"), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
+				c, latency := startCluster(t, 2, 1), new(atomic.Int64)
+				c.fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
+					if from == "server-0" { // The fetches have the whole delay, because either side may dial for an answer.
+						return connection
+					}
+					return &latencyConn{Conn: connection, latency: latency}
+				}
+				for index := range segmentCount {
+					for streamIndex := range streamCount {
+						upload := Upload{Stream: fmt.Sprint("stream-", streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index), Duration: duration, Body: []byte("x")}
+						if _, err := c.servers[0].UploadSegment(t.Context(), upload); err != nil {
+							t.Fatal(err)
+						}
+					}
+					time.Sleep(duration)
+				}
+				latency.Store(int64(roundTrip))
+				c.servers[1].stop()
+				successor := c.startServer(1, memfs.New())
+				time.Sleep(60 * time.Second)
+				if summary := successor.getSummary(); summary.EntryCount != streamCount*segmentCount {
+					t.Errorf("summary 60 s after the loss of the disk = %+v, expected %d entries", summary, streamCount*segmentCount)
+				}
+			})
+		})
+	}
+}
