@@ -30,4 +30,20 @@ etcd then lost its data. After that restore the former owner started first, and 
 
 **Cost.** A restore that is repeated after an interruption does not know the ID, so all streams then wait for the former servers.
 
-**Tests.** `TestHolderThatRanOnlyDuringAnEarlierFenceAwaitsServers` and `TestProvisionalRecordNamesTheFenceThatTheRestoreHasEnded`. The reproduction kept its number, in one run.
+**Tests.** `TestHolderThatRanOnlyDuringAnEarlierFenceAwaitsServers` and `TestProvisionalRecordNamesItsRestore`. The reproduction kept its number, in one run.
+
+## The same wrong volume twice
+
+**Found by** an independent, model-run test of that fix.
+
+**How it showed.** The sequence was the same, but the restore ran on the volume of the first fence. The retry again got a second number.
+
+**Cause.** A fence is stored on its volume, so its ID returns with it, although another volume has started epochs in between.
+
+**Fix.** A restore announces its own random ID in the fenced etcd before it waits for the running servers. The mark is that ID, so it shows that the epoch was current during this restore.
+
+**Rejected.** Only a node that has seen the other volume could give the fence a new ID, and all of those may be down. Without any mark, one dead server would stop every broadcast after a restore.
+
+**Cost.** A pair that ran during the fence but stopped before the restore now waits for the former servers. So does one that misses the restore's wait of at least 4 s. Each node reads one more key every 2 s during a fence.
+
+**Tests.** `TestRestoreOnTheVolumeOfAnEarlierFenceKeepsTheNumberOfARetry` and `TestBroadcastThatRunsDuringTheRestoreAwaitsNoStoppedServer`, on real processes.

@@ -142,6 +142,7 @@ func (m *fakeMetadata) GetPosition() metadata.Position {
 }
 
 func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
+func (*fakeMetadata) GetRestoreID() string                  { return "" }
 func (*fakeMetadata) GetFenceID() string                    { return "" }
 
 func (*fakeMetadata) RepublishTakedowns(context.Context, map[string]metadata.Takedown) error {

@@ -44,6 +44,7 @@ type Metadata interface {
 	GetPosition() metadata.Position
 	RequireCheckpoint(checkpoint metadata.Checkpoint)
 	GetFenceID() string
+	GetRestoreID() string
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
 	RepublishTakedowns(ctx context.Context, takedowns map[string]metadata.Takedown) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
@@ -211,7 +212,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for timing.WaitForTick(ctx, ownership.TickInterval) {
 		s.useNode(func(node *ownership.Node, now time.Time) {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
-			node.HandleFence(now, s.options.Metadata.GetFenceID())
+			node.HandleRestoreStart(now, s.options.Metadata.GetRestoreID())
 			node.HandleTick(now)
 			if growth := node.TakeSaveDelayGrowth(); growth > 0 {
 				s.options.Egress.PauseGrants(growth)

@@ -17,11 +17,14 @@ import (
 
 const (
 	// awaitedPrefix has a key for each server that may still write records back after a restore. Its value, like that
-	// of the first key of writeBackPrefix, is the ID of the fence that the restore has ended, or empty.
+	// of the first key of writeBackPrefix, is the ID of the restore, which is that of its generation.
 	awaitedPrefix = keyRoot + "awaited/"
 	// writeBackPrefix has one key for the WriteBackTime of each restore, and below it one for each released server.
 	// They share the lease of the awaited servers.
 	writeBackPrefix = keyRoot + "write-back/"
+	// restoreIDKey has the ID of a restore from before its wait for the running servers. Unlike the ID of a fence, which
+	// returns with its volume, no node can have read it while another volume still started epochs.
+	restoreIDKey = keyRoot + "restore-id"
 	// UnknownServers is awaited after a restore whose backup names no server, until a server has named the others.
 	UnknownServers cluster.NodeID = "unknown-servers"
 	// WriteBackTime is how long after a restore provisional records wait for the former servers.
@@ -66,11 +69,11 @@ func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID) (
 	if err != nil || getLease(current.responses[0]) == clientv3.NoLease {
 		return nil, err
 	}
-	fenceID, lease := getValue(current.responses[0]), clientv3.WithLease(getLease(current.responses[0]))
+	restoreID, lease := getValue(current.responses[0]), clientv3.WithLease(getLease(current.responses[0]))
 	for _, id := range ids {
 		key := getAwaitedPrefix(floor) + string(id)
 		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), compareRevision(removalPrefix+string(id), 0)}
-		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, fenceID, lease)}, nil))
+		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, restoreID, lease)}, nil))
 	}
 	return writes, nil
 }
@@ -101,14 +104,14 @@ func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeI
 }
 
 // awaitServers makes the records from before generation, and the absent ones, provisional until each of ids is released, or for WriteBackTime.
-func (c *Client) awaitServers(ctx context.Context, generation Generation, fenceID string, ids []cluster.NodeID) error {
+func (c *Client) awaitServers(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
 	lease, err := c.endpoints.grantLease(ctx, WriteBackTime)
 	if err != nil {
 		return err
 	}
-	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), fenceID, clientv3.WithLease(lease.ID))}
+	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), generation.ID, clientv3.WithLease(lease.ID))}
 	for _, id := range ids {
-		writes = append(writes, clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), fenceID, clientv3.WithLease(lease.ID)))
+		writes = append(writes, clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), generation.ID, clientv3.WithLease(lease.ID)))
 	}
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
 }

@@ -178,6 +178,10 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return RestoreResult{}, fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(previous.NumberFloor)))
 	}
 	if isFenced {
+		announcement := clientv3.OpTxn(compareSameGeneration(current.Responses[0]), []clientv3.Op{clientv3.OpPut(restoreIDKey, generation.ID)}, nil)
+		if _, err := m.client.endpoints.commitOperations(ctx, announcement); err != nil {
+			return RestoreResult{}, fmt.Errorf("announce the restore; repeat the restore: %w", err)
+		}
 		if err := m.waitForRepublishing(ctx); err != nil {
 			return RestoreResult{}, err
 		}
@@ -212,7 +216,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
 		return RestoreResult{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
 	}
-	if err := m.client.awaitServers(ctx, generation, previous.ID, formerServers); err != nil {
+	if err := m.client.awaitServers(ctx, generation, formerServers); err != nil {
 		return RestoreResult{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),

@@ -8,7 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 )
 
-func TestProvisionalRecordNamesTheFenceThatTheRestoreHasEnded(t *testing.T) {
+func TestProvisionalRecordNamesItsRestore(t *testing.T) {
 	t.Parallel()
 	k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
 	k.options = k.etcd.NewOptions(t, newMember("a"))
@@ -17,16 +17,17 @@ func TestProvisionalRecordNamesTheFenceThatTheRestoreHasEnded(t *testing.T) {
 		k.runStep(step)
 	}
 	waitForFence(t, k.server)
-	expected := k.server.GetFenceID()
+	fenceID := k.server.GetFenceID()
 	k.runStep("stop")
 	k.runStep("restore")
 	client := k.etcd.StartClient(t, newMember("other"))
-	checkFenceID := func(awaited string) {
-		if actual := getRecord(t, client, "s"); !actual.IsProvisional || actual.EndedFenceID != expected {
-			t.Errorf("record while %s is awaited = %+v, expected a provisional one with the fence ID %q", awaited, actual, expected)
+	expected := client.GetPosition().Generation.ID
+	checkRestoreID := func(awaited string) {
+		if actual := getRecord(t, client, "s"); !actual.IsProvisional || actual.RestoreID != expected || expected == fenceID {
+			t.Errorf("record while %s is awaited = %+v, expected a provisional one with the restore ID %q", awaited, actual, expected)
 		}
 	}
-	checkFenceID("a server of the backup")
+	checkRestoreID("a server of the backup")
 	returnServer(t, k.etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "late"}})
-	checkFenceID("a server that another has named")
+	checkRestoreID("a server that another has named")
 }

@@ -38,6 +38,9 @@ type fence struct {
 // GetFenceID returns "" unless etcd is fenced. A further loss changes the result.
 func (c *Client) GetFenceID() string { return c.history.getHistory().fence.ID }
 
+// GetRestoreID returns the ID of the latest restore that has announced itself to the fenced etcd, or "".
+func (c *Client) GetRestoreID() string { return c.history.getHistory().restoreID }
+
 // IsHistoryLost reports whether etcd is fenced, or a restore is running or was interrupted.
 func (c *Client) IsHistoryLost() bool {
 	known := c.history.getHistory()
@@ -154,7 +157,11 @@ func (c *Client) checkHistory(ctx context.Context) error {
 		c.logger.Error("etcd is fenced: new broadcasts and takeovers need a restore", "error", current.Loss)
 		notify.SendSignal(c.selfChanged)
 	}
-	return nil
+	announced, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(restoreIDKey))
+	if err == nil {
+		c.history.updateHistory(func(known *history) { known.restoreID = getValue(announced.Responses[0]) })
+	}
+	return err
 }
 
 // isPositionDisproved reports whether the node has all of its position from the etcd that has the fence current.

@@ -16,8 +16,8 @@ type StreamRecord struct {
 	ExpiredHolders []Holder `json:"-"`
 	// IsProvisional is true if a read after a restore has found no epoch of the new generation, and an absent server may have a later record.
 	IsProvisional bool `json:"-"`
-	// EndedFenceID, in a provisional record, names the fence that the restore has ended. It matches no fence if that is unknown.
-	EndedFenceID string `json:"-"`
+	// RestoreID, in a provisional record, names the restore that awaits the servers.
+	RestoreID string `json:"-"`
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool `json:"-"`
 	// isStoredAsRetired is the value of Retired at Revision.

@@ -47,7 +47,7 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	}
 	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor
 	if floor > 0 && record.Epoch <= floor {
-		record.EndedFenceID = getValue(result.responses[2])
+		record.RestoreID = getValue(result.responses[2])
 	}
 	if floor > 0 {
 		record.addEndedBroadcasts(result.responses[3])
@@ -114,7 +114,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	if response.Succeeded {
 		c.retained.observeRecord(record)
 		record.Revision, record.isStoredAsRetired, record.ExpiredHolders = result.revision, record.Retired, nil
-		record.IsProvisional, record.EndedFenceID, record.IsReadOnly = false, "", false
+		record.IsProvisional, record.RestoreID, record.IsReadOnly = false, "", false
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])

@@ -5,11 +5,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -56,11 +54,8 @@ func TestBroadcastStaysEndedAcrossATakedownAndARestore(t *testing.T) {
 				case "start holders":
 					c.RestartNodes(stoppedIDs...)
 				case "restore":
-					runningIDs := slices.DeleteFunc(c.ListIDs(cluster.RoleServer, cluster.RoleDirectory), func(id string) bool { return slices.Contains(stoppedIDs, id) })
-					c.KillNode(etcdID)
-					c.WipeDisk(etcdID)
-					c.RestartNodes(etcdID)
-					waitForHistoryLostGaugeOf(t, c, runningIDs, 1)
+					runningIDs := listMembersExcept(c, stoppedIDs...)
+					switchEtcdVolume(t, c, t.TempDir(), runningIDs, 1)
 					c.RunCommand("etcd", "restore", backupPath)
 					waitForHistoryLostGaugeOf(t, c, runningIDs, 0)
 				}

@@ -10,9 +10,6 @@ import (
 // restartHolderDuringAFence returns the number of the next upload, or 0.
 func (sim *simulation) restartHolderDuringAFence(holderIndex int) (number uint64) {
 	sim.isFenced = true
-	for _, s := range sim.servers {
-		s.node.HandleFence(sim.now, lastFenceID)
-	}
 	sim.runFor(time.Second)
 	holders := sim.listHolders()
 	holders[holderIndex].killProcess(time.Second)

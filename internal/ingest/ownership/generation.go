@@ -18,8 +18,8 @@ type HeldStream struct {
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
-	// FenceID, unless empty, names a fence during which Record was provably current. No epoch starts during a fence.
-	FenceID string `json:"fence_id,omitempty"`
+	// RestoreID, unless empty, names a restore during which Record was provably current. No epoch starts during a restore.
+	RestoreID string `json:"restore_id,omitempty"`
 	// IdleTime is how long the broadcast had not uploaded after IdleNumber, rounded down to idleTimePrecision. Both are 0
 	// unless its next segment is overdue by that precision.
 	IdleTime   time.Duration `json:"idle_nanos,omitempty"`
@@ -45,26 +45,26 @@ func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	currentAt := s.node.now.Add(s.getCurrentAt().Sub(s.node.now)) // Follows a step of the wall clock.
-	fenceID := ""
-	if s.provedAt.After(s.node.fencedAt) {
-		fenceID = s.node.fenceID
+	restoreID := ""
+	if s.provedAt.After(s.node.restoreSeenAt) {
+		restoreID = s.node.restoreID
 	}
 	idleTime, idleNumber := s.getHeldIdleTime()
-	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), fenceID, idleTime, idleNumber}
+	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), restoreID, idleTime, idleNumber}
 }
 
-// HandleFence reports the ID of the metadata store's latest fence. Its end, as by a restore, ends the Node.
-func (n *Node) HandleFence(now time.Time, id string) {
-	if n.beginEvent(now); id != n.fenceID {
-		n.fenceID, n.fencedAt = id, now
+// HandleRestoreStart reports the ID of the restore that is running, if any. Its completion ends the Node.
+func (n *Node) HandleRestoreStart(now time.Time, id string) {
+	if n.beginEvent(now); id != n.restoreID {
+		n.restoreID, n.restoreSeenAt = id, now
 	}
 }
 
 // isKnownFinal reports whether the previous process has shown that no awaited server has a successor of record.
-// Epochs may have started after any other fence than the one that the restore has ended.
+// Epochs may have started after any other restore, which may have been interrupted.
 func (s *stream) isKnownFinal(record metadata.StreamRecord) bool {
 	held := s.heldBeforeStart
-	return held != nil && held.FenceID != "" && held.FenceID == record.EndedFenceID && held.Record.Epoch == record.Epoch
+	return held != nil && held.RestoreID != "" && held.RestoreID == record.RestoreID && held.Record.Epoch == record.Epoch
 }
 
 type streamNumber struct {

@@ -9,14 +9,14 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// lastFenceID names the fence that restoreProvisionally ends.
-const lastFenceID = "last"
+// lastRestoreID names the restore of restoreProvisionally.
+const lastRestoreID = "last"
 
 // restoreProvisionally starts a generation with record, which is provisional. It restarts the running servers with their held streams.
 func (sim *simulation) restoreProvisionally(record metadata.StreamRecord) {
 	sim.store = store{numberFloor: restoredNumberFloor}
 	sim.record = record
-	sim.record.Revision, sim.record.Writer, sim.record.IsProvisional, sim.record.EndedFenceID = 1, metadata.Writer{}, true, lastFenceID
+	sim.record.Revision, sim.record.Writer, sim.record.IsProvisional, sim.record.RestoreID = 1, metadata.Writer{}, true, lastRestoreID
 	for _, s := range sim.servers {
 		if s.node != nil {
 			s.killProcess(0)
@@ -66,7 +66,7 @@ func TestBroadcastThatRanDuringTheFenceAwaitsNoServer(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.isFenced = true
 	for _, s := range sim.servers {
-		s.node.HandleFence(sim.now, lastFenceID)
+		s.node.HandleRestoreStart(sim.now, lastRestoreID)
 	}
 	sim.runFor(time.Second)
 	sim.restoreProvisionally(sim.record)
@@ -87,7 +87,7 @@ func TestHolderThatIsSupersededBeforeTheFenceAwaitsServers(t *testing.T) {
 	for _, s := range sim.listHolders() {
 		s.killProcess(time.Hour)
 	}
-	owner.scheduleCall(0, func(node *ownership.Node) { node.HandleFence(sim.now, lastFenceID) })
+	owner.scheduleCall(0, func(node *ownership.Node) { node.HandleRestoreStart(sim.now, lastRestoreID) })
 	sim.runFor(5 * time.Second)
 	sim.restoreProvisionally(outdated)
 	if sim.runFor(time.Minute); sim.record.Epoch != outdated.Epoch {
@@ -95,17 +95,17 @@ func TestHolderThatIsSupersededBeforeTheFenceAwaitsServers(t *testing.T) {
 	}
 }
 
-// The first fence is that of a wrong volume, and the right one returns while the owner is down.
+// The first restore is interrupted on a wrong volume, and the right one returns while the owner is down.
 func TestHolderThatRanOnlyDuringAnEarlierFenceAwaitsServers(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	outdated, owner := sim.record, sim.listHolders()[0]
 	sim.isFenced = true
-	owner.node.HandleFence(sim.now, "first")
+	owner.node.HandleRestoreStart(sim.now, "first")
 	sim.runFor(time.Second)
 	owner.killProcess(time.Hour)
 	sim.isFenced = false
-	if sim.runFor(10 * time.Second); sim.record.Epoch == outdated.Epoch || owner.heldStreams[0].FenceID == "" {
-		t.Fatalf("record = %+v and held stream = %+v, expected a failover and a fence ID", sim.record, owner.heldStreams[0])
+	if sim.runFor(10 * time.Second); sim.record.Epoch == outdated.Epoch || owner.heldStreams[0].RestoreID == "" {
+		t.Fatalf("record = %+v and held stream = %+v, expected a failover and a restore ID", sim.record, owner.heldStreams[0])
 	}
 	for _, s := range sim.listHolders() {
 		s.killProcess(time.Hour)

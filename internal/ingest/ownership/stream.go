@@ -196,7 +196,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 		return
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
-	record.ExpiredHolders, record.IsProvisional, record.EndedFenceID, s.access.isProvisional = nil, false, "", false
+	record.ExpiredHolders, record.IsProvisional, record.RestoreID, s.access.isProvisional = nil, false, "", false
 	previous, wasKnown := s.record, s.access.known
 	s.record, s.access.known = record, true
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
