@@ -6,7 +6,7 @@ import (
 )
 
 func TestRepeatedRefusalsKeepSubscriberHeldWithFewMessages(t *testing.T) {
-	const duration, refusalInterval = 3 * time.Second, 10 * time.Millisecond
+	const duration, refusalInterval, minRemainingTime = 3 * time.Second, 10 * time.Millisecond, 1500 * time.Millisecond
 	source, subscriber, startedAt := NewTable(), NewTable(), time.Now()
 	sentAt, sent, messageCount := startedAt, source.ListHolds(startedAt), 0
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += refusalInterval {
@@ -19,8 +19,8 @@ func TestRepeatedRefusalsKeepSubscriberHeldWithFewMessages(t *testing.T) {
 			subscriber.MergeHolds(now, sent)
 			messageCount++
 		}
-		if !subscriber.IsHeld(now.Add(updateMargin), "east") || subscriber.IsHeld(now, "west") {
-			t.Fatalf("after %v the subscriber's hold of east ends within %v, or it has one of west", elapsed, updateMargin)
+		if !subscriber.IsHeld(now.Add(minRemainingTime), "east") || subscriber.IsHeld(now, "west") {
+			t.Fatalf("after %v the subscriber's hold of east ends within %v, or it has one of west", elapsed, minRemainingTime)
 		}
 	}
 	if messageCount != 5 {
