@@ -66,7 +66,64 @@ So the wave explains the collapse, but only one pair of runs shows the gain. At 
 
 - **The return takes longer than 10 s,** and its viewers skip segments. A return cost about 1.8 ms of CPU time, 0.8 of them for the handshake, so 8,000 need 14 s of the core even if nobody is served. A 503 needs the
   same handshake. Giving handshakes priority [made the served viewers late](handshake-admission.md).
-- **Directory nodes that share cores with overloaded servers** take most of them, as in the last two rows, also without a restart. The servers then refuse most of their viewers. No run showed that this ends by itself, or compared it with the old build at the same time.
+- **A full cluster on saturated cores can become overloaded again** after its viewers have returned, as in one run below. That was not traced.
+
+## Directory nodes and admission holds took the servers' CPU time
+
+Viewers that an overloaded server refuses ask directory nodes, and each refusal extends a hold that goes to every node. On shared cores both took time from the servers, which then refused more viewers.
+
+| Change | Measured by itself | Test |
+|---|---|---|
+| A hold's extensions are sent only when the subscriber's copy has 1.5 s left (b5e49f3) | In virtual time, 20 s of refusals cause 43 kB of control traffic instead of 174; an idle cluster has 13 | `TestLastingHoldsAddLittleControlTraffic`, `TestRelayedHoldLastsWhileOneViewerIsRefused` |
+| A directory node raises its nice value by 10 (5715b98) | "Both" against "Holds" below. No other value has a record | `TestEveryThreadOfADirectoryNodeYieldsToServers` |
+
+The figures behind those commits' messages were not kept, so these runs came afterwards, with the method above: an outage of 6.5 s, and 94 s of observation in steps of 5 s.
+Each row is **one run**. The links admit 11,000 new viewers, and twice that in the rows with 15,000. Above 10,000 the lab marks every run invalid, as it does if initial viewers are still waiting to join.
+The load generator was once over 1 s late in the rows with an asterisk.
+
+| Viewers; seed | Build | Slots; % of the core before | 95% of those slots are back, s | Directory nodes, % of the core | Late segments | Drops | Slow saves | Dropped uploads |
+|---|---|---|---|---|---|---|---|---|
+| 10,000; 1 | Neither | 10,009; 60 | 24 | 8 | 301 | 10 | 12 | 1 |
+| | Holds | 10,008; 60 | 24 | 7 | 320 | 20 | 17 | 0 |
+| | **Both** | 10,007; 80 | 19 | 6 | 297 | 1 | 5 | 0 |
+| 12,000; 1 | Neither | 10,950; 93 | 54 | 18 | 78 | 23 | 5 | 0 |
+| | Holds | 10,996; 80 | 44 | 18 | 507 | 0 | 34 | 4 |
+| | **Both** | 10,990; 97 | 39 | 13 | 374 | 8 | 14 | 1 |
+| | Both, and attempt A* | 10,992; 80 | 39 | 13 | 396 | 26 | 9 | 1 |
+| | Both, and attempt B | 10,993; 90 | 49 | 14 | 468 | 0 | 30 | 11 |
+| 12,000; 2 | Neither | 10,998; 70 | Not in 94 | 28 | 745 | 10,610 | 112 | 1 |
+| | **Both** | 10,995; 77 | 29; overloaded again from 49 to 94 | 16 | 479 | 6,680 | 19 | 1 |
+| | Both, and attempt A | 10,998; 93 | 39 | 12 | 390 | 7 | 26 | 0 |
+| 12,000; 3 | Neither* | 10,998; 77 | 59 | 24 | 855 | 5,515 | 62 | 0 |
+| | **Both** | 10,998; 83 | 34 | 12 | 375 | 4 | 20 | 0 |
+| 15,000; 1 | Neither | Fell from 8,610 to 406 without a fault; 100 | 6,832 slots after 94 | 49 | 307 | 10,996 | 148 | 21 |
+| | Holds* | 15,091; 93 | Not in 94 | 27 | 1,125 | 8,421 | 63 | 0 |
+| | **Both** | 10,999; 100 | 59; 15,015 slots after 94 | 18 | 829 | 1 | 9 | 10 |
+| | Both, and attempt A | 11,395; 100 | 54 | 17 | 454 | 2,102 | 11 | 8 |
+| | Both, and attempt B | 12,066; 100 | 49 | 18 | 555 | 68 | 0 | 5 |
+
+Every run had 2,000 to 10,000 skips.
+
+**Cost.** A subscriber's hold lapses if a message is 1.5 s late; it was 3 s. A directory node yields to any program on its cores, and it forwards uploads. To measure that, one directory node, two servers, etcd, the
+publishers and a busy loop shared one core. 32 streams sent 1.5 MB every 2 s through the directory node, without TLS, in six alternating periods of 8 s. The median save took 32, 25 and 23 ms at a nice value of 10, against 18, 19 and 17 at 0.
+The slowest took 62 ms against 117, and none failed. A node that needs more than its share of saturated cores would fall behind; that load and `CPUWeight` were not measured.
+A restart with 2,000 viewers and two busy loops on the nodes' core had no violation with the lower priority, and 863 without it, in one run each.
+
+### Two further attempts
+
+| Attempt | Reason | Why it was not kept |
+|---|---|---|
+| A: a server that limits handshakes treats a late proof as a saturated one does. It waits for the whole hold, and then refuses instead of redirecting | The sampled drops followed a redirect into another server's queue of handshakes | Drops were lower in one comparison and higher in two. A server that is cut off during a raid would also refuse viewers that it now redirects |
+| B: the limit of handshakes may fall to 0 instead of 1 | That minimum takes 1.6% of a core for each node. In the model of `TestRefusedJoinsDelayNoAdmittedViewerOnBusyCores`, six nodes at 95% fall 7.8 s behind in two minutes | The model then passes, but a node without spare CPU time accepts no publisher or operator, and `TestHandshakesUseSpareCPUTimeWithoutCausingSaturation` fails. It dropped 11 and 5 uploads, against 1 and 10. A node cannot tell a publisher from a viewer before the handshake |
+
+## A failure that displaces a part of the viewers (open)
+
+A killed server and a region that is paused or cut off have the cause of the slow restart. Each displaced viewer needs a handshake before any answer, also a refusal. After its timeout of 2.9 s, 1.1 s of the 4 remain.
+At 0.8 ms each, one spare core answers at most 1,375 viewers in that time. Any more must be late, or take the time of served viewers and saves, so no order of the work keeps both promises.
+An open connection from each viewer to its standby would avoid the handshake. It would double every server's connections, and was not built.
+
+In the model of `TestDisplacedViewersResumeInTimeOnBusyCores`, a third of 8,000 viewers need 8.8 s on a core that was 80% busy. It does not model the slow saves, or the timeouts of other viewers.
+The runs that showed those had 12 cores, or millions of viewers on many hosts, and were not repeated.
 
 ## Raids and kills
 
@@ -98,4 +155,4 @@ the cores. The load generator was 1.2 s late, and the run had 1,380 violations. 
 `TestSaturatedServerGivesNoBodyADeadlineBeyondTheFreshnessBound`, `TestPlayerWhoseSegmentGetsNoProcessorIsRedirectedInTime`, `TestViewerQueuesAtTwoServersWhereverAnOutageEnds`,
 `TestMovesResumeGraduallyAfterCongestion` and `TestTokenOutlastsOnlyTheCongestionOfMostServers`. `TestEveryViewerReturnsAfterARestartAtAnyLoad` guards the limit of handshakes, which did not change.
 
-`TestViewersReturnWithinTheExcusedTimeAfterARestart` and `TestViewersRecoverInTimeBehindADeepPacketQueue` are expected failures. Both are models around the real rules.
+`TestViewersReturnWithinTheExcusedTimeAfterARestart`, `TestDisplacedViewersResumeInTimeOnBusyCores`, `TestRefusedJoinsDelayNoAdmittedViewerOnBusyCores` and `TestViewersRecoverInTimeBehindADeepPacketQueue` are expected failures. All are models around the real rules.

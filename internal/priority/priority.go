@@ -4,7 +4,7 @@ package priority
 import "log/slog"
 
 const (
-	// directoryIncrement gives each thread about a tenth of the weight of a server's. journal/bug-cpu-shortage.md compares other values.
+	// directoryIncrement gives each thread about a tenth of the weight of a server's. journal/bug-cpu-shortage.md has the measurements.
 	directoryIncrement = 10
 	maxNiceValue       = 19
 )
