@@ -51,3 +51,7 @@ n·log2(1/(1−p)) bits. So p is at most 1−2^(−B/n), which falls to 0: the s
 | Once the list is full, refuse an unknown ID unless its index is 0 | Passes | The retry of an old index 0 got a second number. An encoder that counts from 1 was refused from its 258th start on |
 
 Each lost. No time bounds a late upload, because a client or a paused proxy may hold it for any time, so an age only moves the limit. The count already covers 16 minutes.
+
+**An attempt without a bound** gave each ended ID its own key in etcd. The swap that starts a broadcast required that key to be absent. On real processes, the first of 300 broadcasts then
+got 409 instead of 201, and etcd had 300 more keys. It lost, because no such key can ever be deleted. The full workload ends 720,000 broadcasts a day. At an assumed 100 bytes for a key, that fills
+etcd's 8 GiB in four months, which stops every start and failover.

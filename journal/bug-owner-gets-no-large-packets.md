@@ -20,3 +20,14 @@ Measured on nine servers on one machine, as the longest time between two segment
 **Cost.** A link on which an upload suddenly takes 4.5 s longer than the one before causes a failover. A backup of 074a7c2 ignores the report.
 
 **Tests.** `TestOwnerThatGetsNoLargePacketsIsReplaced` and `TestOwnerThatGetsLongSegmentsSlowlyKeepsItsStream`.
+
+## A region that cannot reach a running owner
+
+This was a further lead. Four regions each had a server and a directory node. One region lost its packets to the holders for 30 s, and a client repeated its uploads at that region's directory node, in one run each.
+
+| Unreachable | Result |
+|---|---|
+| The owner | One 503, and saves again after 10.7 s |
+| Both holders | Every upload got 503 after 6 s |
+
+The second case is not changed. No node relays an upload through a third region, so the client must try another node, such as one of its `upload_urls`.
