@@ -34,6 +34,17 @@ Wrong guesses:
 - "A run should wait while another server advances the current one." That took 0.9 s for each run, so the sixth exceeded its 15 s. The records suffice.
 - "Any recorded file that is older belongs to an earlier run." A balancer reorders, so a first file and its successor waited for each other.
 
+### Named runs lost single files or their end
+
+`TestFastRunsThatRotateAmongServersAreAllSaved` failed once under the race detector. Random delays in the calls of its fake cluster then showed the second cause.
+
+| Cause | Fix | Cost |
+|---|---|---|
+| A server saw another's save up to 0.4 s late. The last files of 36 reached their limit of 13 s together, and a higher index won | A server reads the state at each poll while another has a waiting file | Up to 20 reads of the records each second instead of 4, for that stream |
+| A server that is saving a backlog does not record the files behind it. Another dropped their `EXT-X-ENDLIST` after 2 s | An end that names a later run waits 8 s (`TestEndOfANamedRunWaitsForTheStartOfThatRun`) | Its response is later if that run never starts |
+
+With calls of up to 250 ms, a run that followed another within 0.2 s could still start first, and the earlier one got 409: 1 of 800 seeds. None lost a file with calls of up to 150 ms.
+
 ## Open: unnamed runs at several servers
 
 Their fragments have the same indexes and timestamps. Only the order of the requests tells them apart, no server sees all of it, and the balancer changes it. The measure is the 280 files of
@@ -47,6 +58,8 @@ Their fragments have the same indexes and timestamps. Only the order of the requ
 | Also end the current run at any later first file | 49 of 200 seeds |
 | End it at a later, different section instead | 54 of 200 seeds |
 | That for earlier fragments too, with kept records, and no copy restored out of turn | 245 and 22. With reordering by up to 10 ms, 37 of 100 seeds |
+| Reject a fragment that is off pace, if another section is within 1 s and the server has not received its whole series | 167 and 21. First files and restored copies still got wrong sections |
+| Reject only such a fragment that keeps the pace of a displaced run | 230 and 24 |
 
 None came near zero, and each changed decisions for a single encoder, so they were removed. Forwarding every request to one server would be exact. It was not built: it needs its own failover between servers, which directory nodes already provide.
 

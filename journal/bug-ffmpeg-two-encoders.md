@@ -27,6 +27,13 @@ Where the series meet and the times are too close, both files get 409.
 **Open.** If the encoders meet during a failover, the next server has seen neither series. Seeding its series from the recorded waiting files and the newest segment was built, and raised the wrong sections
 from 83 to 178 in the 20 seeds of `TestUnnamedEncodersThatPassEachOtherDuringAFailoverKeepTheirSections`. Two encoders that exchange their paces where they meet send the same requests at the same times as two that do not.
 
+Two rules that only reject were built too, for a server that has not received a fragment's whole series. One saved only the sole fragment on the run's pace, and left 99 wrong sections: the former server
+takes the run for silent and starts its rival, which the run's files then continue. The other rejected a fragment on the pace of a displaced run, and left 29, in 5 seeds. Both were removed.
+
+**Also open.** Of two encoders that start within 50 ms, each pair of files is ambiguous, so nothing is saved while both run: 14 of 14 real streams. That is a cost of this fix; before it, gaps from 10 ms lost nothing.
+Without any gap, 3 of 4 streams also got wrong sections, as before it. Exchanging the encoders' later files moves no request by more than its jitter, so only rejecting the survivor for good would be safe. That was not built.
+`TestUnnamedEncodersThatStartTogetherKeepTheirSections` is the expected failure.
+
 **Tests.** `TestFasterSecondEncoderDoesNotTakeOverAnUnnamedRun`, and `TestEncoderThatOutlastsAnOverlapIsSaved`, which no longer excludes the slow encoder.
 
 ## With names

@@ -2,6 +2,7 @@ package hlsupload
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -73,6 +74,29 @@ func TestUnnamedEncodersThatPassEachOtherDuringAFailoverKeepTheirSections(t *tes
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if wrongCount > 0 {
 			t.Errorf("%d segments have another run's section, expected 0", wrongCount)
+		}
+	})
+}
+
+// Exchanging the two encoders' later files changes no request's time by more than the usual jitter.
+func TestUnnamedEncodersThatStartTogetherKeepTheirSections(t *testing.T) {
+	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
+	var results []string
+	for _, fileCounts := range [][2]int{{5, 10}, {10, 5}} {
+		s := scenario{processes: []process{{encodedRun: a, fileCount: fileCounts[0]}, {encodedRun: b, fileCount: fileCounts[1], startAt: 2 * time.Millisecond}}}
+		s.delays = make(map[string]float64)
+		for index := 1; index < fileCounts[0]; index++ {
+			s.delays[fmt.Sprint("a", index)] = 0.004
+		}
+		saved := s.runScenario(t, io.Discard)
+		if !strings.HasPrefix(saved, "a0") {
+			t.Fatalf("saved %q, expected the first file", saved)
+		}
+		results = append(results, saved)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if slices.ContainsFunc(results, func(saved string) bool { return strings.Contains(saved, "!") || !strings.Contains(saved, "3") }) {
+			t.Errorf("saved %q, expected file 3 of one encoder, and no file with another run's section", results)
 		}
 	})
 }
