@@ -51,3 +51,6 @@ voters had answered without a restart. The expected failure passed. In the simul
 
 It lost. It stalls every broadcast for a fault of servers that hold none of its data, and still leaves the wait after the loss of two regions. It helps only publishers
 that ignore `broadcast-interrupted`, on which the API has always told them to start a new broadcast.
+
+**The same wait without an unresolved range.** Seed 3412 of `TestFaultSchedules` fails its check of progress, at 6c1ed82 too. Every copy of one segment is damaged, so the owner cannot exclude that an
+ended broadcast's upload is that segment. The publisher only repeats the 503, and saves again 315 s after the last restart. The check was not loosened. The other seeds up to 5412 pass.
