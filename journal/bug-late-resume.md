@@ -28,6 +28,21 @@ were: `scripts/packet-shortage.sh` with a deep queue, 60% of the packets for 6 s
 - **Redirects.** 2.9 s of silence, three handshakes and 0.6 s for a replica exceed 4 s. The first standby cannot know that its target will be full. A viewer that sends `hops=3` after the first redirect of a resume was built. In virtual time it
   had a refusal after 3.41 s, which meets the bound, but its segment after 5.52 s instead of 4.13 s, and a server with room existed. It was not kept.
 
+## An attempt for paused nodes
+
+A paused node's kernel completes the TCP handshake at once, and a deep queue does not. So the viewer asked each candidate once without a backoff, while its poll was open, had had no 102, and each
+TCP handshake took under 0.36 s. The case "with a silent entry too" then passed. At scale 0.002 on three cores:
+
+| | Unchanged | Attempt |
+|---|---|---|
+| Recovery from the packet shortage above, one run | 39 s | 41 s |
+| Timeouts of viewers in it | 81,692 | 82,098 |
+| New connections for each viewer in the CPU shortage of `raid-after-shortage`, two runs | 2.5, 2.4 | 4.1, 3.5 |
+| Deliveries during it | 15, 24% | 21, 11% |
+| Recovery of deliveries after it | At once | At once |
+
+It is not adopted yet: it was not run with paused processes, where the pass could replace the handshakes that busy standbys are about to complete. It does not help if the nodes are unreachable.
+
 ## A refusal on a link that collapses: open
 
 The body's deadline leaves 1 s, and a new connection takes up to 1.5 s at 40 kbit/s, so a Go viewer whose link had been fast gets its refusal after 6.7 s in the test. Commit c8b80cd gave such viewers the

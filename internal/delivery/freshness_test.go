@@ -165,6 +165,8 @@ func (v *shapedViewer) watchStream(ctx context.Context) {
 		case v.isAdequate:
 			v.reportFailure("an adequate link is reset or refused")
 		case response.StatusCode == http.StatusServiceUnavailable:
+			problem, _ := io.ReadAll(response.Body) // A test that needs it fails without it.
+			v.trace = append(v.trace, string(problem))
 			v.owedNumber, v.hasMarker, v.replayedUntil, report = 0, false, time.Time{}, api.TransferReport{}
 			if time.Sleep(time.Second); v.faults != nil {
 				url = replaceServer(url, string(drawServer(v.faults)))

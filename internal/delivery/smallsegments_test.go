@@ -68,8 +68,8 @@ func (f *fixture) expectRefusalOnSlowLink(kind clientKind, rateBps int64, durati
 	defer cancel()
 	viewer.watchStream(ctx)
 	time.Sleep(time.Second) // The links finish their last packets.
-	if trace := strings.Join(viewer.trace, "\n"); viewer.deliveryCount != deliveryCount || !strings.Contains(trace, " 503 ") {
-		f.t.Errorf("client kind %d got %d segments, expected %d and a 503:\n%s", kind, viewer.deliveryCount, deliveryCount, trace)
+	if trace := strings.Join(viewer.trace, "\n"); viewer.deliveryCount != deliveryCount || !strings.Contains(trace, string(api.ProblemSlowLink)) {
+		f.t.Errorf("client kind %d got %d segments, expected %d and 503 slow-link:\n%s", kind, viewer.deliveryCount, deliveryCount, trace)
 	}
 }
 
@@ -103,4 +103,18 @@ func TestSlowLinkGetsNoLateBodyAfterABacklogOfSmallOnes(t *testing.T) {
 			f.expectRefusalOnSlowLink(kind, shapedBitrateBps/3, backlogDelay+timeouts.FreshnessBound-timeouts.PathAllowance, 4)
 		})
 	}
+}
+
+func TestSmallBodiesThatEachTakeASegmentDurationShowASlowLink(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		const smallSize = segmentSize / 50
+		f.saveSegmentOfSize(testStream, testBitrateBps, segmentDuration, smallSize)
+		link := f.joinViewers("a", 1)[0]
+		f.transferReport.Store(&api.TransferReport{Time: timeouts.SegmentDuration, Size: smallSize})
+		f.saveSegmentOfSize(testStream, testBitrateBps, segmentDuration, smallSize)
+		link = f.expectSegment(link, 3, "").next
+		f.transferReport.Store(&api.TransferReport{Time: timeouts.SegmentDuration + 10*time.Millisecond, Size: smallSize})
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSlowLink(link)
+	})
 }

@@ -27,7 +27,10 @@ func TestDrainOutlastsPlayersThatReturnToTheirFirstServer(t *testing.T) {
 	c.SignalNode(firstServer, syscall.SIGTERM)
 	var err error
 	for err == nil && time.Since(signaledAt) < drainTimeout+progressTimeout {
-		_, _, err = requestStatus(t.Context(), http.MethodGet, playlistURL, "", nil)
+		var status int
+		if status, _, err = requestStatus(t.Context(), http.MethodGet, playlistURL, "", nil); err == nil && status != http.StatusOK && time.Since(signaledAt) < drainTimeout {
+			t.Fatalf("the reload got status %d %v after SIGTERM, expected 200", status, time.Since(signaledAt))
+		}
 		time.Sleep(500 * time.Millisecond) // The player's reload interval.
 	}
 	if elapsed := time.Since(signaledAt); elapsed < drainTimeout {

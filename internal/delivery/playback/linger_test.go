@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 func TestPlayerCountsAsReturningUntilItsLastRedirectIsOld(t *testing.T) {
@@ -27,5 +29,26 @@ func TestPlayerCountsAsReturningUntilItsLastRedirectIsOld(t *testing.T) {
 		if time.Sleep(lingerQuietTime); f.service.HasReturningPlayers() {
 			t.Errorf("a player is returning after %v without a request, expected none", lingerQuietTime)
 		}
+	})
+}
+
+func TestPlayerOfLongSegmentsCountsAsReturningBetweenItsReloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const targetDuration = 12 * time.Second
+		f := newFixture(t)
+		f.saveSegments(3, func(first *segment.Segment) { first.Duration = targetDuration })
+		if status := f.sendGet(f.buildPath(1, playlistFile)).Code; status != http.StatusOK {
+			t.Fatalf("the first playlist got status %d, expected 200", status)
+		}
+		f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: "T", Hops: 1, Moved: true}}
+		if status := f.sendGet(f.buildPath(1, playlistFile)).Code; status != http.StatusMovedPermanently {
+			t.Fatalf("the reload got status %d, expected 301", status)
+		}
+		time.Sleep(targetDuration)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if !f.service.HasReturningPlayers() {
+				t.Errorf("no player is returning after its target duration of %v, expected one", targetDuration)
+			}
+		})
 	})
 }
