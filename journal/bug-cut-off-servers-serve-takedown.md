@@ -26,7 +26,7 @@ In an etcd outage each server polls up to 15 hosts of a small fleet, and 27 in 1
 
 ## A small region disabled the witnesses
 
-**Found by** an independent, model-run test of the first fix. Only the title of its report remains, so the cases come from the code.
+**Found by** an independent, model-run test of the first fix. Its reproduction now gets 503.
 
 **How it showed.** With three hosts in one region and one in another, any single host with a server and a directory node that was cut off kept serving a taken-down stream. So did four neighboring regions of nine.
 

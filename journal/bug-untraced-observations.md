@@ -25,7 +25,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Abandoned broadcasts stayed live beyond 90 s | Six runs with faults at 168e9e4 and 93e177f, which were not kept. [Two causes are fixed](bug-idle-broadcast-stays-live.md#after-a-restart-of-both-holders) |
 | A killed, unnamed ffmpeg run lost its last one or two files across a pause of all directory nodes | Twice, at 686ea40 and ee271c1. [Reproduced and fixed](bug-ffmpeg-directory-pause.md) |
 | A lower run name interrupts a running higher one whose files last 6 to 10 s | Seen after 65473fe. [Traced and fixed](bug-ffmpeg-two-encoders.md#with-names) |
-| The black-box check reported `overload/expired-token-outranked` after `wipe-etcd-in-restart` | 1 of 3 runs, and also at 9a9aa73 |
+| The black-box check reported `overload/expired-token-outranked` after `wipe-etcd-in-restart` | 1 of 3 runs, and also at 9a9aa73. [Reproduced and fixed](bug-token-loses-rank-at-restore.md) |
 | Two of 50 concurrent key calls without a version, for one stream, got 503 | Once; none at 074a7c2 |
 | A new stream got no acknowledgement for 30 s | Once, among 1,100 streams on shared cores; not in two further runs |
 | A drained server with a stalled disk had not exited 6 s after SIGTERM | Once. [Reproduced and fixed](bug-stalled-disk-blocks-exit.md) |

@@ -49,6 +49,16 @@ func TestRepeatedTokenKeepsItsRankOnlyWhileItsViewerRetries(t *testing.T) {
 	})
 }
 
+func TestTokenThatOnlyTheDirectoryNodesOutageKeepsValidHasItsRankAtTheServer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		signed := f.signer.SignToken(token.Claims{ViewerID: 7, Stream: "chess", Server: "lost", ExpiresAt: time.Now().Add(-token.Lifetime)})
+		claims, err := f.signer.VerifyToken(checkMatch(t, f.lookUp(chessURL+"?token="+signed, http.StatusTemporaryRedirect), `.*token=(.+)`), time.Now())
+		if err != nil || !claims.ExpiresAt.After(time.Now()) {
+			t.Errorf("token of the redirect expires in %v with the error %v, expected a later time", time.Until(claims.ExpiresAt), err)
+		}
+	})
+}
+
 func BenchmarkLookupHandlerWithTokens(b *testing.B) {
 	f := startFixture(b)
 	f.lookUp(chessURL, http.StatusTemporaryRedirect)

@@ -44,14 +44,15 @@ func (l *retryShard) recordLookup(now time.Time, viewerID uint64, isTokenValid b
 	return true
 }
 
-// renewRetriedToken replaces the token in request if it has expired while its viewer kept asking.
+// renewRetriedToken replaces the token in request if it has expired while its viewer kept asking, or during an outage of
+// this node. The next node may know of neither.
 func (s *Service) renewRetriedToken(request *http.Request) {
 	if !strings.Contains(request.URL.RawQuery, api.QueryToken+"=") {
 		return
 	}
 	query, now := request.URL.Query(), time.Now()
 	claims, err := s.options.Signer.VerifyToken(query.Get(api.QueryToken), now)
-	if errors.Is(err, token.ErrInvalid) || !s.retries.recordLookup(now, claims.ViewerID, err == nil) || err == nil {
+	if errors.Is(err, token.ErrInvalid) || !s.retries.recordLookup(now, claims.ViewerID, err == nil) || !now.After(claims.ExpiresAt) {
 		return
 	}
 	claims.RenewExpiry(now)

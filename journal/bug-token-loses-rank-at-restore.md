@@ -1,0 +1,13 @@
+# Stock viewers that had waited for over 30 s lost their priority at a restore
+
+**Found by** the black-box check, as `overload/expired-token-outranked` after `wipe-etcd-in-restart`.
+
+**How it showed.** Viewers repeated one token through a fence of 30 s. After the restore, servers refused them for capacity while they admitted new viewers.
+
+**Cause.** A directory node renews such a token in its redirect, but did so only if it judged the token expired. After its restart it assumes an outage of 5 minutes, so it passed the token on unchanged. The server knew its own, shorter outage.
+
+**Fix.** The directory node renews every token that it accepts after the token's own expiry. Seed 1 for 150 s had 10 violations before and none after, in one run each.
+
+**Cost.** In a directory node's first 30 s, a token that expired up to 5 minutes earlier regains its rank through a redirect. It already did through a refusal.
+
+**Test.** `TestTokenThatOnlyTheDirectoryNodesOutageKeepsValidHasItsRankAtTheServer`.
