@@ -193,7 +193,7 @@ func expectSeparation(t *testing.T, members ...*etcdserver.Member) {
 		}
 		return nil
 	})
-	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) { // Several election timeouts.
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		for index, member := range members {
 			if member.Server.Leader() != 0 || len(member.GetDivergence()) > 0 {
 				t.Fatalf("member %d has the leader %v and %d divergences, expected neither", index, member.Server.Leader(), len(member.GetDivergence()))
@@ -227,12 +227,7 @@ func TestMemberThatMissedALossJoinsNoMembersThatStartAfterIt(t *testing.T) {
 		_, err := openMaintenance(t, etcd).CreateBackup(t.Context(), time.Now())
 		return err
 	})
-	testwait.WaitUntil(t, time.Minute, func() error {
-		if err := etcd.Members[0].CheckHistory(); !errors.Is(err, etcdserver.ErrOtherHistoryRuns) {
-			return fmt.Errorf("health = %v, expected ErrOtherHistoryRuns", err) //nolint:errorlint // It may be nil.
-		}
-		return nil
-	})
+	expectSeparation(t, etcd.Members[0])
 	if etcd.Members[1].Server.Leader() == etcd.Members[0].Server.MemberID() {
 		t.Error("the member that has missed the loss is the leader")
 	}

@@ -13,6 +13,7 @@ import (
 	grpcmetadata "google.golang.org/grpc/metadata"
 
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // ComparisonHeader marks the gRPC requests of CompareHistories. A member must answer them while it holds all others.
@@ -94,7 +95,21 @@ func (s MemberState) CheckContinued(ctx context.Context, member clientv3.KV) err
 	if err := s.CheckCompatible(other); err != nil {
 		return err
 	}
-	return s.checkContained(clientv3.WithRequireLeader(ctx), member)
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
+	defer cancel(nil)
+	polls.Go(func() { // etcd requires the leader only when a request arrives, and may then name one that has crashed.
+		for timing.SleepFor(ctx, followInterval) {
+			if _, err := ReadMemberState(ctx, member); errors.Is(err, rpctypes.ErrNoLeader) {
+				cancel(err)
+			}
+		}
+	})
+	if err = s.checkContained(ctx, member); errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // CheckCompatible returns ErrDiverged if other is of the same cluster and certainly has another history, and nil if it may have the same.

@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
+	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
@@ -166,5 +170,31 @@ func TestSecondMemberOnOneDataDirectoryFails(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Fatal("the second start has not returned")
+	}
+}
+
+// earlyReadKV lets each linearizable read pass etcd's test for a leader, as one does that arrives just after the leader's crash.
+type earlyReadKV struct{ etcdserverpb.KVClient }
+
+func (k earlyReadKV) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, options ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	if !request.Success[0].GetRequestRange().GetSerializable() {
+		ctx = grpcmetadata.NewOutgoingContext(ctx, grpcmetadata.Pairs(metadata.ComparisonHeader, "1"))
+	}
+	return k.KVClient.Txn(ctx, request, options...)
+}
+
+func TestCheckOfAMemberEndsOnceThatMissesItsLeader(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	waitForServingMembers(t, etcd.Members...)
+	maintenance := openMaintenance(t, etcd)
+	maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return earlyReadKV{next} })
+	member := maintenance.GetEtcdClient()
+	state, err := metadata.ReadMemberState(t.Context(), member)
+	requireSuccess(t, err)
+	etcd.StopMember[1]()
+	etcd.StopMember[2]()
+	if err := state.CheckContinued(t.Context(), member); !errors.Is(err, rpctypes.ErrNoLeader) {
+		t.Errorf("check = %v, expected ErrNoLeader", err)
 	}
 }
