@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,4 +70,32 @@ func TestServerFarFromEtcdFinishesItsWriteBackAndRunsMeanwhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// endedMetadata has the end of the broadcast "first", which conflicts with each swap of a record that lacks it.
+type endedMetadata struct{ Metadata }
+
+func (m endedMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error) {
+	if hash := metadata.HashBroadcastID("first"); record.BroadcastID == "first" && !slices.Contains(record.EndedBroadcasts, hash) {
+		timing.SleepFor(ctx, time.Millisecond)
+		return metadata.StreamRecord{Stream: record.Stream, EndedBroadcasts: []uint64{hash}}, false, ctx.Err()
+	}
+	return m.Metadata.SwapStream(ctx, record)
+}
+
+func TestRecordIsWrittenBackAfterTheEndOfItsBroadcast(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].stop()
+		c.metadata.numberFloor.Store(1000)
+		c.changeOptions = func(options *Options) {
+			options.Metadata = endedMetadata{options.Metadata}
+			options.HeldStreams = []ownership.HeldStream{{Record: metadata.StreamRecord{Stream: "held", Epoch: 7, Live: true, BroadcastID: "first"}, CurrentAt: time.Now()}}
+		}
+		c.startServer(0, memfs.New())
+		time.Sleep(time.Second)
+		if actual := c.metadata.getRecord("held"); actual.Epoch != 7 || len(actual.EndedBroadcasts) != 1 {
+			t.Errorf("record = %+v, expected epoch 7 with the end", actual)
+		}
+	})
 }

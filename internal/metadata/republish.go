@@ -39,6 +39,10 @@ func (c *Client) republishBatch(ctx context.Context, records []StreamRecord) err
 		if err != nil {
 			return err
 		}
+		// The holders may have crashed just after this swap. A live successor of an ended record may have ended long ago.
+		if current.Revision != 0 && !current.Retired && current.Epoch == record.Epoch+1 && (record.Live || !current.Live) {
+			record = current
+		}
 		if record.Epoch <= takedown.Epoch || (current.Revision != 0 && record.Epoch <= current.getHistory().ClosedEpoch) {
 			continue
 		}

@@ -16,13 +16,24 @@ type StreamHistory struct {
 	// ClosedEpoch is an epoch that has ended, with all earlier ones.
 	ClosedEpoch     uint64   `json:"closed_epoch"`
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
+	// HasSuccessor is true if the next epoch has taken over the window.
+	HasSuccessor bool `json:"has_successor,omitempty"`
 }
 
 func (r StreamRecord) getHistory() StreamHistory {
 	if r.Retired {
-		return StreamHistory{r.Epoch, r.EndedBroadcasts}
+		return StreamHistory{ClosedEpoch: r.Epoch, EndedBroadcasts: r.EndedBroadcasts}
 	}
-	return StreamHistory{max(r.Epoch, 1) - 1, r.EndedBroadcasts}
+	return StreamHistory{ClosedEpoch: max(r.Epoch, 1) - 1, EndedBroadcasts: r.EndedBroadcasts, HasSuccessor: true}
+}
+
+// getObsoleteEpoch returns the latest epoch whose record no window needs. Holders that crash just after a swap have only
+// the preceding record on their disks.
+func (h StreamHistory) getObsoleteEpoch() uint64 {
+	if h.HasSuccessor {
+		return max(h.ClosedEpoch, 1) - 1
+	}
+	return h.ClosedEpoch
 }
 
 // listHistories returns, for each stream, the later of recorded and the history of its record.
@@ -63,7 +74,7 @@ func (m *Maintenance) waitForRepublishing(ctx context.Context) error {
 }
 
 // buildRecordWrites returns the writes that bring each stream into the generation of numberFloor. A stream keeps
-// its newest republished record, unless etcd, backup or takedowns show that its epoch has ended. Any other
+// its newest republished record, unless etcd, backup or takedowns show that its epoch is obsolete. Any other
 // gets a retired record without a window, which a holder of a later epoch may still replace.
 func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
 	histories, err := m.client.listHistories(ctx, backup.Histories)
@@ -72,7 +83,9 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 	}
 	for stream, takedown := range takedowns {
 		history := histories[stream]
-		history.ClosedEpoch = max(history.ClosedEpoch, takedown.Epoch)
+		if takedown.Epoch >= history.ClosedEpoch {
+			history.ClosedEpoch, history.HasSuccessor = takedown.Epoch, false
+		}
 		histories[stream] = history
 	}
 	entries, _, err := m.client.listPrefix(ctx, republishedPrefix)
@@ -82,7 +95,7 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 	records := make(map[string]StreamRecord)
 	for stream, history := range histories {
 		record := newAbsentRecord(stream, numberFloor)
-		record.Retired, record.Epoch, record.EndedBroadcasts = true, history.ClosedEpoch, slices.Clone(history.EndedBroadcasts)
+		record.Retired, record.Epoch, record.EndedBroadcasts = true, history.getObsoleteEpoch(), slices.Clone(history.EndedBroadcasts)
 		records[stream] = record
 	}
 	for _, entry := range entries { // Ascending by epoch for each stream.
@@ -90,15 +103,19 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 		if err != nil {
 			return nil, err
 		}
-		if record.Writer = (Writer{}); record.Epoch > histories[record.Stream].ClosedEpoch {
+		if record.Writer = (Writer{}); record.Epoch > histories[record.Stream].getObsoleteEpoch() {
 			records[record.Stream] = record
 		}
 	}
 	var writes []clientv3.Op
 	for stream, record := range records {
-		writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
+		operations := []clientv3.Op{
 			clientv3.OpPut(getStreamKey(stream, record.Retired), encodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
-		}, nil))
+		}
+		if ended := histories[stream].EndedBroadcasts; len(ended) > 0 { // A holder's record may precede this end.
+			operations = append(operations, clientv3.OpPut(EndedBroadcast{stream, ended[len(ended)-1]}.getKey(), ""))
+		}
+		writes = append(writes, clientv3.OpTxn(nil, operations, nil))
 	}
 	return writes, nil
 }

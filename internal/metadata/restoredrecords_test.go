@@ -36,7 +36,7 @@ func TestRestoreKeepsNoRecordOfAClosedEpoch(t *testing.T) {
 	client, stop := h.startNode("a", metadata.Position{})
 	ended := []uint64{7}
 	swapRecord(t, client, metadata.StreamRecord{Stream: "retired-in-etcd", Epoch: 3, Retired: true, EndedBroadcasts: ended})
-	swapRecord(t, client, metadata.StreamRecord{Stream: "later-in-etcd", Epoch: 3, EndedBroadcasts: ended})
+	swapRecord(t, client, metadata.StreamRecord{Stream: "later-in-etcd", Epoch: 4, EndedBroadcasts: ended})
 	swapRecord(t, client, metadata.StreamRecord{Stream: "current", Epoch: 2})
 	stop()
 	outdatedStreams := []string{"retired-in-etcd", "later-in-etcd", "retired-in-backup", "taken-down"}
@@ -61,6 +61,36 @@ func TestRestoreKeepsNoRecordOfAClosedEpoch(t *testing.T) {
 	requireSuccess(t, client.TakeDownStream(t.Context(), "current", ownership.BuildTakedownRecord))
 	if actual := getRecord(t, client, "current"); actual.ExpiredThrough < floor || actual.Epoch <= floor {
 		t.Errorf("record after a takedown = %+v, expected it to close all epochs and numbers up to %d", actual, floor)
+	}
+}
+
+// The holders have crashed between the swap that ended their broadcast and the write of held-streams.json.
+func TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind(t *testing.T) {
+	t.Parallel()
+	ended := []uint64{metadata.HashBroadcastID("first")}
+	buildHeld := func(stream string) metadata.StreamRecord {
+		return metadata.StreamRecord{Stream: stream, Epoch: 1, Live: true, BroadcastID: "first", Ceiling: 100}
+	}
+	lost, h := newReplayHarness(t), newReplayHarness(t)
+	lostClient, _ := lost.startNode("a", metadata.Position{})
+	client, stop := h.startNode("a", metadata.Position{})
+	streams := map[string]*metadata.Client{"republished": lostClient, "written-back": lostClient, "in-etcd": client}
+	for stream, writer := range streams {
+		swapRecord(t, writer, metadata.StreamRecord{Stream: stream, Epoch: 2, Ceiling: 100, EndedBroadcasts: ended})
+	}
+	stop()
+	backup, err := lost.maintenance.CreateBackup(t.Context(), time.Now())
+	requireSuccess(t, err)
+	client = restoreWith(t, h, client.GetPosition(), backup, buildHeld("republished"), buildHeld("in-etcd"))
+	if held, current := buildHeld("written-back"), getRecord(t, client, "written-back"); current.Epoch < held.Epoch {
+		held.Revision, held.EndedBroadcasts = current.Revision, current.EndedBroadcasts
+		_, _, err := client.SwapStream(t.Context(), held)
+		requireSuccess(t, err)
+	}
+	for stream := range streams {
+		if actual := getRecord(t, client, stream); actual.Retired || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
+			t.Errorf("record = %+v, expected one with the window and the ended broadcast", actual)
+		}
 	}
 }
 
