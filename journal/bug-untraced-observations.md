@@ -27,7 +27,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A lower run name interrupts a running higher one whose files last 6 to 10 s | Seen after 65473fe. [Traced and fixed](bug-ffmpeg-two-encoders.md#with-names) |
 | The black-box check reported `overload/expired-token-outranked` after `wipe-etcd-in-restart` | 1 of 3 runs, and also at 9a9aa73. [Reproduced and fixed](bug-token-loses-rank-at-restore.md) |
 | Two of 50 concurrent key calls without a version, for one stream, got 503 | Once; none at 074a7c2 |
-| A new stream got no acknowledgement for 30 s | Once, among 1,100 streams on shared cores; not in two further runs |
+| A new stream got no acknowledgement for 30 s | Once, among 1,100 streams on shared cores; not in two further runs. Nor at 5539038: the slowest of 6,000 new streams took 0.5 s, on four servers that shared four cores with other tests |
 | A drained server with a stalled disk had not exited 6 s after SIGTERM | Once. [Reproduced and fixed](bug-stalled-disk-blocks-exit.md) |
 | A metadata node exited with 1 after SIGTERM | Once. [Reproduced and fixed](bug-metadata-exit-status.md) |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
