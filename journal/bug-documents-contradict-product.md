@@ -9,6 +9,15 @@
 | The Go client depends on no other module | It imports `golang.org/x/sys` for a socket call | The document was corrected |
 | At `hops=3` a server does not redirect | A planned move did | [The request is served](bug-switch-gives-up-slot.md) |
 | The second copy is in another region; an upload continues while its bytes move; a fetch gets 410 after 5 minutes | It uses the same region if no other has a server, ends an upload after 30 s, and keeps a segment for at least 315 s. Other pages said so | The documents were corrected |
+| A number has one content across restores; two copies exist within 60 s | A retry around a restore got a second number, and a repair could take longer | [Retries](bug-retry-around-a-restore.md) and [repairs](bug-late-repair-on-full-fleet.md) were fixed. The README lists what remains |
+| An etcd outage stops no running broadcast | It stopped after about an hour, or if dead servers spoiled its majority | [Fixed](bug-broadcast-stops-without-etcd.md) for outages of up to a day. Longer ones are a known issue |
+| A drain stops no player | It stopped ffmpeg and VLC after 20 s | [It waits until `drain-timeout`](bug-stock-client-limits.md). Their stop at that time is a known issue |
+| A rolling restart loses no upload | ffmpeg alone loses the files that it sends to a stopped directory node, and no server can make it repeat them | The manual now names the proxy that this needs |
+| An admitted viewer is never refused | It is if a new broadcast declares a bitrate that does not fit | No contradiction: an admission ends with its broadcast |
+| Joins harm no admitted viewer | They did on saturated cores | [Partly fixed](bug-cpu-shortage.md); the rest is a known issue |
+| A new key revokes the old one | A node without etcd accepted it, and a restore revived it | [Both](bug-revoked-key-saves.md) were [fixed](bug-restore-revives-keys.md) |
+| Playlists only move forward; the target duration does not fall; ordering uses no clock | None of these held | [Playlists](bug-hls-playlist-continuity.md), the [target duration](bug-target-duration-falls.md) and [clock steps](bug-clock-step-skips.md) were fixed. The README lists what remains |
+| The Go viewer has two attempts in flight | It has three | The changelog says three, and two for the publisher |
 
 Keeping a connection in the state "new" until its headers are complete would have needed no timer. It was rejected, because a stopping node closes such
 connections, and so would lose an upload that has just arrived. The cost is one timer for each connection that starts with an upload or a long request.
