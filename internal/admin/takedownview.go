@@ -118,7 +118,7 @@ func (v *TakedownView) pollWitness(ctx context.Context, host witness) {
 		if v.getWatchAge() < maxEtcdSilence {
 			continue
 		}
-		servers := slices.DeleteFunc(listRunningServers(v.source.GetRoster(), v.self, host.region), func(server cluster.Member) bool { return getWitness(server) != host })
+		servers := listPolledServers(v.source.GetRoster(), v.self, host)
 		if len(servers) == 0 {
 			continue
 		}

@@ -52,7 +52,19 @@ func parseServers(ids string) (members []cluster.Member) {
 }
 
 func startViewFleet(t *testing.T, ids string) *viewFleet {
-	members := parseServers(ids)
+	return startMemberFleet(t, parseServers(ids))
+}
+
+// setServerStates marks the servers drained as draining, and the servers down as without a lease.
+func setServerStates(members []cluster.Member, drained, down string) []cluster.Member {
+	for index, member := range members {
+		members[index].Draining = slices.Contains(strings.Fields(drained), string(member.ID))
+		members[index].Live = !slices.Contains(strings.Fields(down), string(member.ID))
+	}
+	return members
+}
+
+func startMemberFleet(t *testing.T, members []cluster.Member) *viewFleet {
 	fleet := &viewFleet{Roster: cluster.NewRoster(members), servers: make(map[string]*viewServer)}
 	var views []*TakedownView
 	for _, member := range members {
@@ -188,6 +200,65 @@ func TestServersThatAreCutOffTogetherDeliverNoSegmentAfterATakedown(t *testing.T
 			})
 		})
 	}
+}
+
+func TestCutOffMinorityDeliversNoSegmentAfterOtherServersWereDrainedOrDown(t *testing.T) {
+	for name, test := range map[string]struct{ fleet, drained, down, cutOff string }{
+		"one host is drained":    {"a.1 a.2 a.3", "a.2", "", "a.1"},
+		"one host is down":       {"a.1 a.2 a.3", "", "a.2", "a.1"},
+		"a drained host is down": {"a.1 a.2 a.3", "a.2", "a.2", "a.1"},
+		"both others are down":   {"a.1.x a.1.y a.2 a.3", "", "a.2 a.3", "a.1.x a.1.y"},
+		"two hosts of five":      {"a.1 a.2 a.3 a.4 a.5", "a.3", "a.4", "a.1 a.2"},
+		"one of three regions":   {"a.1 a.2 a.3 b.1 c.1", "b.1", "c.1", "a.1 a.2 a.3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet := startMemberFleet(t, setServerStates(parseServers(test.fleet), test.drained, test.down))
+				fleet.setFaults(test.cutOff, test.cutOff)
+				fleet.takeDownStream()
+				time.Sleep(6 * time.Second)
+				fleet.expectStatus(t, test.cutOff, segmentPath, time.Minute, http.StatusServiceUnavailable)
+			})
+		})
+	}
+}
+
+func TestEtcdOutageStopsNoSegmentWhileAQuorumOfDrainedOrLeaselessServersAnswers(t *testing.T) {
+	for name, test := range map[string]struct{ fleet, drained, down, stopped string }{
+		"drained servers run":           {"a.1 a.2 a.3", "a.2 a.3", "", ""},
+		"servers without a lease run":   {"a.1 a.2 a.3", "", "a.2 a.3", ""},
+		"a minority is down":            {"a.1 a.2 a.3 a.4 a.5", "", "a.4 a.5", "a.4 a.5"},
+		"a host has many stopped nodes": {"a.1 a.2.p a.2.q a.2.r a.2.s a.2.t a.3", "", "a.2.p a.2.q a.2.r a.2.s", "a.2.p a.2.q a.2.r a.2.s a.3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet := startMemberFleet(t, setServerStates(parseServers(test.fleet), test.drained, test.down))
+				fleet.setFaults(test.fleet, test.stopped)
+				fleet.expectStatus(t, "a.1", segmentPath, time.Minute, http.StatusOK)
+			})
+		})
+	}
+}
+
+// The cut separates the witnesses of one server from the other 24 of 40 hosts.
+func TestCutOffMinorityOfALargeFleetDeliversNoSegmentAfterATakedown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := buildServers([]int{40})
+		self := members[0]
+		sample, cutOff := selectWitnesses(cluster.NewRoster(members), self).listOtherHosts(self), string(self.ID)
+		for _, member := range members {
+			if slices.Contains(sample[:15], getWitness(member)) {
+				cutOff += " " + string(member.ID)
+			}
+		}
+		fleet := startMemberFleet(t, members)
+		fleet.setFaults(cutOff, cutOff)
+		fleet.takeDownStream()
+		time.Sleep(6 * time.Second)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			fleet.expectStatus(t, string(self.ID), segmentPath, time.Second, http.StatusServiceUnavailable, http.StatusGone)
+		})
+	})
 }
 
 func TestServerWithoutEtcdLearnsOfATakedownFromItsWitnesses(t *testing.T) {

@@ -69,3 +69,18 @@ func TestWitnessQuorumOfALargeFleetIsExactForWholeRegionsAndSingleHosts(t *testi
 		}
 	}
 }
+
+func TestWitnessQuorumOfALargeFleetCountsHostsThatAreDownExactly(t *testing.T) {
+	const hostCount = 100
+	for downCount := range hostCount {
+		servers, isLive := buildServers([]int{hostCount}), make(map[witness]bool)
+		for index := range servers {
+			servers[index].Live = index < hostCount-downCount
+			isLive[getWitness(servers[index])] = servers[index].Live
+		}
+		witnesses := selectWitnesses(cluster.NewRoster(servers), servers[0])
+		if actual, expected := witnesses.hasQuorum(func(host witness) bool { return isLive[host] }), 2*downCount < hostCount; actual != expected {
+			t.Errorf("quorum with %d of %d hosts down = %v, expected %v", downCount, hostCount, actual, expected)
+		}
+	}
+}
