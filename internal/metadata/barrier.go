@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,29 +19,32 @@ const (
 	progressRetryDelay = 25 * time.Millisecond
 	// barrierInterval limits the etcd reads that lookups of unknown names can cause.
 	barrierInterval = 10 * time.Millisecond
+	// maxBatchWait is how long a batch waits for the previous one. Far from etcd, a lookup has time for only one read.
+	maxBatchWait = 100 * time.Millisecond
 )
 
 // watchBarrier lets callers wait until a watch has seen every change that preceded their call.
-// All callers that arrive during one etcd read share the next one.
+// All callers that arrive between the starts of two etcd reads share the second.
 type watchBarrier struct {
 	requested      chan struct{}
 	progressNeeded chan struct{}
 
 	mu             sync.Mutex // Guards the fields below.
 	nextBatch      *barrierBatch
-	runningSince   time.Time // The start of the batch in progress, or zero.
+	runningBatches []*barrierBatch // Ascending by startedAt.
 	seenRevision   int64
-	targetRevision int64
-	targetReached  chan struct{} // Nil without a target.
+	// targets has the revision at which each channel is closed.
+	targets map[chan struct{}]int64
 }
 
 type barrierBatch struct {
-	done chan struct{}
-	err  error // Set before done is closed.
+	startedAt time.Time
+	done      chan struct{}
+	err       error // Set before done is closed.
 }
 
 func newWatchBarrier() *watchBarrier {
-	return &watchBarrier{requested: make(chan struct{}, 1), progressNeeded: make(chan struct{}, 1)}
+	return &watchBarrier{requested: make(chan struct{}, 1), progressNeeded: make(chan struct{}, 1), targets: make(map[chan struct{}]int64)}
 }
 
 // WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
@@ -65,10 +69,10 @@ func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 func (b *watchBarrier) getDelay() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.runningSince.IsZero() {
+	if len(b.runningBatches) == 0 {
 		return 0
 	}
-	return time.Since(b.runningSince)
+	return time.Since(b.runningBatches[0].startedAt)
 }
 
 func (b *watchBarrier) joinBatch() *barrierBatch {
@@ -81,23 +85,38 @@ func (b *watchBarrier) joinBatch() *barrierBatch {
 	return b.nextBatch
 }
 
+func (b *watchBarrier) startBatch() *barrierBatch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	batch := b.nextBatch
+	batch.startedAt, b.nextBatch, b.runningBatches = time.Now(), nil, append(b.runningBatches, batch)
+	return batch
+}
+
+func (b *watchBarrier) finishBatch(batch *barrierBatch, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.runningBatches = slices.DeleteFunc(b.runningBatches, func(running *barrierBatch) bool { return running == batch })
+	batch.err = err
+	close(batch.done)
+}
+
 func (c *Client) serveBarrier(ctx context.Context) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.barrier.requested:
 		}
-		c.barrier.mu.Lock()
-		batch := c.barrier.nextBatch
-		c.barrier.nextBatch, c.barrier.runningSince = nil, time.Now()
-		c.barrier.mu.Unlock()
-		batch.err = c.waitForCurrentRevision(ctx)
-		c.barrier.mu.Lock()
-		c.barrier.runningSince = time.Time{}
-		c.barrier.mu.Unlock()
-		close(batch.done)
-		timing.SleepFor(ctx, barrierInterval)
+		batch := c.barrier.startBatch()
+		reads.Go(func() { c.barrier.finishBatch(batch, c.waitForCurrentRevision(ctx)) })
+		select {
+		case <-batch.done:
+			timing.SleepFor(ctx, barrierInterval)
+		case <-time.After(maxBatchWait):
+		}
 	}
 }
 
@@ -120,19 +139,21 @@ func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	reached := c.barrier.addTarget(result.revision)
+	defer c.barrier.removeTarget(reached)
 	select {
-	case <-c.barrier.setTarget(result.revision):
+	case <-reached:
 		return cmp.Or(c.history.getHistory().loss, incompleteErr)
 	case <-ctx.Done():
 		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.revision, ctx.Err())
 	}
 }
 
-// setTarget returns a channel that is closed once the watch has seen revision.
-func (b *watchBarrier) setTarget(revision int64) <-chan struct{} {
+// addTarget returns a channel that is closed once the watch has seen revision.
+func (b *watchBarrier) addTarget(revision int64) chan struct{} {
 	reached := make(chan struct{})
 	b.mu.Lock()
-	b.targetRevision, b.targetReached = revision, reached
+	b.targets[reached] = revision
 	b.mu.Unlock()
 	if !b.advanceRevision(0) {
 		notify.SendSignal(b.progressNeeded)
@@ -140,14 +161,22 @@ func (b *watchBarrier) setTarget(revision int64) <-chan struct{} {
 	return reached
 }
 
+func (b *watchBarrier) removeTarget(reached chan struct{}) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.targets, reached)
+}
+
 // advanceRevision records that the watch has seen revision, and reports whether no target is pending.
 func (b *watchBarrier) advanceRevision(revision int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.seenRevision = max(b.seenRevision, revision)
-	if b.targetReached != nil && b.seenRevision >= b.targetRevision {
-		close(b.targetReached)
-		b.targetReached = nil
+	for reached, target := range b.targets {
+		if b.seenRevision >= target {
+			close(reached)
+			delete(b.targets, reached)
+		}
 	}
-	return b.targetReached == nil
+	return len(b.targets) == 0
 }

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 func TestConcurrentRoutesShareMessagesAndGetTheirOwnAnswers(t *testing.T) {
@@ -85,5 +87,18 @@ func TestServerFarFromEtcdLearnsThatAStreamIsOffline(t *testing.T) {
 		if _, _, err := f.servers["east-server-0"].LocateStream(t.Context(), "unknown"); !errors.Is(err, cluster.ErrStreamUnknown) {
 			t.Errorf("error = %v, expected ErrStreamUnknown", err)
 		}
+	})
+}
+
+func TestServerAtTheLongestDistanceFromEtcdLearnsThatAStreamIsOffline(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Second)
+		f.metadata.barrierDelay.Store(int64(4 * timeouts.PathAllowance))
+		_, _, err := f.servers["east-server-0"].LocateStream(t.Context(), "unknown")
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if !errors.Is(err, cluster.ErrStreamUnknown) {
+				t.Errorf("error = %v, expected ErrStreamUnknown", err)
+			}
+		})
 	})
 }
