@@ -27,6 +27,7 @@ type Metadata interface {
 	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
 	TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error
 	DeleteRaid(ctx context.Context, stream string) error
+	WaitForStreamWatch(ctx context.Context) error
 }
 
 // Directory is the part of directory.Service that a Service uses.

@@ -10,13 +10,23 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
 	// listingLifetime is how long the later pages of a list use the counts that were collected for a first page.
 	listingLifetime     = 10 * time.Second
 	troubledStreamLimit = 100
+	// recordWaitTimeout covers a read through a distant follower, and the watch's progress report.
+	recordWaitTimeout = 4 * timeouts.PathAllowance
 )
+
+// waitForRecords lets this node's watch of the records catch up. After a partition it resumes later than other requests.
+func (s *Service) waitForRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recordWaitTimeout)
+	defer cancel()
+	_ = s.options.Metadata.WaitForStreamWatch(ctx) // Without etcd, the answer has the last known streams.
+}
 
 // listStreams takes the names from this node's watch of the records, so it lists the streams of an
 // unreachable region too.
@@ -33,6 +43,7 @@ func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
 		}
 		maxAge = listingLifetime
 	}
+	s.waitForRecords(request.Context())
 	report := s.allStreams.getValue(request.Context(), maxAge, func(ctx context.Context) streamReport {
 		return s.collectStreams(ctx, health.Selection{IncludesAll: true})
 	})
@@ -53,6 +64,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 	if err != nil {
 		return api.StreamSummary{}, err
 	}
+	s.waitForRecords(request.Context())
 	return s.summarizeStream(s.collectStreams(request.Context(), health.Selection{Names: []string{stream}}), stream), nil
 }
 

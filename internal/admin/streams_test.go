@@ -26,15 +26,25 @@ const fleetRegionCount = 14
 // fakeFleet runs the admin routes of all nodes in one process. The host "public" has the public routes.
 type fakeFleet struct {
 	Metadata
-	roster      *cluster.Roster
-	handlers    map[string]http.Handler
-	names       []string
-	viewerCount int
-	entry       *Service
-	admin       *client.Admin
+	roster   *cluster.Roster
+	handlers map[string]http.Handler
+	names    []string
+	// pendingNames become live when the watch catches up, which fails with watchErr.
+	pendingNames []string
+	watchErr     error
+	viewerCount  int
+	entry        *Service
+	admin        *client.Admin
 }
 
 func (f *fakeFleet) GetRoster() *cluster.Roster { return f.roster }
+
+func (f *fakeFleet) WaitForStreamWatch(context.Context) error {
+	if f.watchErr == nil {
+		f.names, f.pendingNames = append(f.names, f.pendingNames...), nil
+	}
+	return f.watchErr
+}
 
 func (f *fakeFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
@@ -128,6 +138,20 @@ func (f *fakeFleet) checkList(t testing.TB) {
 func TestPagesListEachStreamOnce(t *testing.T) {
 	for _, streamCount := range []int{0, api.MaxPageSize, 2*api.MaxPageSize + 1} {
 		newFakeFleet(t, 30, streamCount).checkList(t)
+	}
+}
+
+func TestListWaitsForAWatchThatIsBehindEtcd(t *testing.T) {
+	f := newFakeFleet(t, 3, 5)
+	f.names, f.pendingNames = f.names[:4], f.names[4:]
+	for _, test := range []struct {
+		watchErr      error
+		expectedCount int
+	}{{context.DeadlineExceeded, 4}, {nil, 5}} {
+		f.watchErr = test.watchErr
+		if streams, err := f.admin.ListStreams(t.Context()); err != nil || len(streams) != test.expectedCount {
+			t.Errorf("with the watch's error %v the list has %d streams (%v), expected %d", test.watchErr, len(streams), err, test.expectedCount)
+		}
 	}
 }
 
