@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// readTimeout covers one takeover, and ends before a client treats this server as dead.
-	readTimeout = 2500 * time.Millisecond
+	// readTimeout covers one takeover, and leaves 100 ms to send the answer that a client is promised within 2.5 s.
+	readTimeout = 2400 * time.Millisecond
 	// readHedgeDelay is the silence of one holder after which the next is asked too.
 	readHedgeDelay = 400 * time.Millisecond
 	readRetryDelay = 200 * time.Millisecond
