@@ -198,3 +198,17 @@ func TestCheckOfAMemberEndsOnceThatMissesItsLeader(t *testing.T) {
 		t.Errorf("check = %v, expected ErrNoLeader", err)
 	}
 }
+
+// A member with another history of the same generation gives the same answer.
+func TestCompactedRevisionIsNeitherAgreementNorDivergence(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	client, member := etcd.StartClient(t, newMember("a")), openMaintenance(t, etcd).GetEtcdClient()
+	state, err := metadata.ReadMemberState(t.Context(), member)
+	requireSuccess(t, err)
+	_, err = member.Compact(t.Context(), swapRecord(t, client, metadata.StreamRecord{Stream: "s"}).Revision)
+	requireSuccess(t, err)
+	if err := state.CheckContinued(t.Context(), member); !errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, metadata.ErrDiverged) {
+		t.Errorf("check of a compacted revision = %v, expected ErrCompacted", err)
+	}
+}
