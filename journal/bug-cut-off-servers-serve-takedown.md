@@ -47,6 +47,41 @@ had required one host of five, and two of six, to serve without etcd. They recei
 
 **Tests.** `TestWitnessQuorumIsExactForEveryPartitionOfASmallFleet`, `TestWitnessQuorumOfALargeFleetIsExactForWholeRegionsAndSingleHosts`, and six cases of `TestServersThatAreCutOffTogetherDeliverNoSegmentAfterATakedown` that failed before.
 
+## Drained and stopped servers did not count
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** One server of three hosts was drained, and then another host was cut off. On separate processes in network namespaces, that host answered 200 for all four streams 7 s after their takedowns. It now answers 503, and 410 after the heal.
+
+**Cause.** The witnesses were only the hosts with a running server that was not draining. Each drain or failure shrank the total, until the server's own host was all of them but one.
+
+**Fix.** Every host with a registered server counts, and is polled: a drained server answers, and so may one that has only lost its lease. The hosts that are down are sampled separately.
+In a common sample they could be overrepresented, and end the quorum in a plain etcd outage.
+
+| Option, compared by reasoning | Why it lost |
+|---|---|
+| Count only the drained servers that still run | The same happens after a crash or a SIGTERM |
+| Keep the old total, but require two hosts | Two of five hosts, or one of three regions, would still serve |
+
+**Cost.** If half of the hosts or of the regions are down and not removed, an etcd outage stops stored segments, unless that is one host. The same holds for an outage of a three-host cluster in which one host was down and another crashes.
+A server cannot tell these from being cut off. Above 16 hosts, a server polls up to two more hosts in each region that has stopped ones.
+
+**Tests.** `TestCutOffMinorityDeliversNoSegmentAfterOtherServersWereDrainedOrDown` and `TestWitnessQuorumOfALargeFleetCountsHostsThatAreDownExactly`, which failed before, and `TestEtcdOutageStopsNoSegmentWhileAQuorumOfDrainedOrLeaselessServersAnswers`.
+
+## Open: a minority is the majority of a sample
+
+`TestCutOffMinorityOfALargeFleetDeliversNoSegmentAfterATakedown` is an expected failure. These are the shares of a cut-off side's servers that had a quorum, simulated with 200 random sets of hosts each:
+
+| Hosts | 10% cut off | 25% | 33% | 45% |
+|---|---|---|---|---|
+| 17 in one region | 0 | 0 | 0 | 0 |
+| 40 in one region | 0 | 0.1% | 1.6% | 26% |
+| 200 in one region | 0 | 1.3% | 6.7% | 33% |
+| 1,204 in 14 regions | 0 | 0.2% | 3.0% | 29% |
+
+With every host as a witness, the test's promise holds. That was not kept: at 1,200 hosts, each server would open 1,199 connections and send 2,400 polls a second in every etcd outage, and the cost to its viewers could not be measured on one machine.
+Any sample of less than half of the hosts can lie within a minority. Gossip of the reachable hosts would be exact, and was not built.
+
 ## Open: a quorum is cut off together
 
 Its servers miss a takedown or a new private stream on the other side (`TestMajorityThatIsCutOffDeliversNoSegmentAfterATakedown` and

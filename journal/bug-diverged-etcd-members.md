@@ -23,3 +23,8 @@ A restore refuses endpoints that differ.
 
 **Tests.** `TestMemberWithAnotherHistoryLeavesTheCluster`, `TestQuorumOfTwoHistoriesServesNobody` and `TestRestoreRefusesEndpointsWithDifferentHistories`.
 They write into one member's store, because etcd's leader may panic on a real splice. The two reproductions, on separate processes, pass.
+
+## A compacted revision is no agreement
+
+A member that was down for over 10 minutes gets `ErrCompacted` from its peers in the check of its start. A review by a model asked whether that should count as agreement. It does not: a peer with another history of the same generation gives the same answer
+(`TestCompactedRevisionIsNeitherAgreementNorDivergence`). By the code, the member starts all the same, unless a further member runs with another history. It then waits until that one stops, as its error advises.

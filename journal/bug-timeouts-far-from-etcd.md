@@ -20,7 +20,23 @@ The other operations succeeded there: a first save in up to 5.9 s, a raid in 3.9
 
 **Cost.** A takedown or a new key that no holder confirms gets its 503 after 8.5 s instead of 5. A restore waits 1.6 s longer for a member that is down.
 
-**Limit.** A confirmation waits for the one in progress. With three clients that joined an offline stream continuously at that distance, about two thirds of the requests got 503 and had to be repeated; 074a7c2 refused 13 of 15.
-A takedown that was sent as its owner went silent got 503 after the 5 s of its commit, and its repetition succeeded.
+**Limit.** A takedown that was sent as its owner went silent got 503 after the 5 s of its commit, and its repetition succeeded.
 
 **Tests.** `TestTakedownSucceedsFarFromEtcdWithASilentBackup`, `TestServerFarFromEtcdLearnsThatAStreamIsOffline`, `TestRestoreRefusesEndpointsWithDifferentHistories`.
+
+## Concurrent joins
+
+**How it showed.** With three clients that joined an offline stream continuously at that distance, about two thirds of the requests got 503; 074a7c2 refused 13 of 15.
+
+**Cause.** A confirmation needs a read that starts after the join, and that read waited for the one in progress.
+
+**Fix.** It waits for 100 ms at most, so reads overlap (`TestBarrierDoesNotWaitForTheReadOfAnEarlierCaller`). A proxy delayed each request of one directory node to etcd, while three clients joined for 20 s, in three runs each:
+
+| Delay | Before | After |
+|---|---|---|
+| 1.0 s, as for four round trips of 250 ms | 64 of 117 got 503 | 0 of 157 |
+| 1.6 s, as for 400 ms | All | All |
+
+**Cost.** A slow etcd gets up to ten such reads a second from each directory node, instead of one at a time.
+
+**Open.** The second row (`TestServerAtTheLongestDistanceFromEtcdLearnsThatAStreamIsOffline`, an expected failure). The 503 is retryable and no wrong answer. A longer timeout was not tried: a server's own wait for the lookup must leave time for its headers.

@@ -18,3 +18,9 @@ the indexes that the encoder has not used (`TestUnusedIndexesAreNoDrops`).
 
 A later independent, model-run test found two more. A directory node that started on an old copy of etcd listed a stream as live that had been taken down since. The list now omits a record from before
 its stream's takedown ([as do all lookups](bug-record-from-before-takedown.md)). A restore just before the fence advised stopping all nodes. It now gives nodes with a lease 3 s to fence etcd (`TestRestoreWaitsForTheFenceOfRunningNodes`).
+
+## After a partition
+
+An independent, model-run test saw the list omit a live stream just after a partition had healed. On three hosts in network namespaces, the host that had been cut off omitted it for 0.3 to 1 s in each of four runs: the list used the node's watch,
+whose connection was still in TCP's backoff. A page, and a stream's health, now wait up to 1.6 s for the watch to reach etcd's revision (`TestListWaitsForAWatchThatIsBehindEtcd`). In three runs, the first answer after the heal had the stream, after 1.2 to 1.6 s.
+The cost is one read of etcd for each page, or that wait in an outage. A node that still cannot reach etcd lists the last known streams, because the list must work without etcd.
