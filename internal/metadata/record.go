@@ -46,7 +46,8 @@ type StreamRecord struct {
 	Live       bool   `json:"live"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
 	BroadcastID string `json:"broadcast_id,omitempty"`
-	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time of a failure. It is 0 if that is unknown.
+	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time for which a failure postpones its end.
+	// It is 0 if that is unknown.
 	IdleTime time.Duration `json:"idle_nanos,omitempty"`
 	// EndedBroadcasts holds the hashes of the most recently ended broadcast IDs, oldest first.
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`

@@ -1603,7 +1603,7 @@ type TailReport struct {
 	StateId uint64 `protobuf:"fixed64,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// True if the sender has read wrong bytes after newest at its start. They are a torn write, or hide newer segments.
 	MayLackTail bool `protobuf:"varint,6,opt,name=may_lack_tail,json=mayLackTail,proto3" json:"may_lack_tail,omitempty"`
-	// A lower bound of how long the broadcast had not uploaded when the sender's previous process ended.
+	// How long the broadcast has not uploaded, or 0 unless it was overdue while the sender held the epoch.
 	IdleNanos     int64 `protobuf:"varint,7,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

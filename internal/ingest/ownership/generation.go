@@ -20,16 +20,16 @@ type HeldStream struct {
 	CurrentAt time.Time `json:"current_at,omitzero"`
 	// RestoreID, unless empty, names a restore during which Record was provably current. No epoch starts during a restore.
 	RestoreID string `json:"restore_id,omitempty"`
-	// IdleTime is how long the broadcast had not uploaded after IdleNumber, rounded down to idleTimePrecision. Both are 0
-	// unless its next segment is overdue by that precision.
-	IdleTime   time.Duration `json:"idle_nanos,omitempty"`
-	IdleNumber uint64        `json:"idle_number,omitempty"`
+	// IdleSince is the wall clock time since which the broadcast had not uploaded after IdleNumber, rounded up to
+	// idleSincePrecision. Both are zero unless the broadcast is overdue.
+	IdleSince  time.Time `json:"idle_since,omitzero"`
+	IdleNumber uint64    `json:"idle_number,omitempty"`
 }
 
 // The precisions limit the writes of an otherwise unchanged HeldStream.
 const (
 	currentAtPrecision = 30 * time.Second
-	idleTimePrecision  = 5 * time.Second
+	idleSincePrecision = TickInterval
 )
 
 // BuildRestoredRecord returns the record for a metadata store that has lost it. After Retention, later epochs
@@ -44,13 +44,23 @@ func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 }
 
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
-	currentAt := s.node.now.Add(s.getCurrentAt().Sub(s.node.now)) // Follows a step of the wall clock.
 	restoreID := ""
 	if s.provedAt.After(s.node.restoreSeenAt) {
 		restoreID = s.node.restoreID
 	}
-	idleTime, idleNumber := s.getHeldIdleTime()
-	return HeldStream{s.record, savedNumber, s.repair.heldExpiredThrough, currentAt.Truncate(currentAtPrecision).UTC(), restoreID, idleTime, idleNumber}
+	held := HeldStream{
+		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough,
+		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision), RestoreID: restoreID,
+	}
+	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
+		held.IdleSince, held.IdleNumber = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.number
+	}
+	return held
+}
+
+// getWallTime follows a step of the wall clock since instant.
+func (n *Node) getWallTime(instant time.Time) time.Time {
+	return n.now.Add(instant.Sub(n.now)).UTC()
 }
 
 // HandleRestoreStart reports the ID of the restore that is running, if any. Its completion ends the Node.
@@ -91,6 +101,7 @@ func (n *Node) ListHeldStreams() []HeldStream {
 // restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.
 func (s *stream) restoreHeldStream(held HeldStream) {
 	s.heldBeforeStart, s.repair.heldExpiredThrough = &held, held.ExpiredThrough
+	s.formerOverdueMark = overdueMark{held.Record.Epoch, held.IdleNumber, held.IdleSince}
 	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
 	for key := range s.window.entries {
 		if closed, found := held.Record.FindRange(key.number); found && !closed.Unresolved && closed.Epoch == key.epoch {

@@ -1,7 +1,7 @@
 package ownership
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -16,62 +16,102 @@ func (s *stream) getTimeoutAt() time.Time {
 	return s.inheritedTimeoutAt
 }
 
-// getIdleTime returns the IdleTime for the successor of the epoch. The time of a failure or of the change does not
-// count, because it may have kept uploads from this server.
-func (s *stream) getIdleTime(reason Reason) time.Duration {
-	if s.recovery != nil {
-		return max(s.recovery.getIdleTime()-publisherFailoverTime, 0)
-	}
-	if s.role == roleNone {
-		return 0
-	}
-	idleUntil := s.transition.startedAt
-	if reason == ReasonFailover {
-		if idleUntil = timing.GetEarlier(s.silentSince, timing.GetEarlier(idleUntil, s.getTimeoutAt())); s.role == roleBackup {
-			idleUntil = idleUntil.Add(-publisherFailoverTime)
-		}
-	}
-	return max(idleUntil.Add(broadcastTimeout).Sub(s.getTimeoutAt()), time.Nanosecond)
+// overdueMark says that a broadcast was overdue after number, while its holders had no failure.
+type overdueMark struct {
+	epoch, number uint64
+	idleSince     time.Time // Zero if the broadcast was not overdue.
 }
 
-// getHeldIdleTime returns the values of HeldStream. As in getIdleTime, the time of a failure or of a change does not count.
-func (s *stream) getHeldIdleTime() (idleTime time.Duration, idleNumber uint64) {
+// getOverdueMark returns a mark if the broadcast had stopped uploading before any current failure or change began. The time of
+// that failure then counts as idle time. Otherwise it does not, because it may have kept uploads from this server.
+func (s *stream) getOverdueMark() overdueMark {
 	if s.role == roleNone {
-		if held := s.heldBeforeStart; held != nil && held.Record.Epoch == s.record.Epoch {
-			return held.IdleTime, held.IdleNumber
-		}
-		return 0, 0
+		return s.formerOverdueMark
 	}
-	idleUntil := timing.GetEarlier(timing.GetEarlier(s.silentSince, s.node.now), s.getTimeoutAt())
+	idleSince, workedUntil := s.getTimeoutAt().Add(-broadcastTimeout), timing.GetEarlier(s.silentSince, s.node.now)
 	if s.transition != nil {
-		idleUntil = timing.GetEarlier(idleUntil, s.transition.startedAt)
+		workedUntil = timing.GetEarlier(workedUntil, s.transition.startedAt)
 	}
-	if idleTime = broadcastTimeout - s.getTimeoutAt().Sub(idleUntil); !s.record.Live || idleTime < s.tail.Duration+idleTimePrecision {
-		return 0, 0
+	if !s.record.Live || workedUntil.Sub(idleSince) <= s.getBusyTime()+publisherFailoverTime {
+		return overdueMark{}
 	}
-	return idleTime.Truncate(idleTimePrecision), s.tail.Number
+	return overdueMark{s.record.Epoch, s.tail.Number, idleSince}
 }
 
-// getIdleTimeBeforeStart returns TailReport.IdleNanos. newest, which may be nil, is this server's newest entry of epoch.
-func (s *stream) getIdleTimeBeforeStart(epoch uint64, newest *entry) time.Duration {
-	if held := s.heldBeforeStart; held != nil && held.Record.Epoch == epoch && (newest == nil || newest.Number <= held.IdleNumber) {
-		return held.IdleTime
+// getOverdueTimeoutAt returns the end of a broadcast that is overdue since idleSince, if a failure ends now. A publisher
+// that has resumed during the failure has the time to complete its next segment and to find the owner.
+func (n *Node) getOverdueTimeoutAt(idleSince time.Time, segmentDuration time.Duration) time.Time {
+	return timing.GetLater(idleSince.Add(broadcastTimeout), n.now.Add(cmp.Or(segmentDuration, DefaultDuration)+publisherFailoverTime))
+}
+
+// getIdleTime returns the IdleTime for the successor of the epoch, whose last segment is tail.
+func (s *stream) getIdleTime(reason Reason, tail metadata.SegmentRecord) (idleTime time.Duration) {
+	idleSince := s.getOverdueMark().idleSince
+	switch {
+	case s.recovery != nil:
+		if idleSince = s.recovery.getIdleSince(); s.record.BroadcastID == "" { // The epoch has had no upload.
+			idleTime = s.record.IdleTime
+		}
+	case s.role == roleNone:
+		return 0
+	default:
+		idleUntil := s.transition.startedAt
+		if reason == ReasonFailover {
+			if idleUntil = timing.GetEarlier(s.silentSince, timing.GetEarlier(idleUntil, s.getTimeoutAt())); s.role == roleBackup {
+				idleUntil = idleUntil.Add(-publisherFailoverTime)
+			}
+		}
+		idleTime = max(idleUntil.Add(broadcastTimeout).Sub(s.getTimeoutAt()), time.Nanosecond)
+	}
+	if idleSince.IsZero() {
+		return idleTime
+	}
+	return max(idleTime, broadcastTimeout-s.node.getOverdueTimeoutAt(idleSince, tail.Duration).Sub(s.node.now))
+}
+
+// getReportedIdleTime returns TailReport.IdleNanos. newest, which may be nil, is this server's newest entry of epoch.
+func (s *stream) getReportedIdleTime(epoch uint64, newest *entry) time.Duration {
+	if mark := s.formerOverdueMark; !mark.idleSince.IsZero() && mark.epoch == epoch && (newest == nil || newest.Number <= mark.number) {
+		return max(s.node.now.Sub(mark.idleSince), 0)
 	}
 	return 0
 }
 
-// getIdleTime returns the shortest idle time that a holder with entries has reported, or 0. The other's disk may be old.
-func (r *recovery) getIdleTime() time.Duration {
-	var idleTimes []time.Duration
+// getIdleSince returns the latest idleSince that a holder with entries has reported, because the other's disk may be old.
+// It is zero unless each of them has reported one.
+func (r *recovery) getIdleSince() (idleSince time.Time) {
 	for _, report := range r.tailReports {
 		if report.hasEntries || report.mayBeTorn {
-			idleTimes = append(idleTimes, report.idleTime)
+			if report.idleSince.IsZero() {
+				return time.Time{}
+			}
+			idleSince = timing.GetLater(idleSince, report.idleSince)
 		}
 	}
-	if len(idleTimes) == 0 {
-		return 0
+	return idleSince
+}
+
+// adoptWitnessIdleTime shortens the timeout that a jump has restarted, unless a broadcast has followed that of interrupted.
+func (s *stream) adoptWitnessIdleTime(interrupted metadata.EpochRange, report *tailReport) {
+	if report.hasEntries && !report.idleSince.IsZero() && isLastBroadcast(s.record, interrupted.BroadcastID) {
+		tail := s.tail
+		if report.newest != nil {
+			tail = report.newest.SegmentRecord
+		}
+		s.inheritedTimeoutAt = timing.GetEarlier(s.getTimeoutAt(), s.node.getOverdueTimeoutAt(report.idleSince, tail.Duration))
 	}
-	return slices.Min(idleTimes)
+}
+
+// discountIdleStall must precede any other effect of a stall of this process that has just ended.
+func (s *stream) discountIdleStall(stall time.Duration) {
+	mark := s.getOverdueMark() // silentSince is from before the stall.
+	s.idleSince = timing.GetLater(s.idleSince, timing.GetEarlier(s.idleSince.Add(stall), s.node.now))
+	if !s.inheritedTimeoutAt.IsZero() {
+		s.inheritedTimeoutAt = s.inheritedTimeoutAt.Add(stall)
+	}
+	if s.role != roleNone && !mark.idleSince.IsZero() {
+		s.inheritedTimeoutAt = timing.GetEarlier(s.getTimeoutAt(), s.node.getOverdueTimeoutAt(mark.idleSince, s.tail.Duration))
+	}
 }
 
 // restartIdleTimers follows the change from previous to the current record.

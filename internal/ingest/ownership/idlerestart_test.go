@@ -24,7 +24,7 @@ func (sim *simulation) restartHolders(downtime time.Duration) {
 }
 
 func TestRestartOfBothHoldersKeepsTheIdleTime(t *testing.T) {
-	// Each recovery adds its duration, 6 s for the publisher's failover, and the 5 s to which the stored time is rounded.
+	// A recovery near the timeout adds its duration, one segment duration and 6 s for the publisher's failover.
 	const allowance = 12 * time.Second
 	for name, test := range map[string]struct {
 		fail     func(*simulation)
@@ -104,7 +104,7 @@ func TestRunningBroadcastDoesNotChangeItsHeldStream(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	for index := range uint64(20) {
 		sim.runFor(4 * time.Second)
-		if slices.ContainsFunc(sim.listHolders(), func(s *server) bool { return s.node.ListHeldStreams()[0].IdleTime != 0 }) {
+		if slices.ContainsFunc(sim.listHolders(), func(s *server) bool { return !s.node.ListHeldStreams()[0].IdleSince.IsZero() }) {
 			t.Fatalf("a holder stores an idle time before upload %d, expected none", index+1)
 		}
 		sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", index+1)))

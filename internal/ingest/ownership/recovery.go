@@ -38,7 +38,8 @@ type tailReport struct {
 	// storedKey is durable on the holder in its state stateID.
 	storedKey entryKey
 	stateID   uint64
-	idleTime  time.Duration
+	// idleSince is zero unless the holder has found the broadcast overdue.
+	idleSince time.Time
 }
 
 // InspectStream makes this server check that the stream has a running holder, and otherwise recover it.
@@ -108,7 +109,7 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 		for _, e := range s.window.entries {
 			answer.HasEntries = answer.HasEntries || e.restored
 		}
-		answer.IdleNanos = int64(s.getIdleTimeBeforeStart(tailQuery.Epoch, newest))
+		answer.IdleNanos = int64(s.getReportedIdleTime(tailQuery.Epoch, newest))
 		answer.MayLackTail = isRestarted && s.node.mayLackEntries && (newest == nil || newest.precedesDamage)
 		answer.HasEntries = answer.HasEntries && !s.hasDamagedTail(tailQuery.Epoch, newest) && (!answer.MayLackTail || !s.node.hasConfirmedDamage)
 	}
@@ -139,7 +140,9 @@ func (s *stream) hasDamagedTail(epoch uint64, newest *entry) bool {
 
 func (s *stream) handleTailReport(from cluster.NodeID, answer *ingestpb.TailReport, body []byte) {
 	report := &tailReport{hasEntries: answer.HasEntries && !answer.MayLackTail, mayBeTorn: answer.HasEntries && answer.MayLackTail, stateID: answer.StateId}
-	report.idleTime = time.Duration(answer.IdleNanos)
+	if answer.IdleNanos > 0 {
+		report.idleSince = s.node.now.Add(-time.Duration(answer.IdleNanos))
+	}
 	isRecovering := s.recovery != nil && answer.Epoch == s.record.Epoch
 	if answer.Newest != nil {
 		report.newest = s.newRecoveredSegment(ingestpb.DecodeSegment(answer.Newest), body)

@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -101,7 +102,8 @@ func (s *stream) handleAppend(record metadata.SegmentRecord, body []byte) {
 	case record.Number <= s.tail.Number:
 		s.sendAppendAck()
 	case s.isOpen() && s.pending == nil && record.Number == s.getNextNumber():
-		s.pending, s.lastUploadAt, s.idleSince, s.inheritedTimeoutAt = received, received.replicatingAt, now, time.Time{}
+		s.pending, s.lastUploadAt, s.idleSince = received, received.replicatingAt, now
+		s.inheritedTimeoutAt = now.Add(timeouts.PathAllowance + broadcastTimeout) // The owner counts from its acknowledgement.
 		stored := newEntry(now, record, true)
 		stored.savedAt = received.replicatingAt
 		s.storeEntry(stored, body)

@@ -49,9 +49,11 @@ type stream struct {
 	lastUploadAt time.Time
 	// idleSince is the same, plus the time in which this server could not have received an upload.
 	idleSince time.Time
-	// inheritedTimeoutAt, unless zero, is when the broadcast ends. It has not uploaded since a change of epoch.
+	// inheritedTimeoutAt, unless zero, is when the broadcast ends. Otherwise idleSince determines that.
 	inheritedTimeoutAt time.Time
-	rateLimit          rateLimit
+	// formerOverdueMark is from the last epoch that this server has held, in this process or the previous one.
+	formerOverdueMark overdueMark
+	rateLimit         rateLimit
 	// nextLagFailoverAt is the earliest replacement of a partner that answers pings.
 	nextLagFailoverAt time.Time
 	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
@@ -176,11 +178,8 @@ func (s *stream) sendMessage(to cluster.NodeID, message *ingestpb.Message, paylo
 
 // discountStall moves the timeouts that measure the silence of other servers.
 func (s *stream) discountStall(stall time.Duration) {
+	s.discountIdleStall(stall)
 	s.silentSince = s.silentSince.Add(stall)
-	s.idleSince = timing.GetLater(s.idleSince, timing.GetEarlier(s.idleSince.Add(stall), s.node.now))
-	if !s.inheritedTimeoutAt.IsZero() {
-		s.inheritedTimeoutAt = s.inheritedTimeoutAt.Add(stall)
-	}
 	if s.pending != nil && s.pending.replicating {
 		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
 	}
@@ -198,6 +197,9 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
 	record.ExpiredHolders, record.IsProvisional, record.RestoreID, s.access.isProvisional = nil, false, "", false
 	previous, wasKnown := s.record, s.access.known
+	if record.Epoch != previous.Epoch {
+		s.formerOverdueMark = s.getOverdueMark()
+	}
 	s.record, s.access.known = record, true
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
 	if !wasKnown || record.Epoch != previous.Epoch {

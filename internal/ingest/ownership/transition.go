@@ -214,7 +214,6 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
 	next.Voters = s.node.voters.getVoters(s.transition.roster, owner.ID, backup.ID)
 	next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
-	next.IdleTime = s.getIdleTime(reason)
 	next.JumpQuorum = countJumpQuorum(len(next.Voters))
 	if reason == ReasonJump && len(s.recovery.tailReports) == 0 {
 		next.ExpiredHolders = []metadata.Holder{previous.Owner, previous.Backup}
@@ -222,6 +221,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	if unsaved != nil && reason != ReasonResolve {
 		next.Tail = unsaved.SegmentRecord
 	}
+	next.IdleTime = s.getIdleTime(reason, next.Tail)
 	next.FirstNumber = max(previous.FirstNumber, next.Tail.Number+1)
 	next.Ranges = slices.Clone(previous.Ranges)
 	if next.Tail.Number > previous.Tail.Number {

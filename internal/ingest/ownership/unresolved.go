@@ -97,6 +97,7 @@ func (s *stream) handleWitnessReport(from cluster.NodeID, epoch uint64, report *
 	if !found || !isWitness || s.role != roleOwner || s.resolution != nil {
 		return
 	}
+	s.adoptWitnessIdleTime(r, report)
 	reported := resolution{epoch: epoch}
 	if report.hasEntries || len(r.Witnesses) == 1 {
 		reported.witness = from
