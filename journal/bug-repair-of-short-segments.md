@@ -15,6 +15,15 @@ On real processes, a backup lost 64 windows of 480 small segments of 0.5 s, with
 
 **Not built.** A limit from the measured round trip and the time left. A congested path raises both inputs, so it would get more fetches, which lengthen its queue.
 
-**Cost.** More fetches in flight for short segments, with about the bytes of one or two segments of 2 s for each stream. The 160 round trips fit into 55 s up to a round trip of 340 ms.
+**Cost.** More fetches in flight for short segments, with about the bytes of one or two segments of 2 s for each stream.
 
-**Test.** `TestRepairOfShortSegmentsFromADistantSourceEndsInTime`.
+## Longer paths
+
+A model's review noted that 160 round trips exceed 55 s above a round trip of 340 ms. In virtual time, 64 windows at 600 ms had 6,208 of 10,112 segments after 60 s.
+
+**Fix.** Above 285 ms, a repair uses only as many round trips as fit into 48 s, less eight for the takeover. The round trip is that of pings, and the shortest one since the repair began, so the repair's own queue cannot raise it.
+A holder now also pings a former holder from which it repairs. In virtual time, windows of 158 and 3,600 segments then had two copies within 60 s at each of seven round trips from 0.3 to 2.9 s. No pair works above 3 s.
+
+**Cost.** On such a path, the bytes in flight grow with the round trip. A delay that rises during a repair does not add fetches.
+
+**Test.** `TestRepairOfShortSegmentsFromADistantSourceEndsInTime`. Its delay now applies to both directions of every connection; before, one side's pings had none.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -42,19 +43,33 @@ func (c *latencyConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// addLatency returns a connection that is connection with latency in each direction.
+func addLatency(connection net.Conn, latency *atomic.Int64) net.Conn {
+	delayed, proxy := net.Pipe()
+	copyBytes := func(destination, source net.Conn) {
+		defer destination.Close()
+		_, _ = io.Copy(&latencyConn{Conn: destination, latency: latency}, source) // An error closes the other end.
+	}
+	go copyBytes(connection, proxy)
+	go copyBytes(proxy, connection)
+	return delayed
+}
+
 func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
-	const roundTrip, duration = 300 * time.Millisecond, 50 * time.Millisecond
-	for streamCount, segmentCount := range map[int]int{1: 3600, 64: 210} {
-		t.Run(fmt.Sprint(streamCount, " streams"), func(t *testing.T) {
+	const duration = 50 * time.Millisecond
+	for _, test := range []struct {
+		roundTrip                 time.Duration
+		streamCount, segmentCount int
+	}{
+		{300 * time.Millisecond, 1, 3600}, {300 * time.Millisecond, 64, 210},
+		{600 * time.Millisecond, 64, 158}, {2900 * time.Millisecond, 1, 1000},
+	} {
+		roundTrip, streamCount, segmentCount := test.roundTrip, test.streamCount, test.segmentCount
+		t.Run(fmt.Sprint(streamCount, " streams at ", roundTrip), func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
 				c, latency := startCluster(t, 2, 1), new(atomic.Int64)
-				c.fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
-					if from == "server-0" { // The fetches have the whole delay, because either side may dial for an answer.
-						return connection
-					}
-					return &latencyConn{Conn: connection, latency: latency}
-				}
+				c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return addLatency(connection, latency) }
 				for index := range segmentCount {
 					for streamIndex := range streamCount {
 						upload := Upload{Stream: fmt.Sprint("stream-", streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index), Duration: duration, Body: []byte("x")}
@@ -64,7 +79,7 @@ func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
 					}
 					time.Sleep(duration)
 				}
-				latency.Store(int64(roundTrip))
+				latency.Store(int64(roundTrip / 2))
 				c.servers[1].stop()
 				successor := c.startServer(1, memfs.New())
 				time.Sleep(60 * time.Second)

@@ -11,18 +11,19 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// peer is a server that this server pings: a partner in some stream, a former partner during a repair, or a voter. It may also be a
-// source of repair.
+// peer is a server that this server pings: a partner in some stream, a former partner during a repair, a source of repair, or a voter.
 type peer struct {
 	nextPingAt time.Time
 	lastPingAt time.Time
 	// answeredPingAt is the send time of the newest answered ping.
 	answeredPingAt time.Time
 	roundTrip      decayingMax
-	fetchedAt      time.Time // The last answer to a repair fetch.
-	repairRates    repairRates
-	bodySentAt     time.Time // The last segment that this server sent on the connection for saves.
-	disconnected   bool
+	// baseRoundTrip is the latest round trip, or the shortest during a repair from this peer, which may congest the path.
+	baseRoundTrip time.Duration
+	fetchedAt     time.Time // The last answer to a repair fetch.
+	repairRates   repairRates
+	bodySentAt    time.Time // The last segment that this server sent on the connection for saves.
+	disconnected  bool
 }
 
 func (n *Node) openPeer(id cluster.NodeID) *peer {
@@ -72,6 +73,11 @@ func (n *Node) sendPings() {
 			if ping := openPing(voter.ID); ping != nil {
 				ping.VoteRequests = append(ping.VoteRequests, &ingestpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
 			}
+		}
+	}
+	for id, p := range n.peers {
+		if p.repairRates.neededBps > 0 { // Measures baseRoundTrip.
+			openPing(id)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(pings)) {
@@ -124,7 +130,11 @@ func (n *Node) handlePong(from cluster.NodeID, pong *ingestpb.Pong) {
 	sentAt := n.startedAt.Add(time.Duration(pong.PingSentNanos))
 	sender, p := metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, n.openPeer(from)
 	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
-	p.roundTrip.observeDelay(n.now, n.now.Sub(sentAt))
+	roundTrip := n.now.Sub(sentAt)
+	p.roundTrip.observeDelay(n.now, roundTrip)
+	if p.repairRates.neededBps == 0 || p.baseRoundTrip == 0 || roundTrip < p.baseRoundTrip {
+		p.baseRoundTrip = roundTrip
+	}
 	for _, vote := range pong.Votes {
 		if s := n.findHeldStream(vote.Stream, vote.Epoch); s != nil {
 			s.handlePairVote(sender, vote, sentAt)

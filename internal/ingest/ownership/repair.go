@@ -18,6 +18,8 @@ const (
 	// maxRepairRoundTrips overrides both limits. It is about the number of segments of DefaultDuration in a
 	// window, so shorter segments add fetches, but few bytes in flight.
 	maxRepairRoundTrips = 160
+	// setupRoundTrips precede a repair, for the takeover and for new connections.
+	setupRoundTrips = 8
 	// RepairConnectionCount is the number of connections on which a source answers. One carries a TCP
 	// window in each round trip, which is under 1 Gbit/s between continents.
 	RepairConnectionCount = 4
@@ -124,7 +126,7 @@ func (s *stream) advanceRepair() {
 		r.retries, r.isStalled = nil, false
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
-	minFetchLimit := 1 + (len(s.window.entries)+r.countFetchable())/maxRepairRoundTrips
+	minFetchLimit := 1 + (len(s.window.entries)+r.countFetchable())/s.countRepairRoundTrips()
 	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
 	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
@@ -148,6 +150,13 @@ func (s *stream) advanceRepair() {
 		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
+}
+
+// countRepairRoundTrips returns the number of round trips in which a repair must copy the window.
+func (s *stream) countRepairRoundTrips() int {
+	roundTrip := s.node.openPeer(s.getRepairSource(s.repair.sourceIndex)).baseRoundTrip
+	roundTrip = min(max(roundTrip, time.Millisecond), confirmationLifetime) // No pair works on a longer path.
+	return min(int(repairTargetTime/roundTrip)-setupRoundTrips, maxRepairRoundTrips)
 }
 
 // compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.
