@@ -33,14 +33,23 @@ const (
 )
 
 // BuildRestoredRecord returns the record for a metadata store that has lost it. After Retention, later epochs
-// may have ended the broadcast and left no trace. Otherwise it has had no upload for that time, so it ends either way.
+// may have ended the broadcast and left no trace. Otherwise it has had no upload for that time, or a later epoch replaces the record.
 func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 	record := h.Record
 	if !h.CurrentAt.IsZero() && now.Sub(h.CurrentAt) > Retention {
-		endBroadcast(&record)
-		record.Live = false
+		if record.Live = false; record.BroadcastID != "" {
+			record.PresumedEnd, record.BroadcastID = metadata.HashBroadcastID(record.BroadcastID), ""
+		}
 	}
 	return record
+}
+
+// confirmPresumedEnd requires that no later record can be written back, or that its broadcast ends too.
+func confirmPresumedEnd(record *metadata.StreamRecord) {
+	if record.PresumedEnd != 0 {
+		appendEnd(record, record.PresumedEnd)
+		record.PresumedEnd = 0
+	}
 }
 
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {

@@ -18,10 +18,22 @@ func TestHeldBroadcastIsRestoredAsEndedAfterTheRetention(t *testing.T) {
 		if record := backup.node.ListHeldStreams()[0].BuildRestoredRecord(sim.now); !record.Live || record.BroadcastID == "" {
 			sim.reportViolation("record of a current holder = %+v, expected it to be live", record)
 		}
-		if record := owner.node.ListHeldStreams()[0].BuildRestoredRecord(sim.now); record.Live || record.BroadcastID != "" || len(record.EndedBroadcasts) != 1 {
+		if record := owner.node.ListHeldStreams()[0].BuildRestoredRecord(sim.now); record.Live || record.BroadcastID != "" || record.PresumedEnd == 0 {
 			sim.reportViolation("record of a former holder = %+v, expected its broadcast to have ended", record)
 		}
 	})
+}
+
+func TestPresumedEndIsFinalWithoutALaterRecord(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	held := sim.listHolders()[0].node.ListHeldStreams()[0]
+	sim.restoreProvisionally(held.BuildRestoredRecord(sim.now.Add(time.Hour)))
+	sim.record.IsProvisional = false
+	sim.runFor(5 * time.Second)
+	problem := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1))).Problem
+	if problem == nil || problem.Type != api.ProblemBroadcastEnded || len(sim.record.EndedBroadcasts) != 1 || sim.record.PresumedEnd != 0 {
+		t.Errorf("upload = %v with record %+v, expected 409 and one ended broadcast", problem, sim.record)
+	}
 }
 
 func TestRetryKeepsItsNumberUntilItsRecordIsWrittenBack(t *testing.T) {

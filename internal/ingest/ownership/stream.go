@@ -196,6 +196,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
 	record.ExpiredHolders, record.IsProvisional, record.RestoreID, s.access.isProvisional = nil, false, "", false
+	confirmPresumedEnd(&record)
 	previous, wasKnown := s.record, s.access.known
 	if record.Epoch != previous.Epoch {
 		s.formerOverdueMark = s.getOverdueMark()

@@ -9,6 +9,7 @@ import (
 // BuildTakedownRecord returns the retired successor of record, without a window. It needs no seal,
 // because it closes every number that the holders may still assign.
 func BuildTakedownRecord(record metadata.StreamRecord) metadata.StreamRecord {
+	confirmPresumedEnd(&record)
 	endBroadcast(&record)
 	lastNumber := max(record.Ceiling+1, record.FirstNumber) - 1
 	return metadata.StreamRecord{

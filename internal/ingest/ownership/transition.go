@@ -287,10 +287,14 @@ func listFormerHolders(previous, next metadata.StreamRecord) (ids []cluster.Node
 // endBroadcast tombstones the current broadcast of record, if it has one.
 func endBroadcast(record *metadata.StreamRecord) {
 	if record.BroadcastID != "" {
-		kept := record.EndedBroadcasts[max(len(record.EndedBroadcasts)+1-maxEndedBroadcasts, 0):]
-		record.EndedBroadcasts = append(slices.Clone(kept), metadata.HashBroadcastID(record.BroadcastID))
+		appendEnd(record, metadata.HashBroadcastID(record.BroadcastID))
 		record.BroadcastID = ""
 	}
+}
+
+func appendEnd(record *metadata.StreamRecord, hash uint64) {
+	kept := record.EndedBroadcasts[max(len(record.EndedBroadcasts)+1-maxEndedBroadcasts, 0):]
+	record.EndedBroadcasts = append(slices.Clone(kept), hash)
 }
 
 func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
