@@ -17,3 +17,6 @@ record. The expected failure passed. In the simulation, with 50 seeds for each r
 
 It lost. No node can tell lost data from a wrong volume, and the right volume has never heard of that epoch. Either its recovery deletes saved segments, or one restart turns
 [a harmless mistake](bug-etcd-remedies-fail.md) into a restore of the whole cluster.
+
+**Not built.** The restarted server could rejoin the same epoch, which needs no record. But it has forgotten its seals and its tail reports. If it has reached the right volume in between, a takeover or a jump may have closed
+that epoch there, and the pair would assign the successor's numbers again.

@@ -31,8 +31,39 @@ An outdated file must not end a running broadcast. So the time counts only if th
 
 The six runs were not kept. A new one, with 13 faults in 300 s, had one broadcast that was live for 102 s. It had three failovers, one of them of its owner, whose time does not count.
 
-**Cost.** A server with a stalled broadcast writes that file every 5 s. One more field in a tail report; 074a7c2 omits it, which begins the 90 s again.
+**Cost.** One more field in a tail report; 074a7c2 omits it, which begins the 90 s again.
 
-**Limit.** After a jump without either holder, no server knows the idle time. The jump ends the broadcast, and the stream stays live for 90 s for its successor.
+**Tests.** `idlerestart_test.go` in `internal/ingest/ownership`.
 
-**Tests.** `idlerestart_test.go` in `internal/ingest/ownership`. `TestIdleSchedules` allows each fault its duration plus 12 s, and passed 5,000 seeds.
+## Failures added up
+
+Independent, model-run checks of the history still saw abandoned broadcasts stay live beyond 95 s. The schedules had passed, because they allowed each fault its duration plus 12 s, and each jump 90 s.
+
+**Cause.** The rule itself. Each failure or pause of a holder added its duration, a new owner 6 s, and a restart up to 5 s more. A jump past two silent holders began the 90 s again, although they knew the idle time when they returned.
+
+**Fix.** A broadcast is *overdue* once its holders have worked for two segment durations and 6 s without an upload. A later failure adds nothing. It only leaves the publisher one segment duration and 6 s after its end.
+`held-streams.json` has the wall clock time of the last upload of an overdue broadcast, and a witness of a jump reports it.
+
+Three runs of 230 s on real processes, with 17 abandoned broadcasts each and the same seeds before and after:
+
+| Faults | Live for over 95 s, before | After | Longest, before | After |
+|---|---|---|---|---|
+| One server, etcd, directory nodes, drains | 5 | 0 | 102 s | Under 95 s |
+| Links and regions | 2 | 1 | 105 s | 96 s |
+| Both holders, or all servers | 17 | 9 | 209 s | 119 s |
+
+Of those ten, five were last seen live within 6 s of the end of a failure of both holders. The other five were not overdue yet when a holder failed.
+
+**Cost.** A stalled publisher that returns during a failure has less time after it. If the wall clock of every holder that returns from a restart is ahead, an overdue broadcast can end before its 90 s. No monotonic clock spans a restart.
+The state file is written once for a stalled broadcast, instead of every 5 s.
+
+**Tests.** `overdue_test.go`. `TestIdleSchedules` now requires the end after 93 s, or within 14 s of the end of a fault, however many have preceded it. `TestOverlappingIdleSchedules` adds concurrent faults. Each passed 3,000 seeds.
+
+## Still open: a failure that finds the broadcast running
+
+The expected failure is `TestBroadcastThatIsAbandonedAtAFailureEndsAfterItsTimeout`.
+
+**Proof.** Both holders fail just after a save. In one execution the publisher has left. In another it sends uploads to them until just before they return, and resumes 89 s later. The servers see the same until then, and
+must accept that upload. So the 90 s can only begin at the end of the failure.
+
+The same holds if no holder returns with the idle time: after a jump without a witness, or if a holder fails before it has learned of its epoch. A tenth of the overlapping schedules have such a failure or two recoveries in a row, and get 90 s more.

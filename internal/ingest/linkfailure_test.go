@@ -2,11 +2,13 @@ package ingest
 
 import (
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // interregionalConn discards all bytes while isCut is set.
@@ -56,4 +58,37 @@ func TestOwnerKeepsItsStreamWhenTwoRegionsLoseTheirLink(t *testing.T) {
 			})
 		}
 	}
+}
+
+// ffmpeg has one URL, so it cannot repeat the upload at a node that reaches the owner.
+func TestServerThatIsCutOffFromBothHoldersSavesAnUpload(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var isCut atomic.Bool
+		c := startCluster(t, 4, 1)
+		c.servers[0].publishSegments(t, 0, 1)
+		owner, backup := c.getHolders()
+		cutOff := c.getBystander()
+		c.fabric.WrapConn = func(from, to cluster.NodeID, connection net.Conn) net.Conn {
+			if from != cutOff.options.Self.ID || (to != owner.options.Self.ID && to != backup.options.Self.ID) {
+				return connection
+			}
+			return interregionalConn{connection, &isCut}
+		}
+		cutOff.publishSegments(t, 2, 2)
+		isCut.Store(true)
+		time.Sleep(30 * time.Second)
+		startedAt := time.Now()
+		status := cutOff.serveRequest(newUpload("a", 3, makeBody("a", 3))).Code
+		if elapsed := time.Since(startedAt); elapsed > submitTimeout || (status != http.StatusCreated && status != http.StatusServiceUnavailable) {
+			t.Fatalf("upload = %d after %v, expected 201 or 503 within %v", status, elapsed, submitTimeout)
+		}
+		if repeated := owner.serveRequest(newUpload("a", 3, makeBody("a", 3))); repeated.Code != http.StatusCreated && repeated.Code != http.StatusOK {
+			t.Fatalf("repetition at the owner = %d %s, expected a save", repeated.Code, repeated.Body)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if status != http.StatusCreated {
+				t.Errorf("upload 30 s after the cut = %d, expected 201", status)
+			}
+		})
+	})
 }
