@@ -21,6 +21,6 @@ No answer is wrong, and 6 s is the documented wait. But ffmpeg loses every file 
 | Option | Why not |
 |---|---|
 | A server relays through another region | The ffmpeg endpoint also needs the holders' listings, and each path needs its own detection of failures. That is a new routing layer |
-| A directory node repeats the 503 in another region | Each file would be 6 s late, and ffmpeg's run would alternate between servers, which [loses files](bug-ffmpeg-fast-runs.md) |
+| A directory node repeats the 503 in another region | Each file would be 6 s late, and ffmpeg's run would alternate between servers, which [can lose files](bug-ffmpeg-fast-runs.md) |
 | The node answers 503 at once | It saves nothing more, and would drop the files that it now holds through a takeover |
 | `/healthz` fails | It is one answer for all streams, and the node serves those with a reachable holder |
