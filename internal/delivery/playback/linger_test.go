@@ -1,13 +1,13 @@
 package playback
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -33,22 +33,48 @@ func TestPlayerCountsAsReturningUntilItsLastRedirectIsOld(t *testing.T) {
 }
 
 func TestPlayerOfLongSegmentsCountsAsReturningBetweenItsReloads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const targetDuration = 12 * time.Second
-		f := newFixture(t)
-		f.saveSegments(3, func(first *segment.Segment) { first.Duration = targetDuration })
-		if status := f.sendGet(f.buildPath(1, playlistFile)).Code; status != http.StatusOK {
-			t.Fatalf("the first playlist got status %d, expected 200", status)
-		}
-		f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: "T", Hops: 1, Moved: true}}
-		if status := f.sendGet(f.buildPath(1, playlistFile)).Code; status != http.StatusMovedPermanently {
-			t.Fatalf("the reload got status %d, expected 301", status)
-		}
-		time.Sleep(targetDuration)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if !f.service.HasReturningPlayers() {
-				t.Errorf("no player is returning after its target duration of %v, expected one", targetDuration)
-			}
+	const targetDuration = 12 * time.Second
+	for name, testCase := range map[string]struct {
+		risesAfterMove bool
+		listErr        error
+	}{
+		"long segment before the move": {false, nil},
+		"no holder answers":            {false, errors.New("no holder answers")},
+		"long segment after the move":  {true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				saveLongSegment := func() { f.saveSegments(1, func(next *segment.Segment) { next.Duration = targetDuration }) }
+				if f.saveSegments(3, nil); !testCase.risesAfterMove {
+					saveLongSegment()
+				}
+				if status := f.sendGet(f.buildPath(1, playlistFile)).Code; status != http.StatusOK {
+					t.Fatalf("the first playlist got status %d, expected 200", status)
+				}
+				if f.listErr = testCase.listErr; f.listErr != nil {
+					f.unlistedCount = len(f.saved)
+				}
+				// The reloads outlast the session's progress on this server.
+				for reloadCount := range 10 {
+					f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: "T", Hops: 1, Moved: true}}
+					if status := f.sendGet(f.buildPath(1, playlistFile)).Code; status != http.StatusMovedPermanently {
+						t.Fatalf("the reload got status %d, expected 301", status)
+					}
+					if testCase.risesAfterMove {
+						saveLongSegment()
+					}
+					for elapsed := time.Second; elapsed < 2*targetDuration; elapsed += time.Second {
+						time.Sleep(time.Second)
+						if f.service.catalog.removeIdleState(time.Now()); !f.service.HasReturningPlayers() {
+							t.Fatalf("no player is returning %v after reload %d with a target duration of %v, expected one", elapsed, reloadCount, targetDuration)
+						}
+					}
+				}
+				if time.Sleep(time.Second); f.service.HasReturningPlayers() {
+					t.Error("a player is returning after two target durations without a request, expected none")
+				}
+			})
 		})
-	})
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,11 +32,7 @@ const (
 	segmentHoldTime  = 3 * time.Second
 	// listingHoldTime is the wait for what a playlist needs to continue the previous one.
 	// With one more listing and playlistHoldTime, it is below the 6 s promise.
-	listingHoldTime = 3500 * time.Millisecond
-	// After its viewers have moved, a server is drained once no player has asked for
-	// lingerQuietTime, or after maxLingerTime, because some players never stop asking.
-	lingerQuietTime   = 10 * time.Second
-	maxLingerTime     = 20 * time.Second
+	listingHoldTime   = 3500 * time.Millisecond
 	retryInterval     = 400 * time.Millisecond
 	proofPollInterval = 100 * time.Millisecond
 )
@@ -80,8 +75,7 @@ type Service struct {
 	extendSlot  func(token.Claims, time.Duration)
 	catalog     *catalog
 	requests    *prometheus.CounterVec
-	// redirectedAt is the time of the latest redirect of a session request, or nil.
-	redirectedAt atomic.Pointer[time.Time]
+	redirects   redirectLog
 }
 
 // New returns a Service. It frees the state of unwatched streams while Run is active.
@@ -94,6 +88,7 @@ func New(options Options) *Service {
 		blockReload: options.Delivery.BlockReload,
 		extendSlot:  options.Delivery.ExtendSlot,
 		catalog:     newCatalog(options.Window, options.Logger),
+		redirects:   redirectLog{streams: make(map[string]redirectRecord)},
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",
 		}, []string{"resource", "outcome"}),
@@ -113,29 +108,9 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 func (s *Service) Run(ctx context.Context) error {
 	for timing.SleepFor(ctx, indexIdleTimeout/2) {
 		s.catalog.removeIdleState(time.Now())
+		s.redirects.removeExpiredRecords(time.Now())
 	}
 	return nil
-}
-
-// WaitForMovedPlayers returns once the players that this server has redirected have had time to
-// reload their playlists. A move can begin at a segment request, and a player changes its server
-// only when its playlist is redirected.
-func (s *Service) WaitForMovedPlayers(ctx context.Context) error {
-	deadline := time.Now().Add(maxLingerTime)
-	for redirectedAt := s.redirectedAt.Load(); redirectedAt != nil; redirectedAt = s.redirectedAt.Load() {
-		delay := min(lingerQuietTime-time.Since(*redirectedAt), time.Until(deadline))
-		if delay <= 0 || !timing.SleepFor(ctx, delay) {
-			break
-		}
-	}
-	return ctx.Err()
-}
-
-// HasReturningPlayers reports whether this server has redirected a player within lingerQuietTime.
-// ffmpeg and VLC send each playlist request to their first server, so they stop when that exits.
-func (s *Service) HasReturningPlayers() bool {
-	redirectedAt := s.redirectedAt.Load()
-	return redirectedAt != nil && time.Since(*redirectedAt) < lingerQuietTime
 }
 
 // runSession calls respond with an admitted session. It repeats both steps after a 503 for up to
@@ -176,7 +151,7 @@ func classifyOutcome(err error) string {
 }
 
 // finishRequest sends err, if any, as a redirect or a problem. buildPath returns the path of the
-// same resource for the token of a redirect.
+// same resource for the token of a redirect, and is called only for one.
 func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Request, resource string, err error, buildPath func(token string) string) {
 	s.requests.WithLabelValues(resource, classifyOutcome(err)).Inc()
 	redirect, isRedirect := errors.AsType[*delivery.Redirect](err)
@@ -185,9 +160,6 @@ func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Reques
 			api.WriteError(writer, err)
 		}
 		return
-	}
-	if resource != resourceEntry {
-		s.redirectedAt.Store(new(time.Now()))
 	}
 	writer.Header().Set("Location", buildRedirectURL(redirect, resource, buildPath(redirect.Token), request.URL.Query()))
 	writer.Header().Set(api.HeaderRedirectReason, redirect.Reason)

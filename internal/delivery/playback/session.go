@@ -83,8 +83,10 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
 		previous := s.catalog.getProgress(path.stream, path.viewerID)
+		targetDuration := max(path.targetDuration, previous.targetDuration)
+		s.redirects.recordRedirect(path.stream, targetDuration)
 		if resource == resourcePlaylist {
-			setTargetDuration(request.URL, max(path.targetDuration, previous.targetDuration))
+			setTargetDuration(request.URL, targetDuration)
 		}
 		if path.firstNumber != 0 { // The next server may lag.
 			path.firstNumber = max(path.firstNumber, previous.firstNumber)
@@ -157,8 +159,7 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return err
 	}
-	// RFC 8216, 6.3.4, makes a player wait for the target duration, and VLC waits for up to twice as long.
-	if reloadInterval := 2 * min(listed.targetDuration, media.MaxSegmentDuration); reloadInterval > timeouts.SlotLease {
+	if reloadInterval := computeReloadInterval(listed.targetDuration); reloadInterval > timeouts.SlotLease {
 		s.extendSlot(path.getSlotClaims(), reloadInterval)
 	}
 	// A browser caches the 301 of a move for one exact URL, so a player that was redirected must keep its
