@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/client"
@@ -105,6 +106,24 @@ func TestWatchPageFollowsARaidAfterItsServerFails(t *testing.T) {
 	announceRaid(t, c, "show", "other", 3*time.Second)
 	runInWindow(page, chromedp.Poll[bool]("window.hasFailed"))
 	page.waitForText("h1", "other")
+}
+
+// A machine without a LAN reports that it is offline, and still reaches a cluster on loopback.
+func TestWatchPageLeavesACrashedServerWhileTheBrowserReportsOffline(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
+	startDemoWithHistory(t, c, "show", 4)
+	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	callInWindow(page.browserWindow, network.OverrideNetworkState, network.OverrideNetworkStateParams{Offline: true, DownloadThroughput: -1, UploadThroughput: -1})
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`Reflect.get(Navigator.prototype, "onLine", navigator) === false`))
+	page.waitForText("#status", "Live")
+	crashedServer := page.waitForLatency(0, 8)
+	c.KillNode(crashedServer)
+	waitForPlayback(t, "server crash", map[string]videoPlayer{"watch page": page}, 10*time.Second)
+	if server := page.waitForLatency(0, 8); server == crashedServer {
+		t.Errorf("the page still names the crashed server %s", server)
+	}
 }
 
 func TestPausedWatchPageStaysWhereItSwitched(t *testing.T) {

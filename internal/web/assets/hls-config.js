@@ -9,6 +9,10 @@ import { BODY_TIMEOUT_MS, PLAYLIST_TIMEOUT_MS, SEGMENT_TIMEOUT_MS } from "./sess
 const RECENT_SEGMENT_COUNT = 15;
 const MIN_SEGMENT_SECONDS = 2;
 
+// While navigator.onLine is false, hls.js neither repeats a failed request nor changes its server, and has no setting for that.
+// The value says nothing about a cluster on loopback, and the page's own backoff covers a real outage.
+Object.defineProperty(navigator, "onLine", { value: true });
+
 /**
  * @param {number} firstByteTimeoutMs
  * @param {number} errorRetryCount
