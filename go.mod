@@ -2,6 +2,9 @@ module bitlark.example/bitlark
 
 go 1.26.0
 
+// Go listens with MPTCP by default, and such a socket rejects the TCP_USER_TIMEOUT of etcd's peer connections.
+godebug multipathtcp=0
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/alecthomas/kong v1.17.0
