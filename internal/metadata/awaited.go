@@ -62,7 +62,7 @@ func getLease(read *etcdserverpb.ResponseOp) clientv3.LeaseID {
 	return clientv3.NoLease
 }
 
-// buildAwaitedWrites returns writes that await each of ids that is neither released nor removed, or none after the WriteBackTime.
+// buildAwaitedWrites returns writes that await each of ids that is neither released nor removed since the restore, or none after the WriteBackTime.
 func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID) (writes []clientv3.Op, err error) {
 	floor := c.GetPosition().Generation.NumberFloor
 	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getWriteBackKey(floor)))
@@ -72,28 +72,23 @@ func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID) (
 	restoreID, lease := getValue(current.responses[0]), clientv3.WithLease(getLease(current.responses[0]))
 	for _, id := range ids {
 		key := getAwaitedPrefix(floor) + string(id)
-		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), compareRevision(removalPrefix+string(id), 0)}
+		hasNoLaterRemoval := clientv3.Compare(clientv3.ModRevision(removalPrefix+string(id)), "<", getModRevision(current.responses[0]))
+		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), hasNoLaterRemoval}
 		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, restoreID, lease)}, nil))
 	}
 	return writes, nil
 }
 
-// listFormerServers returns the registered servers, and the recorded ones that have not been removed, ascending.
+// listFormerServers returns the registered servers, and the recorded ones, ascending. It ignores removals: an old copy
+// of etcd does not show whether a removed ID has returned.
 func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeID) ([]cluster.NodeID, error) {
 	members, _, err := listValues[cluster.Member](ctx, c, memberPrefix)
 	if err != nil {
 		return nil, err
 	}
-	removals, _, err := c.listPrefix(ctx, removalPrefix)
-	if err != nil {
-		return nil, fmt.Errorf("list removed nodes: %w", err)
-	}
 	ids := make(map[cluster.NodeID]bool)
 	for _, id := range recorded {
 		ids[id] = true
-	}
-	for _, removal := range removals {
-		delete(ids, cluster.NodeID(removal.Key[len(removalPrefix):]))
 	}
 	for _, member := range members {
 		if member.Role == cluster.RoleServer {

@@ -66,7 +66,7 @@ func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
 	if err := c.deleteRegistration(ctx, id); err != nil {
 		return fmt.Errorf("remove member %q: %w", id, err)
 	}
-	if _, err := c.ReleaseAwaitedServer(ctx, id); !errors.Is(err, ErrHistoryLost) { // The next restore omits a removed server.
+	if _, err := c.ReleaseAwaitedServer(ctx, id); !errors.Is(err, ErrHistoryLost) { // A fenced etcd awaits no server.
 		return err
 	}
 	return nil

@@ -118,3 +118,36 @@ func TestCanceledRaidDoesNotReturnWithAnOldEtcd(t *testing.T) {
 		})
 	}
 }
+
+// An etcd from an old copy has the removal, but not the return of that ID.
+func TestRestoreWaitsForAServerThatHasReturnedAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ inBackup, retained []cluster.NodeID }{
+		"the backup names it":  {[]cluster.NodeID{"a", "holder"}, nil},
+		"a server has kept it": {[]cluster.NodeID{"a"}, []cluster.NodeID{"a", "holder"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newReplayHarness(t)
+			_, stopHolder := h.startNode("holder", metadata.Position{})
+			stopHolder()
+			client, stop := h.startNode("a", metadata.Position{})
+			requireSuccess(t, client.RemoveMember(t.Context(), "holder"))
+			stop()
+			_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: test.inBackup})
+			requireSuccess(t, err)
+			client = returnServer(t, h.etcd, "a", metadata.RetainedHistory{Servers: test.retained})
+			checkProvisional(t, client, "the return of the other server", true)
+			requireSuccess(t, client.RemoveMember(t.Context(), "holder"))
+			checkProvisional(t, client, "a removal after the restore", false)
+		})
+	}
+}
+
+func TestServerThatIsRemovedAfterARestoreIsNotAwaitedAgain(t *testing.T) {
+	t.Parallel()
+	etcd, _ := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
+	t.Run("start", func(t *testing.T) { etcd.StartClient(t, newMember("gone")).RevokeLeaseOnExit() })
+	requireSuccess(t, etcd.StartClient(t, cluster.Member{ID: "directory"}).RemoveMember(t.Context(), "gone"))
+	checkProvisional(t, returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "gone"}}), "the return of the other server", false)
+}
