@@ -1,0 +1,26 @@
+package directory_test
+
+import (
+	"errors"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+func TestAgentWithoutDirectoriesCallsNoStreamOfflineWhileARestoreAwaitsServers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, directory := range f.directories {
+			directory.stop()
+		}
+		for stream, record := range map[string]metadata.StreamRecord{"absent": {}, "retired": {Revision: 1, Retired: true}, "ended": {Revision: 1}} {
+			record.IsProvisional = true
+			f.metadata.mutex.Lock()
+			f.metadata.records[stream] = record
+			f.metadata.mutex.Unlock()
+			if _, _, err := f.servers["east-server-0"].LocateStream(t.Context(), stream); err == nil || errors.Is(err, cluster.ErrStreamUnknown) {
+				t.Errorf("error for the %s stream = %v, expected an unknown outcome", stream, err)
+			}
+		}
+	})
+}
