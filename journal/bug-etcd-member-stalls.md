@@ -11,3 +11,11 @@ which `net/http` ignores beside `DialContext`.
 After partitions of 14, 27, 27 and 55 s, the first write took 0.0 s. It cost nothing.
 
 **Test.** `TestConnectionsOfEtcdPeersHaveATimeout` checks the option. The partition itself needs packet filters, so only the reproduction shows it.
+
+## The option was not set on a kernel with MPTCP
+
+**Found by** that test, which failed in four of four runs on a machine with `net.mptcp.enabled=1`.
+
+**Cause.** Go listens with MPTCP by default, and such a socket rejects the option. The member ignores that error, because a descriptor may just have closed.
+
+**Fix.** `go.mod` sets `godebug multipathtcp=0`, as etcd offers no way to configure its listener. The cost is that no listener accepts multipath connections; the public ones never did.
