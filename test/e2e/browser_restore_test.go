@@ -32,11 +32,12 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 	segments := encodeBrowserSegments(t, 28, "160x90", "-c:a", "aac")
 	key, backupPath := c.CreateKey("show"), filepath.Join(t.TempDir(), "backup.json")
 	c.RunCommand("etcd", "backup", backupPath)
-	pageBrowser, stockBrowser := startBrowser(t), startBrowser(t)
+	pageBrowser, stockBrowser, rewindBrowser := startBrowser(t), startBrowser(t), startBrowser(t)
 	publisher := publishVideo(t, c, "show", key, segments[:7])
 	page := openBrowserPlayer(t, pageBrowser, c.DirectoryURLs[0]+"/watch/show")
 	stock := openBrowserPlayer(t, stockBrowser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/index.m3u8"))
-	for _, player := range []browserPlayer{page, stock} {
+	rewinding := openBrowserPlayer(t, rewindBrowser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/rewind.m3u8"))
+	for _, player := range []browserPlayer{page, stock, rewinding} {
 		runInWindow(player.browserWindow, chromedp.Poll[bool](`document.querySelector("video").currentTime > 0`))
 		player.runScript(holdReloadsScript)
 		runInWindow(player.browserWindow, chromedp.Poll[bool](`heldReloads.length > 0`))
@@ -54,6 +55,7 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 
 	page.runScript(`meter.playedSeconds = 0; sendHeldReloads()`)
 	stock.runScript(`sendHeldReloads()`)
+	rewinding.runScript(`sendHeldReloads()`)
 	waitForFrame := func(t testing.TB, player browserPlayer, expectedSeconds float64, timeout time.Duration) {
 		window := &browserWindow{t: t, ctx: player.ctx}
 		testwait.WaitUntil(t, timeout, func() error {
@@ -64,5 +66,6 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 		})
 	}
 	waitForFrame(t, page, 26, progressTimeout)
-	knownissue.ExpectFailure(t, func(t testing.TB) { waitForFrame(t, stock, 16, 5*time.Second) })
+	waitForFrame(t, stock, 26, progressTimeout)
+	knownissue.ExpectFailure(t, func(t testing.TB) { waitForFrame(t, rewinding, 16, 5*time.Second) })
 }

@@ -119,7 +119,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	respond := func(session Session) error {
 		switch resource {
 		case resourcePlaylist:
-			return s.servePlaylist(ctx, writer, session, path, receivedAt)
+			return s.servePlaylist(writer, request, session, path, receivedAt)
 		case resourceSegment:
 			return serveSegment(ctx, writer, session, number)
 		default:
@@ -143,9 +143,9 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath, receivedAt time.Time) error {
+func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, session Session, path sessionPath, receivedAt time.Time) error {
 	isProven := !session.GetProofTime().Before(receivedAt)
-	snapshot, err := session.WaitUntilCurrent(ctx)
+	snapshot, err := session.WaitUntilCurrent(request.Context())
 	if err != nil {
 		return err
 	}
@@ -153,6 +153,9 @@ func (s *Service) servePlaylist(ctx context.Context, writer http.ResponseWriter,
 	notice.SetHeaders(writer.Header(), snapshot.Ended)
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(path.stream)
+	}
+	if err := s.checkJump(request, path, snapshot.GetNewest().Number); err != nil {
+		return err
 	}
 	session.CommitSlot()
 	listed, err := s.catalog.continuePlaylist(path, snapshot, session.GetAdmissionTime(), isProven)

@@ -82,7 +82,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 		backupClaims.Server = backup.ID
 		path.token = signer.SignToken(backupClaims)
 		clone := pathwayClone{BaseID: initialPathway, ID: fmt.Sprintf("%x-%d", xxh3.HashString(string(backup.ID)), period.Unix())}
-		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile)}
+		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile) + "?" + queryBackupPathway + "=1"}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)
 		if clone.ID != currentPathway {
 			manifest.PathwayPriority = append(manifest.PathwayPriority, clone.ID)
