@@ -11,4 +11,4 @@ There the count rises by the seconds, because some playlist parsers accept only 
 Tests: `TestDiscontinuityCountRisesAcrossAJump` and `TestSegmentAfterAJumpFromAnUnknownTailHasATag`.
 
 **Open.** A later model-run test saw a session's target duration fall from 9 to 3, when it changed servers after the loss of both holders. Neither the new server nor the player's URL has the
-earlier value. No fix was tried: `TestTargetDurationOutlastsTheLossOfItsSegmentAndOfTheServer`.
+earlier value. [Its entry](bug-target-duration-falls.md) has the attempt.

@@ -11,11 +11,25 @@ the next timestamp towards that position in steps of 2^33 ticks, in one loop.
 
 **Test.** `TestBrowserPlayersDoNotHangAtTheJumpOfARestore`. Without the fix, the tab answers no command.
 
-## Open: a page with plain hls.js
+## A page with plain hls.js: partly open
 
-In the same test, hls.js with its default settings stays at the last frame before the jump, and reports only `bufferStalledError`. That part is an expected failure. No fix in the server was built:
+In the same test, hls.js with its default settings stayed at the last frame before the jump, and reported only `bufferStalledError`. With rewritten playlists it passed jumps of 100,000 and 2^24 by itself.
 
-| Option, compared by reasoning | Why it lost |
+**Wrong guess:** that an error would stop hls.js too. It takes the next pathway of the steering manifest, and has no earlier playlist to compare with there.
+
+**Fix.** A player in a web page gets 410 where its playlist would jump by over 2^24. On the initial pathway, `{first}` in the URL shows that. Otherwise the server needs its own record of the previous playlist,
+and answers 410 once. Requests without `Origin` or with `Range` get the playlist as before, because those players have no other pathway.
+
+**Cost.** hls.js keeps its time in the new playlist. In one run it skipped two of the new broadcast's seven segments, and six with `rewind.m3u8`. A player in a page that lacks content steering gets an error.
+So does hls.js while a directory node of 074a7c2 writes its pathways, which then lack `?backup=1`.
+
+**Tests.** `TestJumpOfARestoreEndsOnePathwayOfAScript`, and the plain player of the browser test.
+
+**Open.** For `rewind.m3u8` or a backup pathway, a server without that record gets the same request from a player that has an earlier playlist and from one that has none. The first needs an error, and the second the playlist.
+The browser test has this as an expected failure.
+
+| Option | Why it lost |
 |---|---|
-| End a session at a jump, with 410 or `EXT-X-ENDLIST` | hls.js stops then too, and so would every player that can pass a jump |
-| Number a session's segments without the jump | Programs may rely on the documented equality of both numbers, as in `_HLS_msn`. Every server would also need the sum of a session's jumps after they have left the window |
+| 410 if `_HLS_msn` is far below the playlist (built) | hls.js sent no `_HLS_msn` in the reload that met the jump, and stalled as before |
+| A second set of pathways that work only after a jump (reasoned) | Every player would try them too when its whole region is paused, with a timeout for each. They do not help `rewind.m3u8` |
+| Number a session's segments without the jump (reasoned) | Programs may rely on the documented equality of both numbers, as in `_HLS_msn`. The URL of a rewind session does not show which jumps it has passed |

@@ -36,8 +36,7 @@ The server now keeps redirecting them until none has asked for 10 s, or until `d
 
 **Cost.** With such a player, SIGTERM takes the whole `drain-timeout`, 90 s by default. `TestPlayersContinueThroughFaults` therefore stops these two before it waits for the exit.
 
-**Open for long segments.** Found by a model-run review. A player that reloads less often than every 10 s counts as gone, so the server can exit before `drain-timeout`.
-`TestPlayerOfLongSegmentsCountsAsReturningBetweenItsReloads` is an expected failure. No fix has been tried; the wait should be twice the session's target duration, like its slot's lease.
+The wait for players of long segments is in [its own entry](bug-drain-ends-players-of-long-segments.md).
 
 **Open.** A player that outlasts `drain-timeout` stops: `TestDrainOutlastsPlayersThatReturnToTheirFirstServer` checks the wait, and has that as an expected failure. Such a player has one URL for its whole life.
 Every URL that the cluster knows names one node, so a session cannot outlive a restart of all nodes in turn. A wait without a limit would let any anonymous viewer block an upgrade.
