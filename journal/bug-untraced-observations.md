@@ -53,6 +53,19 @@ Nine servers in three regions saved 18 streams of 1 s segments. Seven servers go
 A run with viewers, two drains and nine faults of etcd and directory nodes had no save of over 1 s in a running broadcast either. So no regression was found. A disk whose syncs take 4.8 s was
 [fixed earlier](bug-stalled-disk-and-slow-backup.md).
 
+## More offline answers in the lab's warm-up
+
+In `raid-click` at scale 0.02, viewers got 323 to 616 answers `stream-offline` at 0926d27, and 1 or 2 at 074a7c2. We suspected false answers, or slower first saves. Both guesses were wrong.
+A load generator that logged each key, first acknowledgement and offline answer ran three times for each commit, alternately:
+
+| Commit | Median call for a key, s | Median first save, s | Offline answers | Of those, after the stream's first acknowledgement |
+|---|---|---|---|---|
+| 074a7c2 | 0.29, 0.28, 0.26 | 1.58, 1.54, 1.53 | 3, 2, 1 | 0 |
+| 20720f9 | 1.63, 1.61, 1.55 | 1.41, 1.37, 1.42 | 382, 446, 289 | 0 |
+
+Keys take longer, so the lab's first viewers arrive before their broadcasts have started. The four keys that were created after the warm-up took 0.5 to 1.7 s instead of 0.2 to 0.3 s.
+The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revoked-key-saves.md) add round trips to such a call; their shares were not measured.
+
 ## The last records of requests
 
 | Build | Seeds | Size | Faults |
