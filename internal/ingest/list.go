@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,7 +68,8 @@ func (s *Service) listSegments(ctx context.Context, stream string) (*ingestpb.De
 }
 
 // requestListing returns the most complete listing of a current holder of route, or nil. It asks
-// both holders at once, and after one answer waits at most readHedgeDelay for a better one.
+// both holders at once, and after one answer waits at most readHedgeDelay for a better one. That includes
+// the expiry times of a holder whose retention has not started again.
 func (s *Service) requestListing(ctx context.Context, stream string, route *ingestpb.Route) (best *ingestpb.DescribeResponse) {
 	if route.GetOwner() == "" {
 		return nil
@@ -88,10 +91,10 @@ func (s *Service) requestListing(ctx context.Context, stream string, route *inge
 		case <-timeout:
 			return best
 		case listing := <-listings:
-			if listing.GetCurrent() && (best == nil || listing.MissingCount < best.MissingCount) {
-				best = listing
+			if listing.GetCurrent() {
+				best = mergeListings(best, listing)
 			}
-			if best != nil && best.MissingCount == 0 {
+			if best != nil && best.MissingCount == 0 && !best.HasRestartedRetention {
 				return best
 			}
 			if listing != nil {
@@ -100,4 +103,29 @@ func (s *Service) requestListing(ctx context.Context, stream string, route *inge
 		}
 	}
 	return best
+}
+
+// mergeListings returns the more complete of two listings, with the earlier expiry of each segment. first may be nil.
+func mergeListings(first, second *ingestpb.DescribeResponse) *ingestpb.DescribeResponse {
+	if first == nil {
+		return second
+	}
+	merged, other := first, second
+	if second.MissingCount < first.MissingCount {
+		merged, other = second, first
+	}
+	if len(merged.RemainingNanos) != len(merged.Segments) || len(other.RemainingNanos) != len(other.Segments) {
+		return merged // An earlier release sends no expiry times.
+	}
+	for index, described := range merged.Segments {
+		otherIndex, isListed := slices.BinarySearchFunc(other.Segments, described.Number, func(listed *ingestpb.Segment, number uint64) int {
+			return cmp.Compare(listed.Number, number)
+		})
+		if isListed {
+			merged.RemainingNanos[index] = min(merged.RemainingNanos[index], other.RemainingNanos[otherIndex])
+		} else if otherIndex == 0 && len(other.Segments) > 0 && other.MissingCount == 0 { // The other holder has expired it.
+			merged.RemainingNanos[index] = 0
+		}
+	}
+	return merged
 }

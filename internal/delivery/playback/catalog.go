@@ -215,7 +215,11 @@ func (c *catalog) refreshIndex(ctx context.Context, stream string) {
 // addListing takes a listing that was requested after the save of newestNumber.
 func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	for _, listed := range listing.Segments {
-		i.segments[listed.Number] = description{Info: listed.Info, listableUntil: listed.ExpiresAt.Add(-expiryMargin), isFromListing: true}
+		listableUntil := listed.ExpiresAt.Add(-expiryMargin)
+		if known := i.segments[listed.Number]; known.isFromListing { // A holder that has restarted knows no age.
+			listableUntil = timing.GetEarlier(listableUntil, known.listableUntil)
+		}
+		i.segments[listed.Number] = description{Info: listed.Info, listableUntil: listableUntil, isFromListing: true}
 	}
 	i.listedThrough = newestNumber
 	if !listing.IsComplete {

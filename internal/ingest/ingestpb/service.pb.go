@@ -496,9 +496,11 @@ type DescribeResponse struct {
 	// The time until the expiry of each of segments.
 	RemainingNanos []int64 `protobuf:"varint,20,rep,packed,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
 	// True if the server is a holder of route.epoch, which may be sealed.
-	IsHolder      bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
+	// True if the retention of one of segments has started again, so that the partner may expire it earlier.
+	HasRestartedRetention bool `protobuf:"varint,40,opt,name=has_restarted_retention,json=hasRestartedRetention,proto3" json:"has_restarted_retention,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -569,6 +571,13 @@ func (x *DescribeResponse) GetRemainingNanos() []int64 {
 func (x *DescribeResponse) GetIsHolder() bool {
 	if x != nil {
 		return x.IsHolder
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetHasRestartedRetention() bool {
+	if x != nil {
+		return x.HasRestartedRetention
 	}
 	return false
 }
@@ -868,14 +877,15 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12+\n" +
-	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\"\xf9\x01\n" +
+	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\"\xb1\x02\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\x123\n" +
 	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12'\n" +
 	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\x12\x1b\n" +
-	"\tis_holder\x18\x15 \x01(\bR\bisHolder\"`\n" +
+	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x126\n" +
+	"\x17has_restarted_retention\x18( \x01(\bR\x15hasRestartedRetention\"`\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +

@@ -15,6 +15,8 @@ type HeldStream struct {
 	// ExpiredThrough is newer than that of Record. Without it, a recovery would take the expired segments of
 	// the epoch for lost ones.
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
+	// WindowEndedThrough is the highest number whose window has ended. The next process restarts its retention, but lists it as expired.
+	WindowEndedThrough uint64 `json:"window_ended_through,omitempty"`
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
@@ -58,7 +60,7 @@ func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 		restoreID = s.node.restoreID
 	}
 	held := HeldStream{
-		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough,
+		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough, WindowEndedThrough: s.findWindowEndedNumber(),
 		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision), RestoreID: restoreID,
 	}
 	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {

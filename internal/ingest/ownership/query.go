@@ -78,7 +78,8 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *in
 		for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
 			if stored := s.window.byNumber[number]; stored.isIntact() {
 				response.Segments = append(response.Segments, ingestpb.EncodeSegment(stored.SegmentRecord))
-				response.RemainingNanos = append(response.RemainingNanos, int64(stored.expiresAt.Sub(now)))
+				response.RemainingNanos = append(response.RemainingNanos, int64(s.getListedExpiry(stored).Sub(now)))
+				response.HasRestartedRetention = response.HasRestartedRetention || stored.hasRestartedRetention()
 			}
 		}
 	}

@@ -1,0 +1,73 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// restartWithHeldStreams stops all of servers, and starts them again with their disks and state files.
+func (c *testCluster) restartWithHeldStreams(servers ...*testServer) {
+	c.metadata.setDownSince(time.Now())
+	for _, server := range servers {
+		server.stop()
+	}
+	c.metadata.setDownSince(time.Time{})
+	for _, server := range servers {
+		c.changeOptions = func(options *Options) { options.HeldStreams = server.ListHeldStreams() }
+		c.startServer(server.index, server.disk.SimulateRestart())
+	}
+}
+
+// A restart gives every stored segment a new retention. The other holder's earlier expiry may still delete it.
+func TestListingKeepsTheExpiryAcrossARestartOfOneHolder(t *testing.T) {
+	for index := range 2 {
+		runInBubble(t, func(t *testing.T) {
+			c := startCluster(t, 1, 2)
+			c.servers[0].publishSegments(t, 0, 4)
+			previous, err := c.servers[0].ListWindow(t.Context(), testStream)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Minute)
+			c.restartWithHeldStreams(c.servers[index])
+			time.Sleep(20 * time.Second)
+			for _, reader := range c.servers {
+				listing, err := reader.ListWindow(t.Context(), testStream)
+				if err != nil || len(listing.Segments) != len(previous.Segments) {
+					t.Fatalf("ListWindow() = %d segments, %v; expected %d", len(listing.Segments), err, len(previous.Segments))
+				}
+				for position, listed := range listing.Segments {
+					if delay := listed.ExpiresAt.Sub(previous.Segments[position].ExpiresAt); delay.Abs() > time.Second {
+						t.Errorf("after a restart of server %d, server %d lists segment %d with an expiry that is %v later", index, reader.index, listed.Number, delay)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		startedAt := time.Now()
+		c.servers[0].publishSegments(t, 0, 19)
+		time.Sleep(time.Until(startedAt.Add(segment.WindowDuration + 9*time.Second))) // The window of segments 1 to 5 has ended.
+		for range 2 {
+			c.restartWithHeldStreams(c.servers...)
+			time.Sleep(5 * time.Second)
+			listing, err := c.servers[0].ListWindow(t.Context(), testStream)
+			if err != nil || len(listing.Segments) != 20 {
+				t.Fatalf("ListWindow() = %d segments, %v; expected 20", len(listing.Segments), err)
+			}
+			for _, listed := range listing.Segments {
+				isInWindow := time.Until(listed.ExpiresAt) > ownership.Retention-segment.WindowDuration
+				if listed.Number <= 5 && isInWindow || listed.Number > 7 && !isInWindow {
+					t.Errorf("segment %d expires in %v, expected the window to start at 6 to 8", listed.Number, time.Until(listed.ExpiresAt))
+				}
+			}
+		}
+	})
+}
