@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/testwait"
@@ -150,4 +153,22 @@ func TestServerThatIsRemovedAfterARestoreIsNotAwaitedAgain(t *testing.T) {
 	t.Run("start", func(t *testing.T) { etcd.StartClient(t, newMember("gone")).RevokeLeaseOnExit() })
 	requireSuccess(t, etcd.StartClient(t, cluster.Member{ID: "directory"}).RemoveMember(t.Context(), "gone"))
 	checkProvisional(t, returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "gone"}}), "the return of the other server", false)
+}
+
+// Holders that reach neither etcd nor a node of the new generation may still save.
+func TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff(t *testing.T) {
+	t.Parallel()
+	etcd, _ := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
+	client, member := returnServer(t, etcd, "other", metadata.RetainedHistory{}), openMaintenance(t, etcd).GetEtcdClient()
+	checkProvisional(t, client, "the restore", true)
+	awaited, err := member.Get(t.Context(), "/bitlark/awaited/", clientv3.WithPrefix())
+	requireSuccess(t, err)
+	_, err = member.Revoke(t.Context(), clientv3.LeaseID(awaited.Kvs[0].Lease)) // As after metadata.WriteBackTime.
+	requireSuccess(t, err)
+	record := getRecord(t, client, "s")
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if !record.IsProvisional {
+			t.Error("the absent record is final, expected it to be provisional while server a has neither started nor been removed")
+		}
+	})
 }

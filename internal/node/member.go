@@ -99,12 +99,13 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	if err := m.connectCluster(ctx, settings, own); err != nil {
 		return nil, err
 	}
+	generations := newGenerationGuard(m.metadata)
 	m.privacy, err = privacy.NewPolicy(privacy.Options{
 		Self: m.self, Metadata: m.metadata, Transport: m.network.NewHTTPTransport(privacy.Protocol), ListConnectedPeers: m.network.ListConnectedPeers,
-		ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
+		ObservePeerHeader: generations.checkPeerHeader, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
 	})
-	m.addServices(m.privacy.Run, m.privacy.FollowPeers)
-	m.addInternalRoutes(privacy.Protocol, http.HandlerFunc(m.privacy.ServeSummary))
+	m.addServices(m.privacy.Run, m.privacy.FollowPeers, generations.waitForRestore)
+	m.addInternalRoutes(privacy.Protocol, generations.addFloorHeader(m.privacy.ServeSummary))
 	return m, err
 }
 

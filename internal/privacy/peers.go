@@ -93,6 +93,9 @@ func (p *Policy) pollPeer(ctx context.Context, id cluster.NodeID) error {
 		return err
 	}
 	defer response.Body.Close()
+	if p.options.ObservePeerHeader != nil {
+		p.options.ObservePeerHeader(response.Header)
+	}
 	summary, err := io.ReadAll(response.Body)
 	if err != nil {
 		return err

@@ -37,7 +37,9 @@ type Options struct {
 	// Transport sends a request for http://NODE-ID/ to that node's ServeSummary.
 	Transport          *http.Transport
 	ListConnectedPeers func() []cluster.NodeID
-	ClusterSecrets     credentials.Secrets
+	// ObservePeerHeader receives the header of each response to such a request. It may be nil.
+	ObservePeerHeader func(http.Header)
+	ClusterSecrets    credentials.Secrets
 	// DataDirectory keeps the declarations across restarts. It is "" on a node without a disk.
 	DataDirectory string
 	Logger        *slog.Logger

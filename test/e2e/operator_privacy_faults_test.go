@@ -14,16 +14,13 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 )
 
-func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Regions: 1})
-	startBroadcast(t, c, "paid-1", broadcastOptions{})
-	startBroadcast(t, c, "free", broadcastOptions{})
+// startEtcdProxy returns a flag by which a node reaches etcd only until cutEtcdLink is called.
+func startEtcdProxy(t *testing.T, c *testcluster.Cluster) (endpointFlag string, cutEtcdLink context.CancelFunc) {
 	proxyAddress := c.AllocateAddress()
 	listener, err := net.Listen("tcp", proxyAddress)
 	requireNoError(t, err)
 	etcdLink, cutEtcdLink := context.WithCancel(t.Context())
-	defer cutEtcdLink()
+	t.Cleanup(cutEtcdLink)
 	etcdAddress := strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://")
 	relayConnections(t, listener, func() (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(etcdLink, "tcp", etcdAddress)
@@ -32,7 +29,16 @@ func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {
 		}
 		return connection, err
 	})
-	c.DefineNode("isolated", "server-0-0", "--etcd-endpoints=https://"+proxyAddress)
+	return "--etcd-endpoints=https://" + proxyAddress, cutEtcdLink
+}
+
+func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	startBroadcast(t, c, "paid-1", broadcastOptions{})
+	startBroadcast(t, c, "free", broadcastOptions{})
+	endpointFlag, cutEtcdLink := startEtcdProxy(t, c)
+	c.DefineNode("isolated", "server-0-0", endpointFlag)
 	c.RestartNodes("isolated")
 	streamsURL := c.GetNode("isolated").URL + "/v1/streams/"
 	waitForSuccess(t, streamsURL+"paid-1/segments/1")
