@@ -1,6 +1,6 @@
-# Two ways past a restore's wait for its servers
+# A restore's wait for its servers ended too early or was ignored
 
-**Found by** an independent, model-run test of restores on separate processes. Both reproductions now get 503 until the holders start.
+**Found by** an independent, model-run test of restores on separate processes. The first two reproductions now get 503 until the holders start.
 
 ## An old removal
 
@@ -28,3 +28,19 @@
 **Fix.** Neither concludes from a provisional record that a stream is offline or has no window. The cost is a 503 for streams that are in fact offline, as at a directory node.
 
 **Tests.** `TestAgentWithoutDirectoriesCallsNoStreamOfflineWhileARestoreAwaitsServers` and `TestWindowIsNotListedAsEmptyWhileARestoreAwaitsServers`, which failed before.
+
+## Holders that could not reach the restored etcd
+
+**How it showed.** Only the holders' link to etcd was blocked. They kept acknowledging uploads after the restore. From 315 s later, the other nodes answered 404 for joins, and 410 for a segment that had been saved under 1 s before.
+
+**Cause.** The wait assumes that an absent server is stopped, so that its window expires. A pair saves without etcd, and only etcd told it of a restore.
+
+**Fix.** A node without etcd already polls its peers for private streams. The answer now has the peer's number floor in a header, which earlier releases ignore. A higher floor makes the node start again, as after any restore, and so wait for etcd.
+In the reproduction, the last save was 2 s after the restore. Its fetch got 503 after 283 s, and 410 after 328 s.
+
+**Cost.** That broadcast and its window are unavailable until the holders reach etcd.
+
+**Test.** `TestHoldersWithoutEtcdStopSavingAfterARestore`, which failed before.
+
+**Open.** No message reaches a pair that is cut off completely, with a quorum of its voters (`TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff`, an expected failure that ends the wait by revoking its lease). The restored side cannot tell it from a stopped one.
+A wait without an end would be safe, but one dead server would then block every new broadcast until its removal, against the documented 315 s. That was not built.
