@@ -18,6 +18,10 @@ A restore after all holders were stopped for over 285 s ends their broadcasts; r
 IDs that ended after the backup were also forgotten, if etcd lost them and no server held the stream. Now the server that stores an end keeps it in `retained-history.json`, and writes it back before
 a restore stops waiting for that server (`TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup`). It keeps the last 1,024, which bounds its writes after a restore.
 
+That file and `held-streams.json` were written up to 0.5 s after the end. An independent, model-run test killed all servers just after `DELETE` had got 204, and restored an older backup: 8 to 12 of 12 broadcasts saved again.
+Now the owner stores the record before it answers 204 or 409 `broadcast-ended`, and a write that fails or takes 4 s hands its streams over (`TestEndOfABroadcastIsOnADiskBeforeAClientLearnsOfIt`). In three runs of that case,
+all 38 ended broadcasts got 409. The cost is one sync for each end, and 503 for a `DELETE` while no server can write.
+
 **Remaining limit.** A state of bounded size cannot refuse every ID for ever: see below. The expected failure is `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes`.
 
 ## The limit of 256

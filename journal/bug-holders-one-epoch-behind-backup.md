@@ -13,6 +13,17 @@ A server that started after the restore could not write such a record back: each
 
 Marking the kept record as offline was rejected by reasoning: a jump from a record without a broadcast leaves no unresolved range.
 
-**Cost.** One more field in a backup, and after a restore one more key for each stream that has ended a broadcast. Such a stream can count as live until its 90 s without uploads have passed.
+**Cost.** One more field in a backup.
 
 **Tests.** `TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind`, `TestRecordIsWrittenBackAfterTheEndOfItsBroadcast`. One case of `TestRestoreKeepsNoRecordOfAClosedEpoch` had required the loss of that window, and is now two epochs ahead.
+
+## Two faults of that fix
+
+Independent, model-run tests of the restore found both.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a crash during an encoder's restart, retries got 409 in 1 or 2 of 80 streams | An end and a start both fit between two writes of `held-streams.json` | Only a segment forces its epoch to disk. So a restore keeps the record of any epoch that has segments in the backup's window | `TestRestoreKeepsTheRecordOfEachEpochWithSegmentsInTheWindow` |
+| A broadcast whose end was in the backup was live for 100 s | The kept record was live, and nothing acted on the end beside it | All of the backup's ends are merged into a kept or written-back record, which is then offline. Its owner starts the epoch of the end at once | `TestRestoredBroadcastWithAKnownEndDoesNotStayLive` |
+
+The record keeps its broadcast ID until that epoch, so a jump still leaves an unresolved range. A restore no longer writes a key for each stream's last end.

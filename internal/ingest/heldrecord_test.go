@@ -26,3 +26,57 @@ func TestNothingIsSavedWhileTheRecordCannotBeStored(t *testing.T) {
 		c.servers[0].expectSaved(t, "a", 0, http.StatusOK, 1)
 	})
 }
+
+// recordDisk implements Options.SaveRecord for one stream.
+type recordDisk struct {
+	epoch atomic.Uint64
+	// failWrite, unless nil, replaces each write.
+	failWrite atomic.Pointer[func() error]
+}
+
+func (d *recordDisk) saveRecord(_ string, epoch uint64) error {
+	if epoch <= d.epoch.Load() {
+		return nil
+	}
+	if failWrite := d.failWrite.Load(); failWrite != nil {
+		return (*failWrite)()
+	}
+	d.epoch.Store(epoch)
+	return nil
+}
+
+// A restore knows only the ends that are in its backup or on a server's disk.
+func TestEndOfABroadcastIsOnADiskBeforeAClientLearnsOfIt(t *testing.T) {
+	deleteBroadcast := func(t *testing.T, server *testServer) { server.endBroadcast(t, "a") }
+	for name, test := range map[string]struct {
+		endBroadcast func(*testing.T, *testServer)
+		failWrite    func() error
+	}{
+		"delete":               {deleteBroadcast, nil},
+		"delete, full disk":    {deleteBroadcast, func() error { return errors.New("no space left on device") }},
+		"delete, stalled disk": {deleteBroadcast, func() error { time.Sleep(30 * time.Second); return errors.New("timeout") }},
+		"timeout": {func(t *testing.T, server *testServer) {
+			time.Sleep(91 * time.Second)
+			server.expectRejected(t, 1, http.StatusConflict, api.ProblemBroadcastEnded)
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the stalled writes.
+				c, disks := startCluster(t, 1, 3), make([]recordDisk, 3)
+				for index, server := range c.servers {
+					server.options.SaveRecord = disks[index].saveRecord
+				}
+				c.servers[0].publishSegments(t, 0, 0)
+				if test.failWrite != nil {
+					disks[0].failWrite.Store(&test.failWrite)
+				}
+				test.endBroadcast(t, c.getBystander())
+				owner, _ := c.getHolders()
+				if actual, record := disks[owner.index].epoch.Load(), c.metadata.getRecord(testStream); record.Live || actual != record.Epoch {
+					t.Errorf("epoch on the owner's disk = %d, expected that of the ended record %+v", actual, record)
+				}
+			})
+		})
+	}
+}

@@ -67,9 +67,7 @@ func (s *Service) restoreRecord(ctx context.Context, held metadata.StreamRecord)
 	current, err := s.options.Metadata.GetStream(ctx, held.Stream)
 	for err == nil && (current.Revision == 0 || current.Epoch < held.Epoch) {
 		held.Revision = current.Revision
-		if end := metadata.HashBroadcastID(held.BroadcastID); slices.Contains(current.EndedBroadcasts, end) && !slices.Contains(held.EndedBroadcasts, end) {
-			held.EndedBroadcasts = slices.Concat([]uint64{end}, held.EndedBroadcasts) // Without it, every swap is a conflict.
-		}
+		held.MergeEnds(current.EndedBroadcasts) // Without the end of its own broadcast, every swap is a conflict.
 		current, _, err = s.options.Metadata.SwapStream(ctx, held)
 	}
 	if err == nil && current.Epoch > held.Epoch {

@@ -70,6 +70,9 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 			}
 			return h.SubmitUpload(ctx, request)
 		}
+		if err := s.saveReportedEnd(ctx, request.End, outcome); err != nil {
+			return nil, err
+		}
 		if outcome.Created {
 			saved := metadata.SegmentRecord{BroadcastID: queued.BroadcastID, Index: queued.Index}
 			saved.Info = segment.Info{Number: outcome.Number, Size: len(queued.Body), Duration: queued.Duration}

@@ -87,8 +87,8 @@ type Options struct {
 	Takedowns map[string]metadata.Takedown
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams []ownership.HeldStream
-	// SaveRecord, unless nil, precedes each write of a segment. It makes ListHeldStreams durable, unless the
-	// durable record of stream has reached epoch. Its error fails the write of the segment.
+	// SaveRecord, unless nil, precedes each write of a segment and each report of a broadcast's end. It makes ListHeldStreams
+	// durable, unless the durable record of stream has reached epoch. Its error fails that write or report.
 	SaveRecord       func(stream string, epoch uint64) error
 	MaxSegmentBytes  int
 	UploadBudget     *requestbody.Budget
@@ -117,6 +117,7 @@ type Service struct {
 
 	storedSends   *semaphore.Weighted
 	diskReads     *semaphore.Weighted
+	recordWrites  *semaphore.Weighted
 	windowFetches *sharedSegments
 	recordLookups *semaphore.Weighted
 
@@ -141,6 +142,7 @@ func New(options Options) (*Service, error) {
 		routes:          newRouteCache(),
 		storedSends:     semaphore.NewWeighted(maxStoredSends),
 		diskReads:       semaphore.NewWeighted(maxDiskReads),
+		recordWrites:    semaphore.NewWeighted(maxRecordWrites),
 		windowFetches:   newSharedSegments(options.MaxSegmentBytes),
 		recordLookups:   semaphore.NewWeighted(maxRecordLookups),
 

@@ -94,8 +94,8 @@ func TestRecordIsWrittenBackAfterTheEndOfItsBroadcast(t *testing.T) {
 		}
 		c.startServer(0, memfs.New())
 		time.Sleep(time.Second)
-		if actual := c.metadata.getRecord("held"); actual.Epoch != 7 || len(actual.EndedBroadcasts) != 1 {
-			t.Errorf("record = %+v, expected epoch 7 with the end", actual)
+		if actual := c.metadata.getRecord("held"); actual.Epoch != 7 || actual.Live || len(actual.EndedBroadcasts) != 1 {
+			t.Errorf("record = %+v, expected epoch 7, offline and with the end", actual)
 		}
 	})
 }

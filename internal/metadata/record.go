@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -113,6 +114,21 @@ func (r StreamRecord) GetLocation() cluster.StreamLocation {
 		BitrateBps: r.BitrateBps,
 		Live:       r.Live,
 	}
+}
+
+// MergeEnds adds the EndedBroadcasts of another record of the stream, in which those after the last common one are newer.
+// If that ends the broadcast of r, r is no longer live. It keeps its BroadcastID, because its epoch may have saved segments.
+func (r *StreamRecord) MergeEnds(ends []uint64) {
+	known := r.EndedBroadcasts
+	isKnown := func(hash uint64) bool { return slices.Contains(known, hash) }
+	olderCount := len(ends)
+	if len(known) == 0 || slices.ContainsFunc(ends, isKnown) {
+		for olderCount > 0 && !isKnown(ends[olderCount-1]) {
+			olderCount--
+		}
+	}
+	r.EndedBroadcasts = slices.Concat(slices.DeleteFunc(slices.Clone(ends[:olderCount]), isKnown), known, ends[olderCount:])
+	r.Live = r.Live && (r.BroadcastID == "" || !slices.Contains(ends, HashBroadcastID(r.BroadcastID)))
 }
 
 // GetCheckpoint returns the transaction that has stored r, or the zero Checkpoint.

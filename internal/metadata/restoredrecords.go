@@ -16,22 +16,26 @@ type StreamHistory struct {
 	// ClosedEpoch is an epoch that has ended, with all earlier ones.
 	ClosedEpoch     uint64   `json:"closed_epoch"`
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
-	// HasSuccessor is true if the next epoch has taken over the window.
-	HasSuccessor bool `json:"has_successor,omitempty"`
+	// WindowEpoch, unless 0, is the first epoch whose record may be the only one on a disk that describes a part of the window.
+	WindowEpoch uint64 `json:"window_epoch,omitempty"`
 }
 
 func (r StreamRecord) getHistory() StreamHistory {
 	if r.Retired {
 		return StreamHistory{ClosedEpoch: r.Epoch, EndedBroadcasts: r.EndedBroadcasts}
 	}
-	return StreamHistory{ClosedEpoch: max(r.Epoch, 1) - 1, EndedBroadcasts: r.EndedBroadcasts, HasSuccessor: true}
+	history := StreamHistory{ClosedEpoch: max(r.Epoch, 1) - 1, EndedBroadcasts: r.EndedBroadcasts}
+	if history.WindowEpoch = history.ClosedEpoch; len(r.Ranges) > 0 {
+		history.WindowEpoch = min(history.WindowEpoch, r.Ranges[0].Epoch)
+	}
+	return history
 }
 
-// getObsoleteEpoch returns the latest epoch whose record no window needs. Holders that crash just after a swap have only
-// the preceding record on their disks.
+// getObsoleteEpoch returns the latest epoch whose record no window needs. After a crash, holders may lack
+// the records of all epochs since their last segment.
 func (h StreamHistory) getObsoleteEpoch() uint64 {
-	if h.HasSuccessor {
-		return max(h.ClosedEpoch, 1) - 1
+	if h.WindowEpoch > 0 {
+		return h.WindowEpoch - 1
 	}
 	return h.ClosedEpoch
 }
@@ -84,7 +88,7 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 	for stream, takedown := range takedowns {
 		history := histories[stream]
 		if takedown.Epoch >= history.ClosedEpoch {
-			history.ClosedEpoch, history.HasSuccessor = takedown.Epoch, false
+			history.ClosedEpoch, history.WindowEpoch = takedown.Epoch, 0
 		}
 		histories[stream] = history
 	}
@@ -104,18 +108,15 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 			return nil, err
 		}
 		if record.Writer = (Writer{}); record.Epoch > histories[record.Stream].getObsoleteEpoch() {
+			record.MergeEnds(histories[record.Stream].EndedBroadcasts)
 			records[record.Stream] = record
 		}
 	}
 	var writes []clientv3.Op
 	for stream, record := range records {
-		operations := []clientv3.Op{
+		writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
 			clientv3.OpPut(getStreamKey(stream, record.Retired), encodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
-		}
-		if ended := histories[stream].EndedBroadcasts; len(ended) > 0 { // A holder's record may precede this end.
-			operations = append(operations, clientv3.OpPut(EndedBroadcast{stream, ended[len(ended)-1]}.getKey(), ""))
-		}
-		writes = append(writes, clientv3.OpTxn(nil, operations, nil))
+		}, nil))
 	}
 	return writes, nil
 }

@@ -88,8 +88,32 @@ func TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind(t *testing.
 		requireSuccess(t, err)
 	}
 	for stream := range streams {
-		if actual := getRecord(t, client, stream); actual.Retired || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
+		if actual := getRecord(t, client, stream); actual.Retired || (actual.Live && stream != "written-back") || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
 			t.Errorf("record = %+v, expected one with the window and the ended broadcast", actual)
+		}
+	}
+}
+
+// Only a segment forces the record of its epoch to the holders' disks.
+func TestRestoreKeepsTheRecordOfEachEpochWithSegmentsInTheWindow(t *testing.T) {
+	t.Parallel()
+	ended := []uint64{7, metadata.HashBroadcastID("first"), metadata.HashBroadcastID("second")}
+	lost, h := newReplayHarness(t), newReplayHarness(t)
+	lostClient, _ := lost.startNode("a", metadata.Position{})
+	client, stop := h.startNode("a", metadata.Position{})
+	stop()
+	var held []metadata.StreamRecord
+	heldEpochs := map[string]uint64{"in-window": 3, "expired": 2}
+	for stream, epoch := range heldEpochs {
+		swapRecord(t, lostClient, metadata.StreamRecord{Stream: stream, Epoch: 7, EndedBroadcasts: ended, Ranges: []metadata.EpochRange{{Epoch: 3, First: 5, Last: 9}}})
+		held = append(held, metadata.StreamRecord{Stream: stream, Epoch: epoch, Live: true, BroadcastID: "first", Ceiling: 100, EndedBroadcasts: ended[:1]})
+	}
+	backup, err := lost.maintenance.CreateBackup(t.Context(), time.Now())
+	requireSuccess(t, err)
+	client = restoreWith(t, h, client.GetPosition(), backup, held...)
+	for stream := range heldEpochs {
+		if actual, isKept := getRecord(t, client, stream), stream == "in-window"; actual.Retired == isKept || actual.Live || !slices.Equal(actual.EndedBroadcasts, ended) {
+			t.Errorf("record = %+v, expected Retired = %v, no live broadcast and the ends %v", actual, !isKept, ended)
 		}
 	}
 }

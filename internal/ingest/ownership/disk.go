@@ -108,6 +108,12 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	n.endEvent(s)
 }
 
+// HandleRecordWriteFailure reports that a write of ListHeldStreams has failed or stalled.
+func (n *Node) HandleRecordWriteFailure(now time.Time) {
+	n.beginEvent(now)
+	n.disk.recordFailure(now)
+}
+
 type readFailure uint8
 
 const (

@@ -275,6 +275,9 @@ func (s *stream) findBroadcastChange() *Request {
 	if (s.role != roleOwner && !s.isVacant()) || s.pending != nil {
 		return nil
 	}
+	if s.role == roleOwner && s.record.BroadcastID != "" && hasEnded(s.record, s.record.BroadcastID) { // A restore has added the end.
+		return &Request{End: true}
+	}
 	if len(s.requests) == 0 {
 		if s.record.Live && !s.node.now.Before(s.getTimeoutAt()) {
 			return &Request{End: true}

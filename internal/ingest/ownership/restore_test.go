@@ -36,6 +36,21 @@ func TestPresumedEndIsFinalWithoutALaterRecord(t *testing.T) {
 	}
 }
 
+func TestRestoredBroadcastWithAKnownEndDoesNotStayLive(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	restored := sim.record
+	restored.EndedBroadcasts = []uint64{metadata.HashBroadcastID("a")}
+	sim.restoreProvisionally(restored)
+	sim.record.IsProvisional = false
+	if sim.runFor(3 * time.Second); sim.record.Live || sim.record.BroadcastID != "" || len(sim.record.EndedBroadcasts) != 1 {
+		t.Errorf("record 3 s after the restore = %+v, expected no broadcast and one end", sim.record)
+	}
+	if outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 0))); outcome.Number != 1 {
+		t.Errorf("retry = %+v, expected number 1", outcome)
+	}
+	sim.requireNoViolation(t)
+}
+
 func TestRetryKeepsItsNumberUntilItsRecordIsWrittenBack(t *testing.T) {
 	const floor = restoredNumberFloor
 	for name, isProvisional := range map[string]bool{"provisional record": true, "server that the restore does not know": false} {

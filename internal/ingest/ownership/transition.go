@@ -264,6 +264,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 func (s *stream) buildRetiredRecord() metadata.StreamRecord {
 	retired := s.record
 	retired.Epoch++
+	endBroadcast(&retired)
 	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
 	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters, retired.PreviousVoters = nil, nil, nil, nil, nil
 	return retired
@@ -293,8 +294,8 @@ func endBroadcast(record *metadata.StreamRecord) {
 }
 
 func appendEnd(record *metadata.StreamRecord, hash uint64) {
-	kept := record.EndedBroadcasts[max(len(record.EndedBroadcasts)+1-maxEndedBroadcasts, 0):]
-	record.EndedBroadcasts = append(slices.Clone(kept), hash)
+	others := slices.DeleteFunc(slices.Clone(record.EndedBroadcasts), func(other uint64) bool { return other == hash })
+	record.EndedBroadcasts = append(others[max(len(others)+1-maxEndedBroadcasts, 0):], hash)
 }
 
 func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
