@@ -40,6 +40,20 @@ func (b *backlogCase) addRun(random *rand.Rand, source process) {
 	}
 }
 
+// addPacedRun is addRun for a process that sends each file getOffset(index) after its start. It returns the time of the last request.
+func (b *backlogCase) addPacedRun(random *rand.Rand, source process, getOffset func(index int) time.Duration) (sentAt time.Duration) {
+	earlierCount, index := len(b.requests), 0
+	b.addRun(random, source)
+	for position := earlierCount; position < len(b.requests); position++ {
+		if position == earlierCount || b.requests[position-1].name == "index.m3u8" {
+			sentAt, index = max(sentAt, source.startAt+getOffset(index)), index+1
+		}
+		sentAt += 200 * time.Microsecond
+		b.requests[position].sentAt = sentAt
+	}
+	return sentAt
+}
+
 // drawFastRuns returns up to runCount runs without -re, under 0.5 s apart.
 func drawFastRuns(random *rand.Rand, encodings []encodedRun, runCount int, isNamed bool) (drawn backlogCase) {
 	hasEnd, resendsSection := random.IntN(4) > 0, encodings[0].section != "" && random.IntN(4) == 0

@@ -33,6 +33,10 @@ type candidate struct {
 	isObsolete bool
 	// isProved is true if it is not suspect, or if other facts show that its encoder has just sent it.
 	isProved bool
+	// hasOwnStart is true if it and its predecessors lead back to the first file of another process than the current run's.
+	hasOwnStart bool
+	// isPending is true while the file that will show its run is not overdue.
+	isPending bool
 	// isInBurst is true if it has followed a file of another run than the current one faster than in real time.
 	isInBurst bool
 	// burstInterval is the time between the two.
@@ -50,7 +54,8 @@ type candidate struct {
 type decision struct {
 	*history
 	backlog backlog
-	// candidates are in the order of their indexes, and then of their requests.
+	// files, and the candidates among them, are in the order of their indexes, and then of their requests.
+	files      []*file
 	candidates []*candidate
 	// sections has the initialization sections that no run has claimed.
 	sections []metadata.InitializationSection
@@ -78,7 +83,7 @@ func (e *encoder) getDecision() *decision {
 	d.proveCandidates(false)
 	for _, c := range d.candidates {
 		if previous := d.findPredecessorInOtherRun(c); previous != nil {
-			c.isContinuation, c.isProved, c.isObsolete = false, true, d.isOutlasted(c.file)
+			c.isContinuation, c.isProved, c.isObsolete, c.isPending = false, true, d.isOutlasted(c.file), false
 			c.burstInterval, c.isInBurst = measureBurstInterval(previous, c)
 		}
 		for _, previous := range d.candidates {
@@ -108,12 +113,15 @@ func (e *encoder) addCandidates(d *decision) {
 	for _, f := range files {
 		e.listings.markFile(f)
 	}
-	e.senders.addFiles(d.backlog.files)
+	e.senders.addFiles(d.backlog.files, d.sections)
 	for _, source := range d.listRuns() {
 		source.attribution = e.senders.getAttribution(source.Last.Index, cmp.Or(source.Last.RequestID, source.newest.RequestID))
 	}
 	for _, f := range files {
 		f.attribution = e.senders.getAttribution(f.Index, f.RequestID)
+	}
+	d.files = files
+	for _, f := range files {
 		d.addCandidate(f)
 	}
 }
@@ -126,12 +134,19 @@ func (d *decision) addCandidate(f *file) {
 	if c.isLocal {
 		f.updateSavedDigest(d.listRuns())
 	}
-	c.isContinuation = d.isContinuation(f)
+	if d.isContinuation(f) {
+		isRestart, isPending := d.judgeRestart(f)
+		c.isContinuation, c.isPending = !isRestart, isPending
+	}
+	c.hasOwnStart = d.followsOwnStart(c)
 	_, c.isCopy = d.findOriginal(f)
 	c.isSuspect = d.isSuspect(f, c.isContinuation)
 	c.isProved = !c.isSuspect && (!c.isContinuation || !d.mayNeedLostSection(f))
 	c.isObsolete = (c.isSuspect || !c.isContinuation) && (d.isOutlasted(f) || (c.isCopy && d.current.dueAt.After(f.StartedAt)))
-	if f.attribution.isAmbiguous() {
+	isAmbiguous := f.attribution.isAmbiguous() || (f.attribution.isInseparable && f.needsSection() && d.hasSeveralSections())
+	if isAmbiguous && f.attribution.alternativeID != 0 && !f.attribution.hasTwin && time.Since(f.StartedAt) < listingTimeout {
+		c.isPending, c.isObsolete = true, false
+	} else if isAmbiguous {
 		c.isContinuation, c.isSuspect, c.isProved, c.isObsolete = false, true, false, true
 	} else if f.RunName != 0 && !c.isContinuation {
 		c.isSuspect = d.hasLowerName(f)
@@ -248,7 +263,8 @@ func (d *decision) selectNext() *candidate {
 		}
 		next = cmp.Or(d.findCandidate(func(c *candidate) bool { return isUsable(c) && c.precedes(next.file) }), next)
 	}
-	if time.Since(next.receivedAt) < d.computeDelay(next) {
+	isAwaited := func(c *candidate) bool { return c.isPending && (!next.isContinuation || c.Index <= next.Index) }
+	if time.Since(next.receivedAt) < d.computeDelay(next) || d.findCandidate(isAwaited) != nil {
 		return nil
 	}
 	return next

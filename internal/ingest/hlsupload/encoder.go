@@ -121,6 +121,7 @@ func (e *encoder) advanceFile(ctx context.Context, f *file) (ingest.Result, erro
 	own, next := decided.findCandidate(func(c *candidate) bool { return c.file == f }), decided.selectNext()
 	switch {
 	case own == nil: // Over maxCandidateCount files are ahead of it.
+	case own.isPending && time.Since(f.receivedAt) < pollInterval: // It stays routine, so it needs no read of etcd.
 	case next == own && (own.isContinuation || !isRoutine):
 		return e.applyFile(ctx, decided, own, isRoutine)
 	case next != nil && !next.isLocal && next.precedes(f) && !isRoutine:
@@ -185,6 +186,9 @@ func (e *encoder) dropFile(decided *decision, c *candidate) (ingest.Result, erro
 	}
 	if c.isContinuation && !c.isSuspect && decided.mayNeedLostSection(c.file) {
 		return ingest.Result{}, newSectionProblem(c.file)
+	} else if c.attribution.isInseparable {
+		return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
+			"file %d can come from either of two encoders that have started together; stop both, and start one", c.Index)
 	}
 	return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d is late, or comes from another encoder than the current one", c.Index)
 }

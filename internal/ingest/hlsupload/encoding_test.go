@@ -63,6 +63,8 @@ type encoderRequest struct {
 	bitrate   int
 	// enteredAt is the time of a directory node's header, or zero.
 	enteredAt time.Time
+	// openDuration is how long the request has been open at enteredAt.
+	openDuration time.Duration
 	// forwardedAt is that node's api.HeaderForwardedAt, or empty.
 	forwardedAt string
 }
@@ -78,6 +80,8 @@ type process struct {
 	hasEnd         bool
 	bitrate        int
 	resendsSection bool
+	// sectionOpenDuration is the openDuration of its first section.
+	sectionOpenDuration time.Duration
 	// runName is the path element before the file name, or 0.
 	runName int
 	// requestInterval replaces the pace of the media, unless it is 0.
@@ -103,6 +107,7 @@ func (p process) listRequests() (requests []encoderRequest) {
 		sentAt, name := p.startAt+time.Duration(index+1)*fileDuration, fmt.Sprint("index", p.prefix, p.startNumber+index, p.extension)
 		if index == 0 && p.section != "" {
 			addRequest(sentAt, "init.mp4", p.section, "-init")
+			requests[0].openDuration = p.sectionOpenDuration
 		} else if p.resendsSection {
 			addRequest(sentAt, "init.mp4", p.section, fmt.Sprint("-init", index))
 		}
@@ -122,7 +127,7 @@ func (s testServer) putRequest(sent encoderRequest) int {
 		request.Header.Set(api.HeaderRequestID, strconv.FormatUint(sent.requestID, 10))
 	}
 	if !sent.enteredAt.IsZero() {
-		request.Header.Set(api.HeaderRequestStart, sent.enteredAt.Format(time.RFC3339Nano))
+		request.Header.Set(api.HeaderRequestStart, sent.enteredAt.Add(-sent.openDuration).Format(time.RFC3339Nano))
 		request.Header.Set(api.HeaderForwardedAt, sent.forwardedAt)
 		request.Header.Set(api.HeaderRequestEnd, sent.enteredAt.Format(time.RFC3339Nano))
 	}

@@ -2,15 +2,12 @@ package hlsupload
 
 import (
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // drawFaultlessSchedule returns unnamed processes whose requests arrive once and in order, and the files that they send.
@@ -67,22 +64,4 @@ func TestFilesThatArriveOnceAndInOrderAreAllSaved(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The last run's first files are copies, so they have no claim to the one that is on the pace of the killed run.
-func TestRestartOnARecentInputDoesNotGetTheSectionOfAKilledRun(t *testing.T) {
-	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
-	actual := scenario{processes: []process{
-		{encodedRun: a, fileCount: 1},
-		{encodedRun: b, fileCount: 1, startAt: 3 * time.Second},
-		{encodedRun: a, fileCount: 6, startAt: 7 * time.Second, requestInterval: 5 * time.Millisecond},
-	}}.runScenario(t, io.Discard)
-	if !strings.HasPrefix(actual, "a0 | b0") {
-		t.Fatalf("saved %q, expected the first two runs", actual)
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if strings.Contains(actual, "!") {
-			t.Errorf("saved %q, expected no file with another run's section", actual)
-		}
-	})
 }

@@ -123,11 +123,16 @@ func (f *file) computeSavedDigest(source *run) segment.Digest {
 // setSection sets the initialization section of recorded, unless section is nil.
 func setSection(recorded *metadata.EncoderRun, section []byte) {
 	if section != nil {
-		hash := sha256.New()
-		hash.Write(section)
-		recorded.Section, recorded.VideoFormat = bytes.Clone(section), media.HashVideoFormat(section)
-		recorded.SectionHash, _ = hash.(encoding.BinaryMarshaler).MarshalBinary() // It cannot fail.
+		recorded.Section, recorded.SectionHash, recorded.VideoFormat = bytes.Clone(section), hashSection(section), media.HashVideoFormat(section)
 	}
+}
+
+// hashSection returns the marshaled state of SHA-256 after section.
+func hashSection(section []byte) []byte {
+	hash := sha256.New()
+	hash.Write(section)
+	state, _ := hash.(encoding.BinaryMarshaler).MarshalBinary() // It cannot fail.
+	return state
 }
 
 // precedes reports whether f and later can be files of one run, in this order.

@@ -118,6 +118,20 @@ func (d *decision) listNewSections(isEqual bool) []metadata.InitializationSectio
 	})
 }
 
+// hasSeveralSections reports whether the unclaimed sections, and those of the runs that have started with the current one, differ.
+func (d *decision) hasSeveralSections() bool {
+	hashes := make(map[string]bool)
+	for _, section := range d.sections {
+		hashes[string(hashSection(section.Body))] = true
+	}
+	for _, source := range d.listRuns() {
+		if source.SectionHash != nil && (source == d.current || source.newestAt.After(d.current.First.StartedAt.Add(-paceTolerance))) {
+			hashes[string(source.SectionHash)] = true
+		}
+	}
+	return len(hashes) > 1
+}
+
 func (d *decision) hasSectionAt(instant time.Time) bool {
 	return slices.ContainsFunc(d.sections, func(section metadata.InitializationSection) bool {
 		return section.CompletedAt.Sub(instant).Abs() <= paceTolerance
@@ -187,7 +201,13 @@ func (d *decision) selectSection(c *candidate, timeout time.Duration) (*metadata
 			selected, selectedDelay = &section, delay
 		}
 	}
-	if selected != nil {
+	isAsNear := func(other metadata.InitializationSection) bool { // Two encoders have started together.
+		return c.RunName == 0 && other.RunName == 0 && !other.StartedAt.After(c.StartedAt) && !bytes.Equal(other.Body, selected.Body) &&
+			other.CompletedAt.Sub(firstAt).Abs() < selected.CompletedAt.Sub(firstAt).Abs()+minRequestGap
+	}
+	if selected != nil && slices.ContainsFunc(d.sections, isAsNear) {
+		selected = nil
+	} else if selected != nil {
 		timeout = selectedDelay
 	}
 	if waitTime := time.Since(c.receivedAt); waitTime < timeout || (waitTime < arrivalDelay && d.backlog.isSectionArriving(c.StartedAt)) {
@@ -214,9 +234,8 @@ func (d *decision) mayOwnSection(c *candidate, section metadata.InitializationSe
 }
 
 func (h *history) isKnownSection(body []byte) bool {
-	var hashed metadata.EncoderRun
-	setSection(&hashed, body)
-	return slices.ContainsFunc(h.listRuns(), func(source *run) bool { return bytes.Equal(source.SectionHash, hashed.SectionHash) })
+	hash := hashSection(body)
+	return slices.ContainsFunc(h.listRuns(), func(source *run) bool { return bytes.Equal(source.SectionHash, hash) })
 }
 
 // completeRun gives the current run, which has started without a section, that of c, or rejects c. It returns

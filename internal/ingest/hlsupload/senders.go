@@ -14,6 +14,8 @@ type attribution struct {
 	distinctIDs, rivalIDs []uint64
 	// alternativeID names another sender that it fits about as well, or is 0.
 	alternativeID uint64
+	// hasTwin is true if that sender's file with its index has arrived. isInseparable is true if its sender cannot be told from another at all.
+	hasTwin, isInseparable bool
 	// senderActiveAt is the start of the latest file of its sender.
 	senderActiveAt time.Time
 }
@@ -30,18 +32,20 @@ type senderTracker struct {
 }
 
 // addFiles attributes those of files that are new and unnamed.
-func (t *senderTracker) addFiles(files []*file) {
+func (t *senderTracker) addFiles(files []*file, sections []metadata.InitializationSection) {
 	knownCount := len(t.recent)
 	for _, f := range files {
 		if f.RunName == 0 && f.Duration != 0 && t.findFile(f.isRequest) == nil {
-			isCopy := t.findFile(func(other metadata.EncoderFile) bool { return other.Index == f.Index && other.Digest == f.Digest }) != nil
-			t.recent = append(t.recent, &trackedFile{EncoderFile: f.EncoderFile, isFirst: f.isFirst(), isCopy: isCopy})
+			t.recent = append(t.recent, &trackedFile{EncoderFile: f.EncoderFile, isFirst: f.isFirst(), openedAt: findProcessStart(f, sections)})
 		}
 	}
 	if len(t.recent) == knownCount {
 		return
 	}
 	slices.SortStableFunc(t.recent, func(first, second *trackedFile) int { return first.StartedAt.Compare(second.StartedAt) })
+	for _, f := range t.recent { // The earliest request is the original, whichever body was complete first.
+		f.isCopy = t.findFile(func(other metadata.EncoderFile) bool { return other.Index == f.Index && other.Digest == f.Digest }) != f
+	}
 	for ; len(t.recent) > maxCandidateCount; t.recent = t.recent[1:] {
 		t.settledSenders.addFile(t.recent[0])
 		t.settled = keepLast(append(t.settled, t.recent[0]), maxTicketCount)
@@ -52,8 +56,23 @@ func (t *senderTracker) addFiles(files []*file) {
 	}
 }
 
+// findProcessStart returns the start of the request for the section that has come with the first fragment f, or zero.
+// A proxy that buffers requests hides it.
+func findProcessStart(f *file, sections []metadata.InitializationSection) (openedAt time.Time) {
+	limit := pollInterval
+	for _, section := range sections {
+		if distance := section.CompletedAt.Sub(f.StartedAt).Abs(); distance < limit {
+			openedAt, limit = section.StartedAt, distance
+		}
+	}
+	if !f.isFirst() || !f.needsSection() || f.StartedAt.Sub(openedAt) < pollInterval {
+		return time.Time{}
+	}
+	return openedAt
+}
+
 func (t *senderTracker) findFile(matches func(metadata.EncoderFile) bool) *trackedFile {
-	for _, files := range [][]*trackedFile{t.recent, t.settled} {
+	for _, files := range [][]*trackedFile{t.settled, t.recent} {
 		if index := slices.IndexFunc(files, func(f *trackedFile) bool { return matches(f.EncoderFile) }); index >= 0 {
 			return files[index]
 		}
@@ -69,10 +88,11 @@ func (t *senderTracker) getAttribution(index, requestID uint64) attribution {
 	if known == nil {
 		return attribution{}
 	}
-	result := attribution{senderID: known.senderID, alternativeID: known.alternativeID}
+	result := attribution{senderID: known.senderID, alternativeID: known.alternativeID, hasTwin: known.hasTwin}
 	if own := t.senders.findSender(result.senderID); own != nil {
 		result.senderActiveAt = own.last.StartedAt
 		for _, other := range t.senders {
+			result.isInseparable = result.isInseparable || (!known.isFirst && own.isInseparableFrom(&other))
 			if slices.Contains(own.distinctIDs, other.id) || slices.Contains(other.distinctIDs, own.id) {
 				result.distinctIDs = append(result.distinctIDs, other.id)
 				if slices.Contains(own.interleavedIDs, other.id) && slices.Contains(other.interleavedIDs, own.id) {

@@ -2,7 +2,6 @@ package hlsupload
 
 import (
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -88,15 +87,116 @@ func TestUnnamedEncodersThatStartTogetherKeepTheirSections(t *testing.T) {
 		for index := 1; index < fileCounts[0]; index++ {
 			s.delays[fmt.Sprint("a", index)] = 0.004
 		}
-		saved := s.runScenario(t, io.Discard)
-		if !strings.HasPrefix(saved, "a0") {
-			t.Fatalf("saved %q, expected the first file", saved)
+		var log strings.Builder
+		saved := s.runScenario(t, &log)
+		if strings.Contains(saved, "!") || (!strings.Contains(saved, "9") && !strings.Contains(log.String(), "file 9 ")) {
+			t.Errorf("saved %q with the log %q, expected no file with another run's section, and file 9 in either", saved, log.String())
 		}
 		results = append(results, saved)
 	}
 	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if slices.ContainsFunc(results, func(saved string) bool { return strings.Contains(saved, "!") || !strings.Contains(saved, "3") }) {
-			t.Errorf("saved %q, expected file 3 of one encoder, and no file with another run's section", results)
+		if slices.ContainsFunc(results, func(saved string) bool { return !strings.Contains(saved, "3") }) {
+			t.Errorf("saved %q, expected file 3 of one encoder", results)
 		}
 	})
+}
+
+// runParallelEncoders returns the saved files of two encoders in real time. One stops after 8 files, and the other after 14.
+func runParallelEncoders(t *testing.T, encodings []encodedRun, seed uint64, gap, jitter time.Duration) string {
+	var drawn backlogCase
+	random := rand.New(rand.NewPCG(seed, 0))
+	for position, encoded := range encodings {
+		source := process{encodedRun: encoded, startAt: fileDuration + time.Duration(position)*gap, fileCount: []int{8, 14}[(int(seed)+position)%2]}
+		source.sectionOpenDuration = time.Duration(seed%3) * 1900 * time.Millisecond
+		drawn.addPacedRun(random, source, func(index int) time.Duration { return time.Duration(index)*fileDuration + drawDuration(random, jitter) })
+	}
+	cluster, _ := drawn.sendRequests(t)
+	return strings.Join(labelSaved(cluster, encodings), " ")
+}
+
+func TestUnnamedEncodersThatKeepTheirOrderAreToldApart(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	for _, gap := range []time.Duration{0, 5, 10, 20, 30, 40, 50, 80} {
+		for seed := range uint64(6) {
+			saved := runParallelEncoders(t, encodings, seed, gap*time.Millisecond, 10*time.Millisecond)
+			isComplete := strings.HasPrefix(saved, "a0 a1 a2 a3 a4 a5 a6 a7") && strings.HasSuffix(saved, fmt.Sprintf("%c13", "ba"[seed%2]))
+			if strings.Contains(saved, "!") || (gap >= 40 && !isComplete) {
+				t.Errorf("gap of %d ms, seed %d: saved %q, expected no file with another run's section, and from 40 ms the first encoder and the survivor", gap, seed, saved)
+			}
+		}
+	}
+}
+
+// The second encoder reaches the first one's index before either has sent two files.
+func TestRequestForTheSectionShowsTheStartAndPaceOfASecondEncoder(t *testing.T) {
+	const interval = fileDuration / 3
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	for gap := 150 * time.Millisecond; gap < interval; gap += 100 * time.Millisecond {
+		var drawn backlogCase
+		random := rand.New(rand.NewPCG(0, 0))
+		drawn.addPacedRun(random, process{encodedRun: encodings[0], fileCount: 8, startAt: fileDuration, sectionOpenDuration: fileDuration}, getRealTimeOffset)
+		drawn.addPacedRun(random, process{encodedRun: encodings[1], fileCount: 12, startAt: fileDuration + gap, sectionOpenDuration: interval}, func(index int) time.Duration {
+			return time.Duration(index) * interval
+		})
+		cluster, responses := drawn.sendRequests(t)
+		if actual, expected := strings.Join(labelSaved(cluster, encodings), " "), "a0 a1 a2 a3 a4 a5 a6 a7"; actual != expected {
+			t.Errorf("gap of %v: saved %q, expected %q\n%s", gap, actual, expected, responses)
+		}
+	}
+}
+
+// In each case the second encoder can have sent the first one's later files, at the same times.
+func TestUnnamedEncoderKeepsItsSectionWhenAnotherStopsAtItsIndex(t *testing.T) {
+	const gap = 50 * time.Millisecond
+	a, b := encodeRun(t, 'a', true), encodeRun(t, 'b', true)
+	for name, s := range map[string]struct {
+		second    process
+		getOffset func(index int) time.Duration
+	}{
+		"delay that equals the gap": {
+			second:    process{encodedRun: b, fileCount: 5, startAt: gap},
+			getOffset: func(index int) time.Duration { return getRealTimeOffset(index) + time.Duration(index/5)*gap },
+		},
+		"single file from a buffer": {second: process{encodedRun: b, fileCount: 1, startAt: 1500 * time.Millisecond}, getOffset: getRealTimeOffset},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var drawn backlogCase
+			random := rand.New(rand.NewPCG(0, 0))
+			drawn.addPacedRun(random, process{encodedRun: a, fileCount: 10}, s.getOffset)
+			drawn.addPacedRun(random, s.second, getRealTimeOffset)
+			cluster, _ := drawn.sendRequests(t)
+			saved := strings.Join(labelSaved(cluster, []encodedRun{a, b}), " ")
+			if !strings.HasPrefix(saved, "a0") {
+				t.Fatalf("saved %q, expected the first file", saved)
+			}
+			knownissue.ExpectFailure(t, func(t testing.TB) {
+				if strings.Contains(saved, "!") {
+					t.Errorf("saved %q, expected no file with another run's section", saved)
+				}
+			})
+		})
+	}
+}
+
+// One command runs twice, and a directory node forwards each pair of equal files in any order.
+func TestEncodersWithEqualOutputThatStartTogetherLoseNothing(t *testing.T) {
+	for _, isMP4 := range []bool{false, true} {
+		encoded := encodeRun(t, 'a', isMP4)
+		for seed := range uint64(20) {
+			var drawn backlogCase
+			random := rand.New(rand.NewPCG(seed, 0))
+			for _, fileCount := range []int{4, 8} {
+				drawn.addPacedRun(random, process{encodedRun: encoded, fileCount: fileCount, startAt: fileDuration, sectionOpenDuration: fileDuration}, func(index int) time.Duration {
+					return getRealTimeOffset(index) + drawDuration(random, 20*time.Millisecond)
+				})
+			}
+			for index := range drawn.requests {
+				drawn.requests[index].delay = drawDuration(random, 30*time.Millisecond)
+			}
+			cluster, responses := drawn.sendRequests(t)
+			if actual, expected := strings.Join(labelSaved(cluster, []encodedRun{encoded}), " "), "a0 a1 a2 a3 a4 a5 a6 a7"; actual != expected {
+				t.Errorf("%s, seed %d: saved %q, expected %q\n%s", encoded.extension, seed, actual, expected, responses)
+			}
+		}
+	}
 }
