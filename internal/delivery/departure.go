@@ -30,6 +30,11 @@ func (d *departure) takeAbandonedTarget(server cluster.NodeID) (isAbandoned bool
 // advanceDeparture decides whether the request is redirected to s.moveTarget. It requires s.slot.mu.
 func (s *Session) advanceDeparture() {
 	switch state := &s.slot.departure; {
+	case s.IsPlayer && s.Hops > 0 && s.moveTarget != "" && state.returnCount < maxReturnCount:
+		// Another node has sent it here, which may be the target. The target is not abandoned, because the player may keep its URL.
+		s.slot.lease.CancelMove()
+		s.moveTarget = ""
+		state.returnCount++
 	case s.IsPlayer: // Its requests overlap, and some players send each one to their first server.
 	case state.redirectedTo != "" && state.returnCount < maxReturnCount:
 		s.slot.lease.CancelMove()

@@ -56,6 +56,40 @@ func TestPlayerNeedsOneRedirectAfterSeveralMoves(t *testing.T) {
 	})
 }
 
+// The redirect of a move carries no hop count, so the hop limit cannot end this cycle.
+func TestPlayerThatTheTargetOfItsMoveSendsBackIsServed(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, signed := f.requestAsPlayer("")
+		source := f.servers["a"]
+		openSession := func(request SessionRequest) (redirect *Redirect) {
+			request.Stream, request.IsPlayer = testStream, true
+			session, err := source.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+			if redirect, _ = errors.AsType[*Redirect](err); err == nil {
+				session.CommitSlot()
+				session.Close()
+			} else if redirect == nil {
+				t.Fatalf("OpenSession(%+v) = %v, expected a session or a redirect", request, err)
+			}
+			return redirect
+		}
+		f.setRouteTarget("b")
+		source.options.Hub.SetDraining(testStream, true)
+		for returnCount := range maxReturnCount + 1 {
+			time.Sleep(2 * maintenanceInterval)
+			move := openSession(SessionRequest{Token: signed})
+			if move == nil || !move.Moved {
+				t.Fatalf("after %d returns the redirect is %+v, expected a move", returnCount, move)
+			}
+			if returnCount == maxReturnCount { // A client that always returns must not block a drain.
+				f.expectViewerCounts(0, 1, 0)
+			}
+			if again := openSession(SessionRequest{Token: move.Token, Hops: 1, FollowsStale: true}); again != nil && again.Moved {
+				t.Fatalf("return %d is moved to %s again, expected a session or a counted redirect", returnCount, again.Target.ID)
+			}
+		}
+	})
+}
+
 func TestMoveKeepsWhetherARaidAppliesToTheViewer(t *testing.T) {
 	for switchDelay, expected := range map[time.Duration]string{-2 * time.Second: "", 20 * time.Second: "other"} {
 		runScenario(t, func(t *testing.T, f *fixture) {

@@ -81,8 +81,8 @@ func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query 
 	query.Del(api.QueryStale)
 	query.Del(api.QueryToken)
 	query.Del(api.QueryAwaitedSegment) // The request may have waited here already.
-	if !redirect.Moved {
-		// A player keeps the URL of a move, where a count would only grow.
+	if !redirect.Moved || resource == resourceEntry {
+		// A player keeps the session URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))
 		if redirect.FollowsStale {
 			query.Set(api.QueryStale, "1")
