@@ -36,6 +36,7 @@ func (s *Service) handleLookup(writer http.ResponseWriter, request *http.Request
 }
 
 func (s *Service) handleHLSLookup(writer http.ResponseWriter, request *http.Request) {
+	s.renewRetriedToken(request)
 	deadline := time.Now().Add(hlsHoldTime)
 	for {
 		location, err := s.resolveLookup(request)

@@ -52,9 +52,11 @@ func TestRepeatedTokenKeepsItsRankOnlyWhileItsViewerRetries(t *testing.T) {
 func TestTokenThatOnlyTheDirectoryNodesOutageKeepsValidHasItsRankAtTheServer(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		signed := f.signer.SignToken(token.Claims{ViewerID: 7, Stream: "chess", Server: "lost", ExpiresAt: time.Now().Add(-token.Lifetime)})
-		claims, err := f.signer.VerifyToken(checkMatch(t, f.lookUp(chessURL+"?token="+signed, http.StatusTemporaryRedirect), `.*token=(.+)`), time.Now())
-		if err != nil || !claims.ExpiresAt.After(time.Now()) {
-			t.Errorf("token of the redirect expires in %v with the error %v, expected a later time", time.Until(claims.ExpiresAt), err)
+		for _, path := range []string{chessURL, eastURL + "/hls/chess/index.m3u8", eastURL + "/hls/chess/rewind.m3u8"} {
+			claims, err := f.signer.VerifyToken(checkMatch(t, f.lookUp(path+"?token="+signed, http.StatusTemporaryRedirect), `.*token=(.+)`), time.Now())
+			if err != nil || !claims.ExpiresAt.After(time.Now()) {
+				t.Errorf("token of the redirect of %s expires in %v with the error %v, expected a later time", path, time.Until(claims.ExpiresAt), err)
+			}
 		}
 	})
 }
