@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 func TestPlayerWhoseSwitchIsRedirectedFollowsNoEarlierRaid(t *testing.T) {
@@ -32,6 +35,40 @@ func TestPlayerWhoseSwitchIsRedirectedFollowsNoEarlierRaid(t *testing.T) {
 		defer session.Close()
 		if notice := session.GetRaidNotice(); notice.To != "" {
 			t.Errorf("the raid notice is %+v, expected none", notice)
+		}
+	})
+}
+
+// The player has moved from a to b, and has stopped for long enough to lose its slot there. It still has a's token.
+func TestSwitchThatTheTargetOfAForwardSendsBackIsAdmitted(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.saveSegment("other", testBitrateBps)
+		_, signed := f.requestAsPlayer("")
+		f.setRouteTarget("b")
+		f.servers["a"].options.Hub.SetDraining(testStream, true)
+		time.Sleep(2 * maintenanceInterval)
+		f.servers["a"].options.Hub.SetDraining(testStream, false)
+		f.requestAsPlayer(signed)
+		time.Sleep(timeouts.SlotLease + 2*maintenanceInterval)
+		f.servers["b"].slots.updateBudget(func(budget *admission.Budget) { budget.SetDraining(true) })
+		f.setRouteTarget("a")
+
+		request := SessionRequest{Stream: "other", Token: signed, IsPlayer: true}
+		for _, step := range [][2]cluster.NodeID{{"a", "b"}, {"b", "a"}} {
+			_, err := f.servers[step[0]].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+			redirect, isRedirect := errors.AsType[*Redirect](err)
+			if !isRedirect || redirect.Target.ID != step[1] {
+				t.Fatalf("the switch at %s ended with %v, expected a redirect to %s", step[0], err, step[1])
+			}
+			request.Token, request.Hops = redirect.Token, redirect.Hops
+		}
+		session, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+		if err != nil {
+			t.Fatalf("the switch ended with %v after its return to a, expected a session", err)
+		}
+		defer session.Close()
+		if !session.isSwitch() {
+			t.Error("the request no longer counts as a switch")
 		}
 	})
 }

@@ -158,9 +158,8 @@ func (s *Session) redirectToSlot(server cluster.NodeID, reason string) error {
 		return nil
 	}
 	redirect := s.newRedirect(target, reason)
-	redirect.Moved, redirect.Token = true, s.Token // The target must see a switch too.
-	if !s.isSwitch() {
-		redirect.Token = s.signTokenFor(target.ID)
-	}
+	// The token keeps its stream, so that the target sees a switch too. It names the target, so that this
+	// server does not forward a viewer again that the target sends back.
+	redirect.Moved, redirect.Token = true, s.signTokenFor(cmp.Or(s.claims.Stream, s.Stream), target.ID)
 	return redirect
 }

@@ -182,12 +182,12 @@ func (s *Session) CommitSlot() {
 // SignToken commits the slot, and returns a renewed token for it.
 func (s *Session) SignToken() string {
 	s.CommitSlot()
-	return s.signTokenFor(s.service.options.Self.ID)
+	return s.signTokenFor(s.Stream, s.service.options.Self.ID)
 }
 
-func (s *Session) signTokenFor(server cluster.NodeID) string {
+func (s *Session) signTokenFor(stream string, server cluster.NodeID) string {
 	claims := s.claims
-	claims.Stream, claims.Server = s.Stream, server
+	claims.Stream, claims.Server = stream, server
 	claims.RenewExpiry(time.Now())
 	return s.service.options.Signer.SignToken(claims)
 }
