@@ -44,9 +44,13 @@ func TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused(t *testing.T) {
 					return
 				}
 				response := f.sendRequest(http.MethodGet, link)
+				isRefused := response.Code == http.StatusServiceUnavailable && strings.Contains(response.Body.String(), string(api.ProblemSlowLink))
+				if !isRefused && (response.Code != http.StatusOK || response.number != 4) {
+					t.Fatalf("status = %d with segment %d, expected segment 4 or 503 slow-link", response.Code, response.number)
+				}
 				knownissue.ExpectFailure(t, func(t testing.TB) {
-					if response.Code != http.StatusOK || response.number != 4 {
-						t.Errorf("status = %d with segment %d, expected 200 with segment 4", response.Code, response.number)
+					if isRefused {
+						t.Error("the answer is 503 slow-link, expected 200 with segment 4")
 					}
 				})
 			})
