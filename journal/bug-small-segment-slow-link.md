@@ -33,5 +33,6 @@ A body of the declared size then said nothing about one of four times that, whic
 
 That fix has a cost. A fast link that has had only small bodies, with outages in the last two, is again refused a large segment that is already 2.6 s old, or skips it.
 A slow link gives the same reports. If both get the body, the slow one learns of its reset after 4.6 s at the earliest, and a new connection of 1.5 s makes its refusal late. So the answer is 503.
+An earlier reset or a probe would only move the age: from 4.5 s on, any reset makes the refusal late, and close to 6 s no time remains for a measurement.
 
 **Test.** The case "with an old segment" of `TestFastLinkWithOutagesInItsOnlyTwoBodiesIsNotRefused`, an expected failure.

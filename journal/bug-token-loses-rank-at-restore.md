@@ -11,3 +11,8 @@
 **Cost.** In a directory node's first 30 s, a token that expired up to 5 minutes earlier regains its rank through a redirect. It already did through a refusal.
 
 **Test.** `TestTokenThatOnlyTheDirectoryNodesOutageKeepsValidHasItsRankAtTheServer`.
+
+## HLS joins
+
+A later independent, model-run test found that only `/v1/streams/{stream}/live` renewed such a token. A join at `index.m3u8` or `rewind.m3u8` was refused after 7.6 s by a server that was full for new viewers.
+These renew it too now, and the same test covers them. A token in the path of a session is still not renewed.
