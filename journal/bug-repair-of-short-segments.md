@@ -21,9 +21,17 @@ On real processes, a backup lost 64 windows of 480 small segments of 0.5 s, with
 
 A model's review noted that 160 round trips exceed 55 s above a round trip of 340 ms. In virtual time, 64 windows at 600 ms had 6,208 of 10,112 segments after 60 s.
 
-**Fix.** Above 285 ms, a repair uses only as many round trips as fit into 48 s, less eight for the takeover. The round trip is that of pings, and the shortest one since the repair began, so the repair's own queue cannot raise it.
-A holder now also pings a former holder from which it repairs. In virtual time, windows of 158 and 3,600 segments then had two copies within 60 s at each of seven round trips from 0.3 to 2.9 s. No pair works above 3 s.
+The first fix used only as many round trips as fit into 48 s. That holds on an idle link.
 
-**Cost.** On such a path, the bytes in flight grow with the round trip. A delay that rises during a repair does not add fetches.
+**Behind large segments.** An independent, model-run test mixed 16 streams of large segments, for 40 s of the link, with 64 of small ones, at a round trip of 170 ms. Each small fetch waited behind the large ones, so
+most of the 160 round trips followed the link's time. After 60 s, 2,381 of 10,080 segments had one copy, and a second disk loss lost the oldest segment of 64 streams.
 
-**Test.** `TestRepairOfShortSegmentsFromADistantSourceEndsInTime`. Its delay now applies to both directions of every connection; before, one side's pings had none.
+**Fix.** A stream gets one more fetch for each answer that arrives within two round trips, up to an eighth of its window. That doubles its fetches in each round trip while the link is idle, and adds none once a queue has formed.
+A refusal or a failure halves the addition. The round trip is that of pings, and the shortest since the repair began, so the repair's own queue cannot raise it. A holder now also pings a former holder from which it repairs.
+This replaces the first fix.
+
+On real processes that case then took 47 s and lost nothing, in one run. In virtual time, windows of 158 and 3,600 segments had two copies within 60 s at round trips of 0.3 and 2.9 s. No pair works above 3 s.
+
+**Cost.** A repair over a long path uses the link's spare rate sooner, and can queue a few round trips of it. A delay that rises during a repair adds no fetches.
+
+**Tests.** `TestRepairOfMixedSegmentsFromADistantSourceEndsInTime` and `TestRepairOfShortSegmentsFromADistantSourceEndsInTime`. Their delay now applies to both directions of every connection; before, one side's pings had none.

@@ -55,8 +55,42 @@ func addLatency(connection net.Conn, latency *atomic.Int64) net.Conn {
 	return delayed
 }
 
+// windowShape describes streamCount streams with equal windows.
+type windowShape struct {
+	streamCount, segmentCount, segmentBytes int
+	duration                                time.Duration
+}
+
+// expectDistantRepair requires that a backup with an empty disk has the windows of shapes after 60 s.
+func expectDistantRepair(t *testing.T, roundTrip time.Duration, shapes ...windowShape) {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
+	c, latency, expectedCount := startCluster(t, 2, 1), new(atomic.Int64), 0
+	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return addLatency(connection, latency) }
+	for shapeIndex, shape := range shapes {
+		for index := range shape.segmentCount {
+			for streamIndex := range shape.streamCount {
+				upload := Upload{
+					Stream: fmt.Sprintf("stream-%d-%d", shapeIndex, streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
+					Duration: shape.duration, Body: make([]byte, shape.segmentBytes),
+				}
+				if _, err := c.servers[0].UploadSegment(t.Context(), upload); err != nil {
+					t.Fatal(err)
+				}
+				expectedCount++
+			}
+			time.Sleep(shape.duration)
+		}
+	}
+	latency.Store(int64(roundTrip / 2))
+	c.servers[1].stop()
+	successor := c.startServer(1, memfs.New())
+	time.Sleep(60 * time.Second)
+	if summary := successor.getSummary(); summary.EntryCount != expectedCount {
+		t.Errorf("summary 60 s after the loss of the disk = %+v, expected %d entries", summary, expectedCount)
+	}
+}
+
 func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
-	const duration = 50 * time.Millisecond
 	for _, test := range []struct {
 		roundTrip                 time.Duration
 		streamCount, segmentCount int
@@ -64,28 +98,20 @@ func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
 		{300 * time.Millisecond, 1, 3600}, {300 * time.Millisecond, 64, 210},
 		{600 * time.Millisecond, 64, 158}, {2900 * time.Millisecond, 1, 1000},
 	} {
-		roundTrip, streamCount, segmentCount := test.roundTrip, test.streamCount, test.segmentCount
-		t.Run(fmt.Sprint(streamCount, " streams at ", roundTrip), func(t *testing.T) {
+		t.Run(fmt.Sprint(test.streamCount, " streams at ", test.roundTrip), func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
-				t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
-				c, latency := startCluster(t, 2, 1), new(atomic.Int64)
-				c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return addLatency(connection, latency) }
-				for index := range segmentCount {
-					for streamIndex := range streamCount {
-						upload := Upload{Stream: fmt.Sprint("stream-", streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index), Duration: duration, Body: []byte("x")}
-						if _, err := c.servers[0].UploadSegment(t.Context(), upload); err != nil {
-							t.Fatal(err)
-						}
-					}
-					time.Sleep(duration)
-				}
-				latency.Store(int64(roundTrip / 2))
-				c.servers[1].stop()
-				successor := c.startServer(1, memfs.New())
-				time.Sleep(60 * time.Second)
-				if summary := successor.getSummary(); summary.EntryCount != streamCount*segmentCount {
-					t.Errorf("summary 60 s after the loss of the disk = %+v, expected %d entries", summary, streamCount*segmentCount)
-				}
+				expectDistantRepair(t, test.roundTrip, windowShape{test.streamCount, test.segmentCount, 1, 50 * time.Millisecond})
+			})
+		})
+	}
+}
+
+// The fetches of small segments wait behind the large ones, which take 49 s of the link.
+func TestRepairOfMixedSegmentsFromADistantSourceEndsInTime(t *testing.T) {
+	for _, roundTrip := range []time.Duration{170 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				expectDistantRepair(t, roundTrip, windowShape{50, 30, testMaxSegmentBytes, 7 * time.Second}, windowShape{32, 150, 1, 50 * time.Millisecond})
 			})
 		})
 	}

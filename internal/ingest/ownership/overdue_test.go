@@ -24,6 +24,10 @@ var holderFailures = map[string]func(sim *simulation, duration time.Duration){
 		}
 	},
 	"restart": (*simulation).restartHolders,
+	"restore": func(sim *simulation, duration time.Duration) {
+		sim.restoreProvisionally(sim.record)
+		sim.scheduleEvent(duration, func() { sim.record.IsProvisional = false })
+	},
 }
 
 func TestFailureDoesNotPostponeTheEndOfAnOverdueBroadcast(t *testing.T) {

@@ -18,8 +18,8 @@ const (
 	// maxRepairRoundTrips overrides both limits. It is about the number of segments of DefaultDuration in a
 	// window, so shorter segments add fetches, but few bytes in flight.
 	maxRepairRoundTrips = 160
-	// setupRoundTrips precede a repair, for the takeover and for new connections.
-	setupRoundTrips = 8
+	// minRepairRoundTrips bounds repair.extraFetchCount, and so the share of a window that is in flight.
+	minRepairRoundTrips = 8
 	// RepairConnectionCount is the number of connections on which a source answers. One carries a TCP
 	// window in each round trip, which is under 1 Gbit/s between continents.
 	RepairConnectionCount = 4
@@ -31,6 +31,9 @@ type repair struct {
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
+	// extraFetchCount also overrides the limits. It grows with each answer that has waited for less than a round trip, so a
+	// long path does not leave the source's link idle. A refusal or a failure halves it.
+	extraFetchCount int
 	// urgentRanges is the partner's StreamStatus.UncopiedRanges.
 	urgentRanges numberRanges
 	// retries precede queue. Each goes to the next source, or to that of findSpareSource.
@@ -123,10 +126,12 @@ func (s *stream) advanceRepair() {
 			r.startedAt = n.now
 		}
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
-		r.retries, r.isStalled = nil, false
+		r.retries, r.isStalled, r.extraFetchCount = nil, false, 0
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
-	minFetchLimit := 1 + (len(s.window.entries)+r.countFetchable())/s.countRepairRoundTrips()
+	windowCount := len(s.window.entries) + r.countFetchable()
+	r.extraFetchCount = min(r.extraFetchCount, windowCount/minRepairRoundTrips)
+	minFetchLimit := 1 + windowCount/maxRepairRoundTrips + r.extraFetchCount
 	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
 	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
@@ -150,13 +155,6 @@ func (s *stream) advanceRepair() {
 		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
-}
-
-// countRepairRoundTrips returns the number of round trips in which a repair must copy the window.
-func (s *stream) countRepairRoundTrips() int {
-	roundTrip := s.node.openPeer(s.getRepairSource(s.repair.sourceIndex)).baseRoundTrip
-	roundTrip = min(max(roundTrip, time.Millisecond), confirmationLifetime) // No pair works on a longer path.
-	return min(int(repairTargetTime/roundTrip)-setupRoundTrips, maxRepairRoundTrips)
 }
 
 // compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.
@@ -258,6 +256,7 @@ func (s *stream) removeFetch(index int) fetch {
 func (s *stream) failFetch(index int) {
 	r, finished := &s.repair, s.removeFetch(index)
 	finished.sourceIndex++
+	r.extraFetchCount /= 2
 	if finished.failedCount++; finished.failedCount <= len(s.record.FormerHolders) {
 		r.retries = append(r.retries, finished)
 	} else {
@@ -325,6 +324,9 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 			if fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos)); !r.loss.hasDeadline() {
 				r.sourceIndex = finished.sourceIndex
 			}
+			if now.Sub(finished.startedAt) < 2*s.node.openPeer(from).baseRoundTrip {
+				r.extraFetchCount++
+			}
 		} else {
 			r.queue = slices.DeleteFunc(r.queue, func(queued entryKey) bool { return queued == key })
 		}
@@ -339,7 +341,7 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 		retry := s.removeFetch(index)
 		retry.sourceIndex, retry.failedCount = s.findSpareSource(retry.sourceIndex), 0
 		r.retries = append(r.retries, retry)
-		r.pausedUntil, r.isStalled = now.Add(TickInterval), false
+		r.pausedUntil, r.isStalled, r.extraFetchCount = now.Add(TickInterval), false, r.extraFetchCount/2
 	default:
 		s.failFetch(index)
 	}
