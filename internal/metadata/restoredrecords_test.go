@@ -83,13 +83,14 @@ func TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind(t *testing.
 	requireSuccess(t, err)
 	client = restoreWith(t, h, client.GetPosition(), backup, buildHeld("republished"), buildHeld("in-etcd"))
 	if held, current := buildHeld("written-back"), getRecord(t, client, "written-back"); current.Epoch < held.Epoch {
-		held.Revision, held.EndedBroadcasts = current.Revision, current.EndedBroadcasts
+		held.Revision = current.Revision
+		held.MergeEnds(current.EndedBroadcasts)
 		_, _, err := client.SwapStream(t.Context(), held)
 		requireSuccess(t, err)
 	}
 	for stream := range streams {
-		if actual := getRecord(t, client, stream); actual.Retired || (actual.Live && stream != "written-back") || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
-			t.Errorf("record = %+v, expected one with the window and the ended broadcast", actual)
+		if actual := getRecord(t, client, stream); actual.Retired || actual.Live || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
+			t.Errorf("record = %+v, expected an offline one with the window and the ended broadcast", actual)
 		}
 	}
 }
