@@ -24,6 +24,7 @@ func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listin
 		return segment.Listing{}, err
 	}
 	now, listing := time.Now(), segment.Listing{Segments: make([]segment.Listed, len(response.Segments)), IsComplete: response.MissingCount == 0}
+	listing.ExpiredNumbers = response.ExpiredNumbers
 	for index, described := range response.Segments {
 		remaining := ownership.Retention
 		if index < len(response.RemainingNanos) {
@@ -113,6 +114,12 @@ func mergeListings(first, second *ingestpb.DescribeResponse) *ingestpb.DescribeR
 	merged, other := first, second
 	if second.MissingCount < first.MissingCount {
 		merged, other = second, first
+	}
+	for seconds, number := range other.ExpiredNumbers {
+		if merged.ExpiredNumbers == nil {
+			merged.ExpiredNumbers = make(map[int64]uint64)
+		}
+		merged.ExpiredNumbers[seconds] = max(merged.ExpiredNumbers[seconds], number)
 	}
 	if len(merged.RemainingNanos) != len(merged.Segments) || len(other.RemainingNanos) != len(other.Segments) {
 		return merged // An earlier release sends no expiry times.

@@ -1,9 +1,12 @@
 package ingest
 
 import (
+	"maps"
+	"net/http"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -67,6 +70,27 @@ func TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders(t *testing
 				if listed.Number <= 5 && isInWindow || listed.Number > 7 && !isInWindow {
 					t.Errorf("segment %d expires in %v, expected the window to start at 6 to 8", listed.Number, time.Until(listed.ExpiresAt))
 				}
+			}
+		}
+	})
+}
+
+func TestListingHasTheDurationsOfExpiredSegments(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		upload := newUpload("a", 0, makeBody("a", 0))
+		upload.Header.Set(api.HeaderDuration, "8.6")
+		if status := c.servers[0].serveRequest(upload).Code; status != http.StatusCreated {
+			t.Fatalf("the upload got status %d, expected 201", status)
+		}
+		c.servers[0].publishSegments(t, 1, 170)
+		for _, reader := range c.servers {
+			listing, err := reader.ListWindow(t.Context(), testStream)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if expected := map[int64]uint64{9: 1, 2: listing.Segments[0].Number - 1}; !maps.Equal(listing.ExpiredNumbers, expected) {
+				t.Errorf("server %d lists the expired numbers %v, expected %v", reader.index, listing.ExpiredNumbers, expected)
 			}
 		}
 	})

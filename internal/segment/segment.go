@@ -53,6 +53,9 @@ type Listing struct {
 	Segments []Listed
 	// IsComplete is false during a repair, when Segments may lack any saved segment.
 	IsComplete bool
+	// ExpiredNumbers has, for each duration in rounded seconds, the highest such segment that a holder has expired.
+	// A holder knows only those of its own process.
+	ExpiredNumbers map[int64]uint64
 }
 
 // Listed describes a segment of the window.

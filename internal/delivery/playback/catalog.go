@@ -62,6 +62,8 @@ type streamIndex struct {
 	// The latest complete listing has shown that the numbers below expiredBelow have expired, and
 	// has covered those up to completeThrough.
 	expiredBelow, completeThrough uint64
+	// expiredNumbers is that of the latest listing.
+	expiredNumbers map[int64]uint64
 
 	sessions map[uint64]progress // By viewer ID.
 
@@ -221,7 +223,7 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 		}
 		i.segments[listed.Number] = description{Info: listed.Info, listableUntil: listableUntil, isFromListing: true}
 	}
-	i.listedThrough = newestNumber
+	i.listedThrough, i.expiredNumbers = newestNumber, listing.ExpiredNumbers
 	if !listing.IsComplete {
 		return
 	}

@@ -166,10 +166,12 @@ func (f *fixture) ListWindow(context.Context, string) (segment.Listing, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listCount++
-	listing := segment.Listing{IsComplete: f.unlistedCount == 0}
+	listing := segment.Listing{IsComplete: f.unlistedCount == 0, ExpiredNumbers: make(map[int64]uint64)}
 	for _, saved := range f.saved[f.unlistedCount:] {
 		if time.Since(saved.SavedAt) <= retention {
 			listing.Segments = append(listing.Segments, segment.Listed{Info: saved.Info, ExpiresAt: saved.SavedAt.Add(retention)})
+		} else {
+			listing.ExpiredNumbers[int64(saved.Duration.Round(time.Second)/time.Second)] = saved.Number
 		}
 	}
 	return listing, f.listErr

@@ -128,6 +128,11 @@ func (i *streamIndex) findLongestDuration(firstNumber, endNumber uint64) (longes
 			longest = max(longest, known.Duration)
 		}
 	}
+	for seconds, number := range i.expiredNumbers {
+		if firstNumber <= number {
+			longest = max(longest, time.Duration(seconds)*time.Second)
+		}
+	}
 	return longest.Round(time.Second)
 }
 

@@ -2,6 +2,7 @@ package playback
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
@@ -35,6 +36,22 @@ func TestTargetDurationNeverFallsInASession(t *testing.T) {
 	first.openErrors = []error{&delivery.Redirect{Target: first.members[1], Token: first.SignToken(), Moved: true}}
 	expectTargetDuration("after a move", moveTarget, first.sendGet(target).Header().Get("Location"), 16, 30, 10)
 	expectTargetDuration("of a later session", other, other.buildPath(28, playlistFile), 28, 30, 2)
+}
+
+func TestTargetDurationOutlastsTheExpiryOfItsSegmentAndTheLossOfTheServer(t *testing.T) {
+	for firstNumber, expected := range map[uint64]int{1: 9, 2: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			backup := newFixture(t)
+			backup.saveSegments(1, func(next *segment.Segment) { next.Duration = 9 * time.Second })
+			for range 200 {
+				time.Sleep(2 * time.Second)
+				backup.saveSegments(1, func(next *segment.Segment) { next.Duration = 2 * time.Second })
+			}
+			if actual := backup.expectListed(t, backup.buildPath(firstNumber, playlistFile), 187, 201).TargetDuration; actual != expected {
+				t.Errorf("target duration of a session from segment %d = %d, expected %d", firstNumber, actual, expected)
+			}
+		})
+	}
 }
 
 // The session's server has crashed, and the long segment is lost with both holders.

@@ -499,8 +499,10 @@ type DescribeResponse struct {
 	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	// True if the retention of one of segments has started again, so that the partner may expire it earlier.
 	HasRestartedRetention bool `protobuf:"varint,40,opt,name=has_restarted_retention,json=hasRestartedRetention,proto3" json:"has_restarted_retention,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For each duration in rounded seconds, the highest such segment that the server has expired.
+	ExpiredNumbers map[int64]uint64 `protobuf:"bytes,41,rep,name=expired_numbers,json=expiredNumbers,proto3" json:"expired_numbers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -580,6 +582,13 @@ func (x *DescribeResponse) GetHasRestartedRetention() bool {
 		return x.HasRestartedRetention
 	}
 	return false
+}
+
+func (x *DescribeResponse) GetExpiredNumbers() map[int64]uint64 {
+	if x != nil {
+		return x.ExpiredNumbers
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -877,7 +886,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12+\n" +
-	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\"\xb1\x02\n" +
+	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\"\xd3\x03\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
@@ -885,7 +894,11 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12'\n" +
 	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\x12\x1b\n" +
 	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x126\n" +
-	"\x17has_restarted_retention\x18( \x01(\bR\x15hasRestartedRetention\"`\n" +
+	"\x17has_restarted_retention\x18( \x01(\bR\x15hasRestartedRetention\x12]\n" +
+	"\x0fexpired_numbers\x18) \x03(\v24.bitlark.ingest.DescribeResponse.ExpiredNumbersEntryR\x0eexpiredNumbers\x1aA\n" +
+	"\x13ExpiredNumbersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +
@@ -928,7 +941,7 @@ func file_internal_ingest_ingestpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
@@ -941,30 +954,32 @@ var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(*ReadResponse)(nil),     // 8: bitlark.ingest.ReadResponse
 	(*RetainRequest)(nil),    // 9: bitlark.ingest.RetainRequest
 	(*RetainResponse)(nil),   // 10: bitlark.ingest.RetainResponse
-	(*Segment)(nil),          // 11: bitlark.ingest.Segment
+	nil,                      // 11: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	(*Segment)(nil),          // 12: bitlark.ingest.Segment
 }
 var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
 	3,  // 1: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
 	1,  // 2: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	11, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
-	1,  // 4: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
-	0,  // 5: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	11, // 6: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	11, // 7: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
-	2,  // 8: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	5,  // 9: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	7,  // 10: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	9,  // 11: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	4,  // 12: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	6,  // 13: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	8,  // 14: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	10, // 15: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	11, // 4: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	1,  // 5: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
+	0,  // 6: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
+	12, // 7: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	12, // 8: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 9: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	5,  // 10: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	7,  // 11: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	9,  // 12: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	4,  // 13: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	6,  // 14: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	8,  // 15: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	10, // 16: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_service_proto_init() }
@@ -979,7 +994,7 @@ func file_internal_ingest_ingestpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_service_proto_rawDesc), len(file_internal_ingest_ingestpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -75,6 +75,7 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *in
 		response.MissingCount = int64(len(s.listMissing()))
 	}
 	if listSegments {
+		response.ExpiredNumbers = maps.Clone(s.window.expiredNumbers)
 		for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
 			if stored := s.window.byNumber[number]; stored.isIntact() {
 				response.Segments = append(response.Segments, ingestpb.EncodeSegment(stored.SegmentRecord))

@@ -86,13 +86,16 @@ type window struct {
 	marks          []expiryMark
 	expiredThrough uint64
 	nextExpiryAt   time.Time
+	// expiredNumbers is segment.Listing.ExpiredNumbers. An HLS session's target duration outlasts its segments.
+	expiredNumbers map[int64]uint64
 }
 
 func newWindow() window {
 	return window{
-		entries:  make(map[entryKey]*entry),
-		byNumber: make(map[uint64]*entry),
-		byUpload: make(map[uploadKey]*entry),
+		entries:        make(map[entryKey]*entry),
+		byNumber:       make(map[uint64]*entry),
+		byUpload:       make(map[uploadKey]*entry),
+		expiredNumbers: make(map[int64]uint64),
 	}
 }
 
@@ -225,6 +228,9 @@ func (s *stream) expireThrough(number uint64) {
 	w.expiredThrough = number
 	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.number <= number })
 	for _, e := range w.entries {
+		if seconds := int64(e.Duration.Round(time.Second) / time.Second); e.saved && e.Number <= number {
+			w.expiredNumbers[seconds] = max(w.expiredNumbers[seconds], e.Number)
+		}
 		if !e.isWriting && e.Number <= number {
 			s.deleteEntry(e)
 		}
