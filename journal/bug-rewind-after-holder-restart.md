@@ -20,6 +20,8 @@ The case that showed it had no violation afterwards, in one run of each variant.
 **Cost.** For 315 s after a restart or a late retry, a listing waits for the farther holder, and 400 ms for a silent one. The file and the listing each have one optional field, which 074a7c2 ignores.
 After a restart of both holders, up to 1 s more of the window is not listed. It can still be fetched.
 
-**Limit, by reading.** A server without an earlier listing takes the restarted holder's times if the other does not answer within 400 ms, or has been lost since. They then apply until the next listing, at most 10 s later, or for good.
+**Open.** A server without an earlier listing takes the restarted holder's times if the other does not answer within 400 ms, or has been lost since. They then apply until the next listing, at most 10 s later, or for good.
+The restarted holder cannot know the age, because the wall clock may have been stepped. A 503 was not built: after a restart of both holders, or the loss of the other, it would last for 5 minutes.
+`TestListingKeepsTheExpiryIfOnlyTheRestartedHolderAnswers` is an expected failure. Left to try: a holder that adopts its partner's expiry times for its listings as soon as both run.
 
 **Tests.** `TestListingKeepsTheExpiryAcrossARestartOfOneHolder`, `TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders`.

@@ -1,8 +1,14 @@
-# An HLS session's target duration can fall after a crash
+# An HLS session's target duration can fall after a crash (partly open)
 
-**Found by** an independent, model-run test of the connectors. The [other causes are fixed](bug-hls-playlist-continuity.md). This one is open.
+**Found by** an independent, model-run test of the connectors. The [other causes are fixed](bug-hls-playlist-continuity.md). So is the expiry, while a holder remembers it.
 
 **How it shows.** The session's server crashes. Its longest segment has expired, or is lost with both holders. The next server computes a lower value, against RFC 8216, 6.2.1.
+
+**Fix for the expiry.** A holder keeps the highest expired number of each duration, at most 61 numbers for a stream, and sends them with a listing. A session's `{first}` selects those that it has had.
+On three servers, a session had one segment of 9 s, and its server was killed after that had expired. The next server sent 2 before the fix and 9 after it, in one run each.
+The memory is neither stored nor passed to a new holder, which would narrow the rest further. Tests: `TestTargetDurationOutlastsTheExpiryOfItsSegmentAndTheLossOfTheServer`, `TestListingHasTheDurationsOfExpiredSegments`.
+
+**Cost.** The URL of a rewind session has no start. After a crash it gets the longest duration that the holder remembers, and a player that polls then reloads less often.
 
 **Attempt: the session's URL.** Before a playlist with a higher value, the server sent a cacheable 301 to itself with `?target_duration=`. After a segment of 9 s, in the package's fixture:
 
@@ -15,13 +21,13 @@
 Only hls.js and the watch page outlast a crash, and both use a pathway. A directory node writes those from a URL that the player has had since its start, so no later value gets into them. A token has the same path.
 The redirect also ended blocking reloads for the session. It gained nothing, and was removed.
 
-**Why the next server cannot know.** Take two histories that differ only in the duration of one segment, 9 s or 2 s. Once that segment and the server are gone, the request and every surviving node are the same in both.
+**Why the next server cannot know.** Take two histories that differ only in the duration of one segment, 9 s or 2 s. Once the server and the segment's holders are gone, the request and every surviving node are the same in both.
 
 | Same answer in both | Result |
 |---|---|
 | The highest possible value, 30 s | Players that poll wait 30 s between reloads, after each failover of a session of over 5 minutes |
 | 503 | It never ends, because the fact does not return. Every such session stops at a crash, which it outlasts today |
 
-Writing each rise to etcd before a playlist shows it would make the histories differ, but would stop playback during an etcd outage. Carrying a stream's maximum in each segment would cover only the expiry, and change the stored format. Neither was built.
+Writing each rise to etcd before a playlist shows it would make the histories differ, but would stop playback during an etcd outage. It was not built.
 
 **Test.** `TestTargetDurationOutlastsTheLossOfItsSegmentAndOfTheServer` is an expected failure.

@@ -2,12 +2,16 @@ package ingest
 
 import (
 	"maps"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -50,6 +54,29 @@ func TestListingKeepsTheExpiryAcrossARestartOfOneHolder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestListingKeepsTheExpiryIfOnlyTheRestartedHolderAnswers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		var isMuted atomic.Bool
+		c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return mutedConn{connection, isMuted.Load} }
+		expiresAt := time.Now().Add(ownership.Retention)
+		c.servers[0].publishSegments(t, 0, 4)
+		time.Sleep(time.Minute)
+		c.restartWithHeldStreams(c.servers[0])
+		time.Sleep(20 * time.Second)
+		isMuted.Store(true)
+		listing, err := c.servers[0].ListWindow(t.Context(), testStream)
+		if err == nil && len(listing.Segments) != 5 {
+			t.Fatalf("ListWindow() = %d segments, expected 5", len(listing.Segments))
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if err == nil && listing.Segments[0].ExpiresAt.Sub(expiresAt) > 5*time.Second {
+				t.Errorf("segment 1 is listed with an expiry that is %v later", listing.Segments[0].ExpiresAt.Sub(expiresAt))
+			}
+		})
+	})
 }
 
 func TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders(t *testing.T) {
