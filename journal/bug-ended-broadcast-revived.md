@@ -20,7 +20,8 @@ a restore stops waiting for that server (`TestRestoreKeepsABroadcastEndedThatIsN
 
 That file and `held-streams.json` were written up to 0.5 s after the end. An independent, model-run test killed all servers just after `DELETE` had got 204, and restored an older backup: 8 to 12 of 12 broadcasts saved again.
 Now the owner stores the record before it answers 204 or 409 `broadcast-ended`, and a write that fails or takes 4 s hands its streams over (`TestEndOfABroadcastIsOnADiskBeforeAClientLearnsOfIt`). In three runs of that case,
-all 38 ended broadcasts got 409. The cost is one sync for each end, and 503 for a `DELETE` while no server can write.
+all 38 ended broadcasts got 409. A further test also lost the owner's disk, and the backup wrote its live record back. So the owner has the backup store the record too.
+The cost is one sync on each holder and a round trip between them for each end, and 503 for a `DELETE` while no two servers can write. A backup of 074a7c2 answers without the sync.
 
 **Remaining limit.** A state of bounded size cannot refuse every ID for ever: see below. The expected failure is `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes`.
 

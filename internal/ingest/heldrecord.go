@@ -5,16 +5,18 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
-// maxRecordWrites bounds the goroutines that a stalled disk blocks in saveReportedEnd.
+// maxRecordWrites bounds the goroutines that a stalled disk blocks in saveRecord.
 const maxRecordWrites = 32
 
-// saveReportedEnd precedes an owner's outcome. If that tells a client of the end of a broadcast, it makes the record
-// durable, because a restore knows only the ends that are in its backup or on a server's disk. A write that fails
-// or takes queueTimeout hands the streams over. No system call can cancel it, so its goroutine may outlast the Service.
+// saveReportedEnd precedes an owner's outcome. If that tells a client of the end of a broadcast, it makes the record durable
+// on both holders, because a restore knows only the ends that are in its backup or on a server's disk.
 func (s *Service) saveReportedEnd(ctx context.Context, isEndRequest bool, outcome ownership.Outcome) error {
 	record, reportsEnd := outcome.Record, isEndRequest
 	if outcome.Problem != nil {
@@ -23,27 +25,46 @@ func (s *Service) saveReportedEnd(ctx context.Context, isEndRequest bool, outcom
 	if !reportsEnd || record.Retired || record.Owner.ID != s.options.Self.ID || s.options.SaveRecord == nil {
 		return nil
 	}
-	reportFailure := func() { s.useNode((*ownership.Node).HandleRecordWriteFailure) }
-	stall := time.AfterFunc(queueTimeout, reportFailure)
-	defer stall.Stop()
+	var calls errgroup.Group
+	saveAt := func(ctx context.Context, id string) error {
+		response, err := callHolder(ctx, s.holders, id, holder.DescribeStream, &ingestpb.DescribeRequest{Stream: record.Stream, SaveRecord: true})
+		if route := response.GetRoute(); err == nil && (route.GetEpoch() < record.Epoch || (route.Owner != id && route.Backup != id)) {
+			return fmt.Errorf("server %q is no holder of epoch %d of stream %q or a later one", id, record.Epoch, record.Stream)
+		}
+		return err
+	}
+	calls.Go(func() error { return saveAt(ctx, string(record.Owner.ID)) })
+	calls.Go(func() error {
+		ctx, cancel := context.WithTimeout(ctx, ownerAnswerTime) // By then, a silent or stalled backup has a successor.
+		defer cancel()
+		return saveAt(ctx, string(record.Backup.ID))
+	})
+	return calls.Wait()
+}
+
+// saveRecord returns once epoch of stream is durable, if this server is still its holder. A write that fails or takes
+// queueTimeout hands the streams over. No system call can cancel it, so its goroutine may outlast the Service.
+func (s *Service) saveRecord(ctx context.Context, stream string, epoch uint64) error {
 	if err := s.recordWrites.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	results := make(chan error, 1)
 	go func() {
 		defer s.recordWrites.Release(1)
-		results <- s.options.SaveRecord(record.Stream, record.Epoch)
+		reportFailure := func() { s.useNode((*ownership.Node).HandleRecordWriteFailure) }
+		stall := time.AfterFunc(queueTimeout, reportFailure)
+		err := s.options.SaveRecord(stream, epoch)
+		if stall.Stop() && err != nil {
+			reportFailure()
+		}
+		results <- err
 	}()
 	select {
 	case err := <-results:
-		if err != nil {
-			reportFailure()
-			return fmt.Errorf("store epoch %d of stream %q: %w", record.Epoch, record.Stream, err)
+		if record, self := s.getKnownRecord(stream), s.options.Self.ID; err == nil && record.Owner.ID != self && record.Backup.ID != self {
+			return fmt.Errorf("this server is no holder of the successor of epoch %d", epoch) // ListHeldStreams may have omitted the stream.
 		}
-		if s.getKnownRecord(record.Stream).Owner.ID != s.options.Self.ID { // ListHeldStreams may have omitted the stream.
-			return fmt.Errorf("stream %q has another owner since epoch %d", record.Stream, record.Epoch)
-		}
-		return nil
+		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -48,17 +48,26 @@ func (d *recordDisk) saveRecord(_ string, epoch uint64) error {
 // A restore knows only the ends that are in its backup or on a server's disk.
 func TestEndOfABroadcastIsOnADiskBeforeAClientLearnsOfIt(t *testing.T) {
 	deleteBroadcast := func(t *testing.T, server *testServer) { server.endBroadcast(t, "a") }
+	failAtOnce := func() error { return errors.New("no space left on device") }
+	failAfterStall := func() error {
+		time.Sleep(30 * time.Second)
+		return errors.New("timeout")
+	}
 	for name, test := range map[string]struct {
 		endBroadcast func(*testing.T, *testServer)
 		failWrite    func() error
+		// failingHolderIndex is 0 for the owner and 1 for the backup.
+		failingHolderIndex int
 	}{
-		"delete":               {deleteBroadcast, nil},
-		"delete, full disk":    {deleteBroadcast, func() error { return errors.New("no space left on device") }},
-		"delete, stalled disk": {deleteBroadcast, func() error { time.Sleep(30 * time.Second); return errors.New("timeout") }},
+		"delete":                 {deleteBroadcast, nil, 0},
+		"delete, full owner":     {deleteBroadcast, failAtOnce, 0},
+		"delete, full backup":    {deleteBroadcast, failAtOnce, 1},
+		"delete, stalled owner":  {deleteBroadcast, failAfterStall, 0},
+		"delete, stalled backup": {deleteBroadcast, failAfterStall, 1},
 		"timeout": {func(t *testing.T, server *testServer) {
 			time.Sleep(91 * time.Second)
 			server.expectRejected(t, 1, http.StatusConflict, api.ProblemBroadcastEnded)
-		}, nil},
+		}, nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
@@ -69,12 +78,15 @@ func TestEndOfABroadcastIsOnADiskBeforeAClientLearnsOfIt(t *testing.T) {
 				}
 				c.servers[0].publishSegments(t, 0, 0)
 				if test.failWrite != nil {
-					disks[0].failWrite.Store(&test.failWrite)
+					owner, backup := c.getHolders()
+					disks[[]*testServer{owner, backup}[test.failingHolderIndex].index].failWrite.Store(&test.failWrite)
 				}
 				test.endBroadcast(t, c.getBystander())
-				owner, _ := c.getHolders()
-				if actual, record := disks[owner.index].epoch.Load(), c.metadata.getRecord(testStream); record.Live || actual != record.Epoch {
-					t.Errorf("epoch on the owner's disk = %d, expected that of the ended record %+v", actual, record)
+				owner, backup := c.getHolders()
+				for _, server := range []*testServer{owner, backup} {
+					if actual, record := disks[server.index].epoch.Load(), c.metadata.getRecord(testStream); record.Live || actual != record.Epoch {
+						t.Errorf("epoch on the disk of %s = %d, expected that of the ended record %+v", server.options.Self.ID, actual, record)
+					}
 				}
 			})
 		})

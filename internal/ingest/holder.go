@@ -97,7 +97,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	}
 }
 
-func (h localHolder) DescribeStream(_ context.Context, request *ingestpb.DescribeRequest, _ ...grpc.CallOption) (*ingestpb.DescribeResponse, error) {
+func (h localHolder) DescribeStream(ctx context.Context, request *ingestpb.DescribeRequest, _ ...grpc.CallOption) (*ingestpb.DescribeResponse, error) {
 	response := &ingestpb.DescribeResponse{}
 	h.service.useNode(func(node *ownership.Node, now time.Time) {
 		if request.Inspect {
@@ -108,6 +108,11 @@ func (h localHolder) DescribeStream(_ context.Context, request *ingestpb.Describ
 		}
 		response = node.DescribeStream(now, request.Stream, request.ListSegments)
 	})
+	if request.SaveRecord && response.IsHolder && h.service.options.SaveRecord != nil {
+		if err := h.service.saveRecord(ctx, request.Stream, response.Route.Epoch); err != nil {
+			return nil, fmt.Errorf("store the record of stream %q: %w", request.Stream, err)
+		}
+	}
 	return response, nil
 }
 

@@ -423,8 +423,10 @@ type DescribeRequest struct {
 	Inspect bool `protobuf:"varint,3,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	// Unless 0, the epoch whose owner has left an upload of the sender unanswered for longer than it may queue one.
 	UnreachableEpoch uint64 `protobuf:"varint,4,opt,name=unreachable_epoch,json=unreachableEpoch,proto3" json:"unreachable_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks a holder to answer only once the record of its route is on its disk.
+	SaveRecord    bool `protobuf:"varint,5,opt,name=save_record,json=saveRecord,proto3" json:"save_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeRequest) Reset() {
@@ -483,6 +485,13 @@ func (x *DescribeRequest) GetUnreachableEpoch() uint64 {
 		return x.UnreachableEpoch
 	}
 	return 0
+}
+
+func (x *DescribeRequest) GetSaveRecord() bool {
+	if x != nil {
+		return x.SaveRecord
+	}
+	return false
 }
 
 type DescribeResponse struct {
@@ -881,12 +890,14 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\x95\x01\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\xb6\x01\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12+\n" +
-	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\"\xd3\x03\n" +
+	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
+	"\vsave_record\x18\x05 \x01(\bR\n" +
+	"saveRecord\"\xd3\x03\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
