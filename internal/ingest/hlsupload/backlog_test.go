@@ -23,6 +23,8 @@ type backlogCase struct {
 	description string
 	requests    []routedRequest
 	recordDelay time.Duration
+	// The second server is a blockedCluster from blockedAt to resumesAt.
+	blockedAt, resumesAt time.Duration
 	// expected has the saved files, with "|" before each broadcast.
 	expected []string
 	hasEnd   bool
@@ -45,7 +47,7 @@ func (b *backlogCase) addPacedRun(random *rand.Rand, source process, getOffset f
 	earlierCount, index := len(b.requests), 0
 	b.addRun(random, source)
 	for position := earlierCount; position < len(b.requests); position++ {
-		if position == earlierCount || b.requests[position-1].name == "index.m3u8" {
+		if position == earlierCount || strings.HasSuffix(b.requests[position-1].name, ".m3u8") {
 			sentAt, index = max(sentAt, source.startAt+getOffset(index)), index+1
 		}
 		sentAt += 200 * time.Microsecond
@@ -80,6 +82,7 @@ func (b backlogCase) sendRequests(t *testing.T) (*fakeCluster, string) {
 	cluster, responses := &fakeCluster{recordDelay: b.recordDelay}, make([]string, len(b.requests))
 	synctest.Test(t, func(*testing.T) {
 		servers, startedAt := []testServer{newTestServer(cluster), newTestServer(cluster), newTestServer(cluster)}, time.Now()
+		servers[1].options.Ingest = blockedCluster{cluster, startedAt.Add(b.blockedAt), startedAt.Add(b.resumesAt)}
 		var requests sync.WaitGroup
 		for index, request := range b.requests {
 			request.enteredAt = startedAt.Add(request.sentAt)

@@ -49,13 +49,15 @@ type encoder struct {
 	losses      *lossDetector
 	clocks      entryClocks
 	turn        *semaphore.Weighted
+	// delayedRecording is held during recordNamedFiles.
+	delayedRecording *semaphore.Weighted
+	recordWrites     *rate.Limiter
 
 	// Owned by the request that has the turn.
 	history      *history
 	decision     *decision
 	senders      senderTracker
 	needsRecords bool
-	recordWrites *rate.Limiter
 	// closedBroadcastID names the latest broadcast that the cluster has reported as over.
 	closedBroadcastID string
 	// lastSave is what this server knows about the segment that it has saved last, or zero after a failure.
@@ -72,7 +74,7 @@ func newEncoder(service *Service, stream, key string) *encoder {
 	keyDigest := sha256.Sum256([]byte(key))
 	return &encoder{
 		service: service, stream: stream, key: key, keyDigest: keyDigest[:], queue: newQueue(), listings: newListings(),
-		losses: &lossDetector{service: service, stream: stream}, turn: semaphore.NewWeighted(1),
+		losses: &lossDetector{service: service, stream: stream}, turn: semaphore.NewWeighted(1), delayedRecording: semaphore.NewWeighted(1),
 		history: new(history), recordWrites: rate.NewLimiter(recordBytesPerSecond, recordBurstBytes),
 	}
 }
@@ -99,6 +101,11 @@ func (e *encoder) repeatStep(ctx context.Context, step func() error) error {
 
 // saveFile saves f in its run, or returns the number that it already has.
 func (e *encoder) saveFile(ctx context.Context, f *file) (result ingest.Result, err error) {
+	if f.RunName != 0 {
+		recordingCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go e.recordIfDelayed(recordingCtx, f.arrived)
+	}
 	err = e.repeatStep(ctx, func() (err error) {
 		result, err = e.advanceFile(ctx, f)
 		return err
@@ -247,6 +254,12 @@ func (e *encoder) startRun(ctx context.Context, decided *decision, c *candidate)
 
 // swapRecord returns errChanged unless it fails. The next history shows whether the swap has won.
 func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord) error {
+	e.invalidateHistory()
+	return cmp.Or(e.writeRecord(ctx, record), errChanged)
+}
+
+// writeRecord attempts the swap of record within the encoder's limit. It needs no turn.
+func (e *encoder) writeRecord(ctx context.Context, record metadata.EncoderRecord) error {
 	byteCount := minRecordBytes + max(len(record.Waiting)-maxWaitingCount, 0)*waitingFileBytes
 	for _, section := range record.Sections {
 		byteCount += len(section.Body)
@@ -258,10 +271,9 @@ func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord)
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
 			"the restarts and initialization sections of the stream exceed %d bytes/s", recordBytesPerSecond).WithRetryAfter(time.Second)
 	}
-	e.invalidateHistory()
 	ctx, cancel := context.WithTimeout(ctx, requiredRecordTimeout)
 	defer cancel()
-	return cmp.Or(e.service.options.Metadata.SwapEncoder(ctx, e.stream, record), errChanged)
+	return e.service.options.Metadata.SwapEncoder(ctx, e.stream, record)
 }
 
 // submitFile makes one attempt to save f in the current run.

@@ -39,6 +39,8 @@ func hasSameNonce(first, second uint64) bool { return (first^second)&(1<<nonceBi
 // file is a complete segment file. Only the request that has the encoder's turn may use it.
 type file struct {
 	metadata.EncoderFile
+	// arrived is EncoderFile before any decision. It never changes, so it needs no turn.
+	arrived metadata.EncoderFile
 	// body is the file as it has arrived. It is nil for a file of metadata.EncoderRecord.Waiting.
 	body       []byte
 	bitrateBps int64
@@ -73,6 +75,7 @@ func newFile(request metadata.EncoderRequest, index uint64, body []byte) *file {
 		f.FirstStartedAt = f.StartedAt
 	}
 	f.Start, f.Duration = timing.Start, timing.Duration
+	f.arrived = f.EncoderFile
 	return f
 }
 

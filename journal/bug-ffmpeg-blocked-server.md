@@ -1,0 +1,21 @@
+# Named ffmpeg runs lost files if they restarted during a server's fault
+
+**Found by** an independent, model-run test of the connectors.
+
+**How it showed.** Regions were 80 ms apart. One server was cut off for 3 s or paused for 6 s while ffmpeg restarted. The first files of a run, or a whole short run, got 409 after the fault had ended.
+
+**Cause.** The directory node sent files to a second server during the fault, and to the first again after it. A server recorded its waiting files only while it had nothing to save, and only with the encoder's turn,
+which a call to the failed holder can keep for seconds. The first server saw no earlier file, and started the run, or the next one, without it.
+
+**Fix.** A named file that is unanswered after 1 s is added to the record without the turn or the window (`blocked.go`). Other servers already wait for recorded files.
+
+| | Before | Now |
+|---|---|---|
+| Cases of the test that lose files | 21 of 26 | 0 of 26 |
+| Real ffmpeg, one cut, 24 streams: files lost of 360 | 11 | 0 |
+
+With two such clusters on three cores, saves took up to 15 s, and 12 and 49 of 1,080 files were still rejected with a cut and a pause. A file waits for another server's for 8 to 13 s, and has 15 s in all.
+
+**Cost.** A save that takes over 1 s adds two reads and one write of etcd, which can make another server repeat the start of a run. Unnamed files are not recorded this way, because their record needs the window.
+
+**Test.** `TestNamedRunsWaitForTheFilesOfABlockedServer`.
