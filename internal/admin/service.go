@@ -23,11 +23,12 @@ const (
 type Metadata interface {
 	cluster.RosterSource
 	RemoveMember(ctx context.Context, id cluster.NodeID) error
-	ReleaseAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error)
+	RemoveAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error)
 	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
 	TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error
 	DeleteRaid(ctx context.Context, stream string) error
 	WaitForStreamWatch(ctx context.Context) error
+	CheckStreamsComplete() error
 }
 
 // Directory is the part of directory.Service that a Service uses.
@@ -175,16 +176,15 @@ func newDrainRefusal(id cluster.NodeID) error {
 func (s *Service) removeNode(request *http.Request) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
 	defer cancel()
-	member, notFound := s.findMember(request)
-	if notFound != nil { // A restore also waits for servers that only its backup names.
-		if wasAwaited, err := s.options.Metadata.ReleaseAwaitedServer(ctx, cluster.NodeID(request.PathValue("id"))); wasAwaited || err != nil {
-			return struct{}{}, err
-		}
-		return struct{}{}, notFound
+	id := cluster.NodeID(request.PathValue("id"))
+	_, err := s.findMember(request)
+	if err == nil {
+		err = s.options.Metadata.RemoveMember(ctx, id)
+	} else if wasAwaited, removalErr := s.options.Metadata.RemoveAwaitedServer(ctx, id); wasAwaited || removalErr != nil {
+		err = removalErr // A restore also waits for servers that only its backup names.
 	}
-	err := s.options.Metadata.RemoveMember(ctx, member.ID)
 	if errors.Is(err, metadata.ErrMemberLive) {
-		err = api.NewProblem(http.StatusConflict, api.ProblemNodeInUse, "node %q is running, or has crashed within the last 10 s; stop it first", member.ID)
+		err = api.NewProblem(http.StatusConflict, api.ProblemNodeInUse, "node %q is running, or has crashed within the last 10 s; stop it first", id)
 	}
 	return struct{}{}, err
 }

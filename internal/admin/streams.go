@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,10 +23,12 @@ const (
 )
 
 // waitForRecords lets this node's watch of the records catch up. After a partition it resumes later than other requests.
-func (s *Service) waitForRecords(ctx context.Context) {
+// It returns an error if the watch may lack live streams because etcd has lost data.
+func (s *Service) waitForRecords(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recordWaitTimeout)
 	defer cancel()
 	_ = s.options.Metadata.WaitForStreamWatch(ctx) // Without etcd, the answer has the last known streams.
+	return s.options.Metadata.CheckStreamsComplete()
 }
 
 // listStreams takes the names from this node's watch of the records, so it lists the streams of an
@@ -43,7 +46,9 @@ func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
 		}
 		maxAge = listingLifetime
 	}
-	s.waitForRecords(request.Context())
+	if err := s.waitForRecords(request.Context()); err != nil {
+		return api.StreamPage{}, fmt.Errorf("the list of live streams may be incomplete: %w", err)
+	}
 	report := s.allStreams.getValue(request.Context(), maxAge, func(ctx context.Context) streamReport {
 		return s.collectStreams(ctx, health.Selection{IncludesAll: true})
 	})
@@ -64,7 +69,9 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 	if err != nil {
 		return api.StreamSummary{}, err
 	}
-	s.waitForRecords(request.Context())
+	if err := s.waitForRecords(request.Context()); err != nil && !s.options.Directory.GetLocation(stream).Live {
+		return api.StreamSummary{}, fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
+	}
 	return s.summarizeStream(s.collectStreams(request.Context(), health.Selection{Names: []string{stream}}), stream), nil
 }
 

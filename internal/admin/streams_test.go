@@ -46,6 +46,8 @@ func (f *fakeFleet) WaitForStreamWatch(context.Context) error {
 	return f.watchErr
 }
 
+func (*fakeFleet) CheckStreamsComplete() error { return nil }
+
 func (f *fakeFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
 	f.handlers[request.URL.Host].ServeHTTP(recorder, request)

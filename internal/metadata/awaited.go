@@ -1,11 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,6 +21,8 @@ const (
 	// writeBackPrefix has one key for the WriteBackTime of each restore, and below it one for each released server.
 	// They share the lease of the awaited servers.
 	writeBackPrefix = keyRoot + "write-back/"
+	// awaitedAddressPrefix has the last known peer address of each awaited server, or "", under the same lease.
+	awaitedAddressPrefix = keyRoot + "awaited-address/"
 	// restoreIDKey has the ID of a restore from before its wait for the running servers. Unlike the ID of a fence, which
 	// returns with its volume, no node can have read it while another volume still started epochs.
 	restoreIDKey = keyRoot + "restore-id"
@@ -54,6 +55,14 @@ func getWriteBackKey(numberFloor uint64) string {
 	return fmt.Sprintf("%s%d/", writeBackPrefix, numberFloor)
 }
 
+// buildAwaitedPuts returns the writes that await server id, whose peer address may be "".
+func buildAwaitedPuts(generation Generation, id cluster.NodeID, address string, lease clientv3.LeaseID) []clientv3.Op {
+	return []clientv3.Op{
+		clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), generation.ID, clientv3.WithLease(lease)),
+		clientv3.OpPut(awaitedAddressPrefix+string(id), address, clientv3.WithLease(lease)),
+	}
+}
+
 // getLease returns the lease of a read of one key, or clientv3.NoLease.
 func getLease(read *etcdserverpb.ResponseOp) clientv3.LeaseID {
 	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
@@ -63,52 +72,73 @@ func getLease(read *etcdserverpb.ResponseOp) clientv3.LeaseID {
 }
 
 // buildAwaitedWrites returns writes that await each of ids that is neither released nor removed since the restore, or none after the WriteBackTime.
-func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID) (writes []clientv3.Op, err error) {
+func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID, addresses map[cluster.NodeID]string) (writes []clientv3.Op, err error) {
 	floor := c.GetPosition().Generation.NumberFloor
 	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getWriteBackKey(floor)))
 	if err != nil || getLease(current.responses[0]) == clientv3.NoLease {
 		return nil, err
 	}
-	restoreID, lease := getValue(current.responses[0]), clientv3.WithLease(getLease(current.responses[0]))
+	generation, lease := Generation{ID: getValue(current.responses[0]), NumberFloor: floor}, getLease(current.responses[0])
 	for _, id := range ids {
 		key := getAwaitedPrefix(floor) + string(id)
 		hasNoLaterRemoval := clientv3.Compare(clientv3.ModRevision(removalPrefix+string(id)), "<", getModRevision(current.responses[0]))
 		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), hasNoLaterRemoval}
-		writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(key, restoreID, lease)}, nil))
+		writes = append(writes, clientv3.OpTxn(conditions, buildAwaitedPuts(generation, id, addresses[id], lease), nil))
 	}
 	return writes, nil
 }
 
-// listFormerServers returns the registered servers, and the recorded ones, ascending. It ignores removals: an old copy
+// listFormerServers returns the peer address, or "", of the registered servers and those of backup. It ignores removals: an old copy
 // of etcd does not show whether a removed ID has returned.
-func (c *Client) listFormerServers(ctx context.Context, recorded []cluster.NodeID) ([]cluster.NodeID, error) {
+func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[cluster.NodeID]string, error) {
 	members, _, err := listValues[cluster.Member](ctx, c, memberPrefix)
 	if err != nil {
 		return nil, err
 	}
-	ids := make(map[cluster.NodeID]bool)
-	for _, id := range recorded {
-		ids[id] = true
-	}
+	addresses := make(map[cluster.NodeID]string)
 	for _, member := range members {
 		if member.Role == cluster.RoleServer {
-			ids[member.ID] = true
+			addresses[member.ID] = member.PeerAddress
 		}
 	}
-	return slices.Sorted(maps.Keys(ids)), nil
+	for _, id := range backup.Servers {
+		addresses[id] = cmp.Or(backup.ServerAddresses[id], addresses[id])
+	}
+	return addresses, nil
 }
 
-// awaitServers makes the records from before generation, and the absent ones, provisional until each of ids is released, or for WriteBackTime.
-func (c *Client) awaitServers(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
+// awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released, or for WriteBackTime.
+func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID]string) error {
 	lease, err := c.endpoints.grantLease(ctx, WriteBackTime)
 	if err != nil {
 		return err
 	}
 	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), generation.ID, clientv3.WithLease(lease.ID))}
-	for _, id := range ids {
-		writes = append(writes, clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), generation.ID, clientv3.WithLease(lease.ID)))
+	for id, address := range addresses {
+		writes = append(writes, buildAwaitedPuts(generation, id, address, lease.ID)...)
 	}
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
+}
+
+// RemoveAwaitedServer is ReleaseAwaitedServer for the operator's removal of a server that the roster lacks. It
+// returns ErrMemberLive while that server holds a lease, or answers at its last known peer address.
+func (c *Client) RemoveAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error) {
+	floor := c.GetPosition().Generation.NumberFloor
+	if floor == 0 {
+		return false, nil
+	}
+	current, err := c.commitVerified(ctx, readAccess,
+		clientv3.OpGet(getAwaitedPrefix(floor)+string(id)), clientv3.OpGet(leasePrefix+string(id)), clientv3.OpGet(awaitedAddressPrefix+string(id)))
+	if err != nil {
+		return false, fmt.Errorf("read awaited server %q: %w", id, err)
+	}
+	if getModRevision(current.responses[0]) == 0 {
+		return false, nil
+	}
+	if address := getValue(current.responses[2]); getModRevision(current.responses[1]) != 0 || (address != "" && c.hasRunningProcess(ctx, id, address)) {
+		return false, ErrMemberLive
+	}
+	return c.ReleaseAwaitedServer(ctx, id)
 }
 
 // ReleaseAwaitedServer states that server id has no more records to write back after the last restore. It

@@ -41,6 +41,8 @@ type Backup struct {
 	Histories map[string]StreamHistory `json:"histories,omitempty"`
 	// Servers are those whose records a restore waits for.
 	Servers []cluster.NodeID `json:"servers,omitempty"`
+	// ServerAddresses has the peer addresses of Servers, at which a removal checks that they have stopped.
+	ServerAddresses map[cluster.NodeID]string `json:"server_addresses,omitempty"`
 }
 
 // Maintenance changes etcd as a whole. It is not a member of the cluster.
@@ -107,11 +109,14 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	if err != nil {
 		return Backup{}, err
 	}
-	servers, err := m.client.listFormerServers(ctx, nil)
+	addresses, err := m.client.listFormerServers(ctx, Backup{})
 	if err != nil {
 		return Backup{}, err
 	}
-	return Backup{Version: FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories, Servers: servers}, nil
+	return Backup{
+		Version: FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories,
+		Servers: slices.Sorted(maps.Keys(addresses)), ServerAddresses: addresses,
+	}, nil
 }
 
 // listKeys returns the key, or its deletion, of each stream that has no later takedown in takedowns.
@@ -186,12 +191,12 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 			return RestoreResult{}, err
 		}
 	}
-	formerServers, err := m.client.listFormerServers(ctx, backup.Servers)
+	formerServers, err := m.client.listFormerServers(ctx, backup)
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	if len(backup.Servers) == 0 && !slices.Contains(formerServers, UnknownServers) {
-		formerServers = append(formerServers, UnknownServers)
+	if len(backup.Servers) == 0 {
+		formerServers[UnknownServers] = ""
 	}
 	restoringValue := newRestoringValue(generation)
 	if err := m.beginRestore(ctx, current.Responses[0], restoringValue, isFenced); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,6 +29,8 @@ const (
 type watchBarrier struct {
 	requested      chan struct{}
 	progressNeeded chan struct{}
+	// isWriteBackOver is true if the last batch that the watch has reached found no awaited server.
+	isWriteBackOver atomic.Bool
 
 	mu             sync.Mutex // Guards the fields below.
 	nextBatch      *barrierBatch
@@ -64,6 +67,22 @@ func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	case <-ctx.Done():
 		return fmt.Errorf("wait for etcd: %w", ctx.Err())
 	}
+}
+
+// CheckStreamsComplete returns ErrHistoryLost or ErrServersAwaited if the last known state of etcd may lack
+// live streams. Unlike WaitForStreamWatch, it also works while etcd is unreachable.
+func (c *Client) CheckStreamsComplete() error {
+	if c.IsHistoryLost() {
+		return ErrHistoryLost
+	}
+	if c.mayAwaitServers() {
+		return ErrServersAwaited
+	}
+	return nil
+}
+
+func (c *Client) mayAwaitServers() bool {
+	return c.GetPosition().Generation.NumberFloor > 0 && !c.barrier.isWriteBackOver.Load()
 }
 
 func (b *watchBarrier) getDelay() time.Duration {
@@ -108,6 +127,11 @@ func (c *Client) serveBarrier(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-time.After(LeaseRenewalInterval):
+			if c.mayAwaitServers() { // CheckStreamsComplete must learn of the end before an etcd outage.
+				c.barrier.joinBatch()
+			}
+			continue
 		case <-c.barrier.requested:
 		}
 		batch := c.barrier.startBatch()
@@ -133,6 +157,7 @@ func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	if err == nil && len(reads) > 0 && result.responses[0].GetResponseRange().Count > 0 {
 		incompleteErr = AwaitedError{floor}
 	}
+	isWriteBackOver := err == nil && incompleteErr == nil && floor > 0
 	if errors.Is(err, ErrHistoryLost) {
 		result, err = c.commitMembership(ctx, readAccess, clientv3.OpGet(generationKey))
 	}
@@ -143,6 +168,7 @@ func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	defer c.barrier.removeTarget(reached)
 	select {
 	case <-reached:
+		c.barrier.isWriteBackOver.Store(isWriteBackOver)
 		return cmp.Or(c.history.getHistory().loss, incompleteErr)
 	case <-ctx.Done():
 		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.revision, ctx.Err())

@@ -56,7 +56,8 @@ type Options struct {
 	RetainedKeys map[string]StreamKey
 	// RetainedHistory is the last result of GetRetainedHistory in an earlier process of this node, or zero.
 	RetainedHistory RetainedHistory
-	// IsRunning reports whether the process that registered member still answers. It may be nil.
+	// IsRunning reports whether the process that registered member still answers. A BootID of 0 matches
+	// any process with that ID. It may be nil.
 	IsRunning func(ctx context.Context, member cluster.Member) bool
 	// DialMember connects to the listener of protocol on member. With nil, the node uses no relay and need
 	// not call ServeRelay.

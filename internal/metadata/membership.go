@@ -89,7 +89,7 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 		if err := api.GetCommand(ctx).CheckVersion(FormatMemberVersion(member)); err != nil {
 			return err
 		}
-		if c.isRunning != nil && c.isRunning(ctx, member) { // A process that cannot reach etcd has no lease, but saves.
+		if c.hasRunningProcess(ctx, id, member.PeerAddress) {
 			return ErrMemberLive
 		}
 		writes := []clientv3.Op{clientv3.OpDelete(memberKey), clientv3.OpPut(removalPrefix+string(id), "")}
@@ -98,6 +98,12 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 			return err
 		}
 	}
+}
+
+// hasRunningProcess reports whether any process of node id answers at peerAddress. One that cannot reach etcd
+// has no lease, and after a restart no registration of its BootID.
+func (c *Client) hasRunningProcess(ctx context.Context, id cluster.NodeID, peerAddress string) bool {
+	return c.isRunning != nil && c.isRunning(ctx, cluster.Member{ID: id, PeerAddress: peerAddress})
 }
 
 // FormatMemberVersion returns the version of member for an api.Command. It changes with each restart.

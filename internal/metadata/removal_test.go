@@ -5,9 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
 )
 
@@ -29,4 +31,41 @@ func TestRunningNodeWithoutALeaseIsNotRemoved(t *testing.T) {
 	}
 	hasStopped.Store(true)
 	requireSuccess(t, directory.RemoveMember(t.Context(), "a"))
+}
+
+func TestRunningServerThatARestoreAwaitsIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	holder := cluster.Member{ID: "holder", Role: cluster.RoleServer, PeerAddress: "holder.example:7000"}
+	for name, isInBackup := range map[string]bool{"the backup has its address": true, "a server has kept its address": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost, restored := metadatatest.StartEtcd(t, 1), metadatatest.StartEmptyEtcd(t, 1)
+			lost.StartClient(t, holder)
+			retained, backup := lost.StartClient(t, newMember("a")).GetRetainedHistory(), metadata.Backup{Version: metadata.FormatVersion}
+			var err error
+			if isInBackup {
+				retained = metadata.RetainedHistory{}
+				backup, err = openMaintenance(t, lost).CreateBackup(t.Context(), time.Now())
+				requireSuccess(t, err)
+			}
+			_, err = openMaintenance(t, restored).RestoreBackup(t.Context(), time.Now(), backup)
+			requireSuccess(t, err)
+			returnServer(t, restored, "a", retained)
+			var hasStopped atomic.Bool
+			options := restored.NewOptions(t, cluster.Member{ID: "directory"})
+			options.IsRunning = func(_ context.Context, member cluster.Member) bool {
+				return member.ID == holder.ID && member.PeerAddress == holder.PeerAddress && !hasStopped.Load()
+			}
+			directory := metadatatest.StartClient(t, options)
+
+			if _, err := directory.RemoveAwaitedServer(t.Context(), holder.ID); !errors.Is(err, metadata.ErrMemberLive) {
+				t.Errorf("RemoveAwaitedServer() of a running server = %v, expected ErrMemberLive", err)
+			}
+			checkProvisional(t, directory, "the removal of a running server", true)
+			hasStopped.Store(true)
+			_, err = directory.RemoveAwaitedServer(t.Context(), holder.ID)
+			requireSuccess(t, err)
+			checkProvisional(t, directory, "the removal of a stopped server", false)
+		})
+	}
 }

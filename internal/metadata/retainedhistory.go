@@ -33,6 +33,8 @@ type RetainedHistory struct {
 	NumberFloor uint64 `json:"number_floor,omitempty"`
 	// Servers are those that were recently in the roster of an intact etcd, ascending.
 	Servers []cluster.NodeID `json:"servers,omitempty"`
+	// ServerAddresses has the last known peer addresses of Servers.
+	ServerAddresses map[cluster.NodeID]string `json:"server_addresses,omitempty"`
 	// Ends are the latest in the records that this server has stored, or has read after a takedown, oldest first.
 	Ends []EndedBroadcast `json:"ends,omitempty"`
 }
@@ -56,15 +58,17 @@ type historyKeeper struct {
 	mu          sync.Mutex // Guards the fields below.
 	numberFloor uint64
 	// serverExpiries has the time at which each server is forgotten unless it is in the roster.
-	serverExpiries map[cluster.NodeID]time.Time
-	ends           []EndedBroadcast
+	serverExpiries  map[cluster.NodeID]time.Time
+	serverAddresses map[cluster.NodeID]string
+	ends            []EndedBroadcast
 }
 
 func newHistoryKeeper(retained RetainedHistory, startGeneration Generation) *historyKeeper {
 	keeper := &historyKeeper{
 		startGeneration: startGeneration, numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends),
-		unwrittenEnds: retained.Ends,
+		unwrittenEnds: retained.Ends, serverAddresses: make(map[cluster.NodeID]string),
 	}
+	maps.Copy(keeper.serverAddresses, retained.ServerAddresses)
 	keeper.keepServers(retained.Servers, knownServerLifetime)
 	return keeper
 }
@@ -99,10 +103,13 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 		now := time.Now()
 		maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
 		for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-			k.serverExpiries[server.ID] = now.Add(knownServerLifetime)
+			k.serverExpiries[server.ID], k.serverAddresses[server.ID] = now.Add(knownServerLifetime), server.PeerAddress
 		}
+		maps.DeleteFunc(k.serverAddresses, func(id cluster.NodeID, _ string) bool { return k.serverExpiries[id].IsZero() })
 	}
-	return RetainedHistory{NumberFloor: k.numberFloor, Servers: slices.Sorted(maps.Keys(k.serverExpiries)), Ends: slices.Clone(k.ends)}
+	return RetainedHistory{
+		NumberFloor: k.numberFloor, Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses), Ends: slices.Clone(k.ends),
+	}
 }
 
 // FinishWriteBack gives a restored etcd this server's RetainedHistory, and then states that the server has no more
@@ -112,7 +119,7 @@ func (c *Client) FinishWriteBack(ctx context.Context) error {
 	released := []cluster.NodeID{c.self.Load().ID}
 	if retained.NumberFloor != generation.NumberFloor {
 		var writes errgroup.Group
-		writes.Go(func() error { return c.writeServersBack(ctx, generation, retained.Servers) })
+		writes.Go(func() error { return c.writeServersBack(ctx, generation, retained) })
 		writes.Go(func() error { return c.writeEndsBack(ctx, generation) })
 		if err := writes.Wait(); err != nil {
 			return fmt.Errorf("write back %d former servers and %d ended broadcasts: %w", len(retained.Servers), len(retained.Ends), err)
@@ -142,7 +149,7 @@ func (c *Client) FinishWriteBack(ctx context.Context) error {
 }
 
 // writeServersBack omits the servers that are awaited or released. Each server would otherwise cause a write for every other.
-func (c *Client) writeServersBack(ctx context.Context, generation Generation, ids []cluster.NodeID) error {
+func (c *Client) writeServersBack(ctx context.Context, generation Generation, retained RetainedHistory) error {
 	prefixes := []string{getAwaitedPrefix(generation.NumberFloor), getWriteBackKey(generation.NumberFloor)}
 	stored, err := c.endpoints.commitOperations(ctx,
 		clientv3.OpGet(prefixes[0], clientv3.WithPrefix(), clientv3.WithKeysOnly()), clientv3.OpGet(prefixes[1], clientv3.WithPrefix(), clientv3.WithKeysOnly()))
@@ -155,10 +162,11 @@ func (c *Client) writeServersBack(ctx context.Context, generation Generation, id
 			isKnown[cluster.NodeID(entry.Key[len(prefix):])] = true
 		}
 	}
-	if ids = slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return isKnown[id] }); len(ids) == 0 {
+	ids := slices.DeleteFunc(slices.Clone(retained.Servers), func(id cluster.NodeID) bool { return isKnown[id] })
+	if len(ids) == 0 {
 		return nil
 	}
-	writes, err := c.buildAwaitedWrites(ctx, ids)
+	writes, err := c.buildAwaitedWrites(ctx, ids, retained.ServerAddresses)
 	if err != nil {
 		return err
 	}

@@ -172,3 +172,18 @@ func TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff(t *testing.T) {
 		}
 	})
 }
+
+// An etcd outage keeps the last result, so it must follow the write-back without a call of WaitForStreamWatch.
+func TestStreamsAreCompleteOnlyAfterTheWriteBack(t *testing.T) {
+	t.Parallel()
+	etcd, retained := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
+	directory := etcd.StartClient(t, cluster.Member{ID: "directory"})
+	watchRecords(t, directory)
+	for _, err := range []error{directory.CheckStreamsComplete(), directory.WaitForStreamWatch(t.Context()), directory.CheckStreamsComplete()} {
+		if !errors.Is(err, metadata.ErrServersAwaited) {
+			t.Errorf("error while server a is awaited = %v, expected ErrServersAwaited", err)
+		}
+	}
+	returnServer(t, etcd, "a", retained)
+	testwait.WaitUntil(t, time.Minute, directory.CheckStreamsComplete)
+}

@@ -42,6 +42,6 @@ func newBootProbe(options peer.Options) func(context.Context, cluster.Member) bo
 		}
 		context.AfterFunc(ctx, func() { connection.Close() })
 		var bootID cluster.BootID
-		return binary.Read(connection, binary.BigEndian, &bootID) == nil && bootID == registered.BootID
+		return binary.Read(connection, binary.BigEndian, &bootID) == nil && (registered.BootID == 0 || bootID == registered.BootID)
 	}
 }

@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
 
 // etcdContactWarningAge is several times the interval at which a node renews its lease.
 const etcdContactWarningAge = 10 * time.Second
@@ -13,6 +17,9 @@ func (m *member) ListWarnings() []string {
 	}
 	if time.Since(m.metadata.GetLastContact()) > etcdContactWarningAge {
 		return append(warnings, "no contact with etcd, which new broadcasts and ingest failovers need")
+	}
+	if err := m.metadata.CheckStreamsComplete(); err != nil && m.self.Role == cluster.RoleDirectory { // Only these watch the streams.
+		return append(warnings, "the counts of live streams may be incomplete: "+err.Error())
 	}
 	return warnings
 }

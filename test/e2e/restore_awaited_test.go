@@ -26,10 +26,15 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 		}
 	}
 	waitForHistoryLostGaugeOf(t, c, survivors, 1)
+	listURL := c.DirectoryURLs[0] + "/v1/admin/streams"
+	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, listURL, c.AdminToken, "")
 	c.RunCommand("etcd", "restore", "--without-backup")
 	waitForHistoryLostGaugeOf(t, c, survivors, 0)
 
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.DirectoryURLs[0]+"/v1/streams/chess/live", "", "")
+	for _, url := range []string{listURL, listURL + "/chess/health"} {
+		waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, url, c.AdminToken, "")
+	}
 	for range 5 {
 		if actual := uploadShortSegment(t, c.DirectoryURLs[0], key, "a", 0); actual.Status != http.StatusServiceUnavailable {
 			t.Fatalf("retry without its holders = %+v, expected 503", actual)
@@ -40,4 +45,5 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 0); actual.Number != saved.Number {
 		t.Errorf("retry = %+v, expected number %d", actual, saved.Number)
 	}
+	waitForStatus(t, http.StatusOK, http.MethodGet, listURL, c.AdminToken, "")
 }

@@ -45,6 +45,10 @@ func TestHoldersWithoutEtcdStopSavingAfterARestore(t *testing.T) {
 			return nil
 		})
 	}
+	waitForHistoryLostGaugeOf(t, c, c.ListIDs(cluster.RoleDirectory), 0)
+	for _, id := range holders {
+		c.CheckCommandFails("stop it first", "remove", id)
+	}
 	restartHolders(directEndpointFlag)
 	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 1); actual.Number != saved.Number {
 		t.Errorf("retry = %+v, expected number %d", actual, saved.Number)
