@@ -120,6 +120,19 @@ func (c *Client) awaitServers(ctx context.Context, generation Generation, addres
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
 }
 
+// ListAbsentServers returns the ID and the last known PeerAddress of each former server that is not live, for the
+// WriteBackTime after a restore.
+func (c *Client) ListAbsentServers(ctx context.Context) (servers []cluster.Member, err error) {
+	entries, _, err := c.listPrefix(ctx, awaitedAddressPrefix)
+	for _, entry := range entries {
+		id := cluster.NodeID(entry.Key[len(awaitedAddressPrefix):])
+		if registered, _ := c.GetRoster().GetMember(id); !registered.Live && len(entry.Value) > 0 {
+			servers = append(servers, cluster.Member{ID: id, PeerAddress: string(entry.Value)})
+		}
+	}
+	return servers, err
+}
+
 // RemoveAwaitedServer is ReleaseAwaitedServer for the operator's removal of a server that the roster lacks. It
 // returns ErrMemberLive while that server holds a lease, or answers at its last known peer address.
 func (c *Client) RemoveAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error) {

@@ -34,7 +34,13 @@ func (g generationGuard) addFloorHeader(next http.HandlerFunc) http.HandlerFunc 
 
 // checkPeerHeader takes the header of a peer's response. That of an earlier release has no floor.
 func (g generationGuard) checkPeerHeader(header http.Header) {
-	if floor, err := strconv.ParseUint(header.Get(headerNumberFloor), 10, 64); err == nil && floor > g.metadata.GetPosition().Generation.NumberFloor {
+	if floor, err := strconv.ParseUint(header.Get(headerNumberFloor), 10, 64); err == nil {
+		g.checkPeerFloor(floor)
+	}
+}
+
+func (g generationGuard) checkPeerFloor(floor uint64) {
+	if floor > g.metadata.GetPosition().Generation.NumberFloor {
 		select {
 		case g.laterFloors <- floor:
 		default:

@@ -32,6 +32,8 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 	uploads  *health.Tracker
+	// dialMember also reaches a node that the roster lacks.
+	dialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
 
 	connections   *httpserver.ConnectionTable
 	cpuQueue      *idle.Queue
@@ -105,6 +107,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		ObservePeerHeader: generations.checkPeerHeader, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
 	})
 	m.addServices(m.privacy.Run, m.privacy.FollowPeers, generations.waitForRestore)
+	m.addServices(m.sendRestoreNotices, func(ctx context.Context) error { return m.receiveRestoreNotices(ctx, generations) })
 	m.addInternalRoutes(privacy.Protocol, generations.addFloorHeader(m.privacy.ServeSummary))
 	return m, err
 }
@@ -139,7 +142,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	if err != nil {
 		return err
 	}
-	peerOptions.Roster = m.metadata
+	peerOptions.Roster, m.dialMember = m.metadata, peerOptions.DialMember
 	m.network = peer.NewNetwork(peerOptions)
 	m.registerMetrics()
 	m.registerCertificateMetrics(m.Metrics)

@@ -14,6 +14,22 @@ import (
 // The other nodes take these servers for stopped, and call their segments expired 315 s after the restore.
 func TestHoldersWithoutEtcdStopSavingAfterARestore(t *testing.T) {
 	t.Parallel()
+	checkHoldersStopAfterRestore(t, func(*testcluster.Cluster) {}, func(*testcluster.Cluster) {})
+}
+
+// The holders' roster has no address at which a node of the new generation answers.
+func TestHoldersWithoutEtcdLearnOfARestoreOnOtherAddresses(t *testing.T) {
+	t.Parallel()
+	checkHoldersStopAfterRestore(t, func(c *testcluster.Cluster) {
+		for _, id := range c.ListIDs(cluster.RoleDirectory) {
+			c.KillNode(id)
+			address := c.AllocateAddress()
+			c.SetFlags(id, "--peer-listen="+address, "--peer-address="+address)
+		}
+	}, func(c *testcluster.Cluster) { c.RestartNodes(c.ListIDs(cluster.RoleDirectory)...) })
+}
+
+func checkHoldersStopAfterRestore(t *testing.T, beforeRestore, afterRestore func(*testcluster.Cluster)) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	holders, directEndpointFlag := c.ListIDs(cluster.RoleServer), "--etcd-endpoints="+c.GetFlag(etcdID, "client-url")
 	endpointFlag, cutEtcdLink := startEtcdProxy(t, c)
@@ -35,7 +51,9 @@ func TestHoldersWithoutEtcdStopSavingAfterARestore(t *testing.T) {
 	c.WipeDisk(etcdID)
 	c.RestartNodes(etcdID)
 	saved := repeatUpload(t, c.GetNode(holders[0]).URL, key, "a", 1)
+	beforeRestore(c)
 	c.RunCommand("etcd", "restore", directEndpointFlag, backupPath)
+	afterRestore(c)
 
 	for _, id := range holders {
 		testwait.WaitUntil(t, progressTimeout, func() error {
