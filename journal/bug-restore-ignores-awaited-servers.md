@@ -42,5 +42,40 @@ In the reproduction, the last save was 2 s after the restore. Its fetch got 503 
 
 **Test.** `TestHoldersWithoutEtcdStopSavingAfterARestore`, which failed before.
 
-**Open.** No message reaches a pair that is cut off completely, with a quorum of its voters (`TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff`, an expected failure that ends the wait by revoking its lease). The restored side cannot tell it from a stopped one.
-A wait without an end would be safe, but one dead server would then block every new broadcast until its removal, against the documented 315 s. That was not built.
+## A restore on other addresses
+
+**How it showed.** A later independent, model-run test rebuilt the site with etcd on new addresses, and blocked no link. The other site's pair kept saving. After 335 s the restored nodes answered 410 for its newest segment, and gave a retry a second number.
+
+**Cause.** Only the node without etcd polled, and only at the addresses of its old roster. A peer that lacked etcd too counted as an answer, so it tried no other.
+
+**Fix.** The restored side now knows [the former servers' addresses](bug-removal-of-running-awaited-server.md). During the wait, each directory node and one server send the number floor to every former server that is not live, every 2 s.
+A receiver obeys only after 10 s without etcd, or a backup that is restored as a test would restart the servers of the real cluster. In the reproduction, the last save was about 5 s after the restore, when the first restored node had started.
+
+**Cost.** A new internal protocol, which 074a7c2 ignores. A test restore with the real cluster secret stops the real servers that it reaches, if those lack etcd at that time.
+
+**Tests.** `TestHoldersWithoutEtcdLearnOfARestoreOnOtherAddresses`, which failed before, and `TestRestoreNoticeStopsOnlyAnOutdatedNodeWithoutEtcd`.
+
+## Holders that no message reaches
+
+This is violation 36, and it is open. `TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff` is its expected failure, and ends the wait by revoking its lease.
+The two fixes above need one message between the sides within 315 s. Without one, no protocol keeps all promises.
+
+Let P be a stream's holders, a quorum of its voters and its publisher. Let Q be the other nodes, with etcd.
+
+| Run | What happens | What is promised |
+|---|---|---|
+| A | All of Q is killed | A loss of etcd excuses nothing for a running broadcast. P acknowledges upload i with number n, an hour later too |
+| B | The servers of P are destroyed, etcd loses its data, and Q is restored | The 503 lasts for 315 s at most. Q then answers 410 for the unused number n, and saves upload i with a number above its floor |
+| C | No packet passes between P and Q, and Q is restored as in B | A fetch of n gets no 410, and upload i has one number |
+
+In C, P receives exactly what it does in A, and Q what it does in B, if the publisher repeats i there. Clocks run alike in all three, so no timeout separates them. P therefore acknowledges n, and Q answers 410 and assigns another number.
+Q cannot compute n either: P's numbers depend on which indexes its publisher has lost. So a fix must break the promise of A or that of B.
+
+| Option, compared by reasoning | What it breaks |
+|---|---|
+| A pair stops after 15 s without etcd, so that its window has expired when the wait ends | A: each longer outage of etcd stops every broadcast |
+| A restore waits until each former server has started or is removed | B: one destroyed server blocks every new broadcast until its removal. The operator cannot tell B from C either, and a removal in C has the same result |
+| The same, but only while two servers are awaited, since one cannot save | B, for every loss of a site with two servers, with the same removal |
+| Q answers 503 instead of 410 below its floor for two days, until P's reserved numbers end | B, and the second number remains |
+
+Only knowledge from outside helps, so the manual has the operator stop each server that does not reach the new etcd.

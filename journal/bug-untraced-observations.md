@@ -30,8 +30,8 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A new stream got no acknowledgement for 30 s | Once, among 1,100 streams on shared cores; not in two further runs. Nor at 5539038: the slowest of 6,000 new streams took 0.5 s, on four servers that shared four cores with other tests |
 | A drained server with a stalled disk had not exited 6 s after SIGTERM | Once. [Reproduced and fixed](bug-stalled-disk-blocks-exit.md) |
 | Servers took about 5 s to restart after a restore | Not reproduced. In three runs on three hosts, all 18 nodes served again within 1.4 s of the command's exit |
-| While a restore awaits a stream's holders, the list answers 200 without that stream | Not changed: it has no record then, and a 503 would hide every running stream for up to 315 s |
-| `bitlark remove` releases an awaited server that has not registered, without a check that it has stopped | Not changed: the restored etcd has no address to probe. Such a server now [stops once a peer reports the restore](bug-restore-ignores-awaited-servers.md) |
+| While a restore awaits a stream's holders, the list answers 200 without that stream | [Reproduced and fixed](bug-stream-list-incomplete-after-restore.md) |
+| `bitlark remove` releases an awaited server that has not registered, without a check that it has stopped | [Reproduced and fixed](bug-removal-of-running-awaited-server.md) |
 | A metadata node exited with 1 after SIGTERM | Once. [Reproduced and fixed](bug-metadata-exit-status.md) |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
