@@ -13,6 +13,7 @@ which a call to the failed holder can keep for seconds. The first server saw no 
 |---|---|---|
 | Cases of the test that lose files | 21 of 26 | 0 of 26 |
 | Real ffmpeg, one cut, 24 streams: files lost of 360 | 11 | 0 |
+| The same with two pauses, of 720 | 14 | 0, twice |
 
 With two such clusters on three cores, saves took up to 15 s, and 12 and 49 of 1,080 files were still rejected with a cut and a pause. A file waits for another server's for 8 to 13 s, and has 15 s in all.
 
