@@ -19,17 +19,20 @@ import (
 func TestConnectionsOfEtcdPeersHaveATimeout(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
-	peer, err := net.Dial("tcp", strings.TrimPrefix(etcd.Settings[0].PeerURL, "https://"))
-	requireSuccess(t, err)
-	defer peer.Close()
+	dialedPorts := make(map[int]bool)
 	testwait.WaitUntil(t, time.Minute, func() error {
+		// The member closes an idle connection within seconds, so each poll adds one.
+		peer, err := net.Dial("tcp", strings.TrimPrefix(etcd.Settings[0].PeerURL, "https://"))
+		requireSuccess(t, err)
+		t.Cleanup(func() { peer.Close() })
+		dialedPorts[peer.LocalAddr().(*net.TCPAddr).Port] = true
 		descriptors, err := os.ReadDir("/proc/self/fd")
 		requireSuccess(t, err)
 		for _, entry := range descriptors {
 			descriptor, _ := strconv.Atoi(entry.Name())
 			remote, _ := unix.Getpeername(descriptor)
 			timeout, _ := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
-			if address, isIPv4 := remote.(*unix.SockaddrInet4); isIPv4 && address.Port == peer.LocalAddr().(*net.TCPAddr).Port && timeout == 5000 {
+			if address, isIPv4 := remote.(*unix.SockaddrInet4); isIPv4 && dialedPorts[address.Port] && timeout == 5000 {
 				return nil
 			}
 		}
