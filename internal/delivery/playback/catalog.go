@@ -153,18 +153,24 @@ func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint6
 // listInitialSegments returns the segments with which a new session starts. They end with the newest of
 // snapshot, which must have one. They are fewer than initialSegmentCount if the window cannot be read.
 func (c *catalog) listInitialSegments(ctx context.Context, stream string, snapshot *replica.Snapshot) []segment.Info {
+	infos, _ := c.listNewestSegments(ctx, stream, snapshot, initialSegmentCount)
+	return infos
+}
+
+// listNewestSegments is collectSegments up to the newest of snapshot, with one listing if the index has a hole.
+func (c *catalog) listNewestSegments(ctx context.Context, stream string, snapshot *replica.Snapshot, maxCount int) ([]segment.Info, bool) {
 	readIndex := func() ([]segment.Info, bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		index := c.useIndex(stream)
-		return index.collectSegments(index.addSnapshot(snapshot), 0, initialSegmentCount)
+		return index.collectSegments(index.addSnapshot(snapshot), 0, maxCount)
 	}
 	infos, hasHole := readIndex()
 	if hasHole {
 		c.refreshIndex(ctx, stream)
-		infos, _ = readIndex()
+		return readIndex()
 	}
-	return infos
+	return infos, false
 }
 
 // findDiscontinuitySequence returns the newest segment with discontinuityCount, 0 if the window has

@@ -52,6 +52,8 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		}
 		if !isRewind {
 			path.firstNumber = infos[0].Number
+		} else if window, hasHole := s.catalog.listNewestSegments(request.Context(), stream, snapshot, maxListedCount); !hasHole {
+			path.startNumber = window[0].Number
 		}
 		path.token = session.SignToken()
 		claims, _ := s.options.Signer.VerifyToken(path.token, time.Now()) // This server has just signed it.

@@ -34,6 +34,8 @@ type sessionPath struct {
 	viewerID uint64
 	// targetDuration is the least EXT-X-TARGETDURATION, from the query of a redirected playlist request.
 	targetDuration time.Duration
+	// startNumber is the oldest segment of a rewind session at its entry, from the query, or 0 if that is unknown.
+	startNumber uint64
 }
 
 // getSlotClaims returns the claims that identify the session's slot.
@@ -64,6 +66,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
 	}
 	path.viewerID, path.targetDuration = claims.ViewerID, parseTargetDuration(request.URL)
+	path.startNumber = parseStartNumber(request.URL)
 	return path, claims, nil
 }
 

@@ -25,9 +25,10 @@ func isMP4(info segment.Info) bool {
 // formatMultivariantPlaylist has one variant, because ffmpeg downloads from every variant. The
 // backup servers are in the steering manifest instead.
 func formatMultivariantPlaylist(serverURL string, path sessionPath, bitrateBps int64) []byte {
+	query := path.formatStartQuery("?")
 	return fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n"+
 		"#EXT-X-STREAM-INF:BANDWIDTH=%d,PATHWAY-ID=%[2]q,STABLE-VARIANT-ID=%[4]q\n%s\n",
-		serverURL+path.buildPath(steeringFile), initialPathway, bitrateBps, variantID, serverURL+path.buildPath(playlistFile))
+		serverURL+path.buildPath(steeringFile)+query, initialPathway, bitrateBps, variantID, serverURL+path.buildPath(playlistFile)+query)
 }
 
 // formatMediaPlaylist lists infos, which are at least one segment with consecutive numbers. It

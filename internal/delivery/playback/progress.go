@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/replica"
@@ -54,12 +55,13 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	hasPrevious = hasPrevious && !previous.listedAt.Before(admittedAt)
 	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
 	listed := mediaPlaylist{infos: infos, targetDuration: max(time.Second, path.targetDuration, previous.targetDuration)}
-	if oldestNumber := infos[0].Number; !hasPrevious && path.targetDuration == 0 && oldestNumber > max(path.firstNumber, 1) {
+	startNumber := cmp.Or(path.firstNumber, path.startNumber)
+	if oldestNumber := infos[0].Number; !hasPrevious && path.targetDuration == 0 && oldestNumber > max(startNumber, 1) {
 		// A server that has failed may have listed the session's earlier segments.
 		if index.listedThrough+1 < oldestNumber {
 			return mediaPlaylist{}, errListingNeeded
 		}
-		listed.targetDuration = max(listed.targetDuration, index.findLongestDuration(path.firstNumber, oldestNumber))
+		listed.targetDuration = max(listed.targetDuration, index.findLongestDuration(startNumber, oldestNumber))
 	}
 	start, isLongEnough := listed.slideStart()
 	switch {
@@ -101,7 +103,11 @@ func (c *catalog) beginSession(path sessionPath) {
 	defer c.mu.Unlock()
 	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
 	if previous, isKnown := index.sessions[path.viewerID]; !isKnown || previous.isLive != isLive {
-		index.sessions[path.viewerID] = progress{isLive: isLive, listedAt: index.usedAt}
+		initial := progress{isLive: isLive, listedAt: index.usedAt}
+		if path.startNumber != 0 { // Its next server counts that segment too, even if it leaves the window before the first playlist.
+			initial.targetDuration = index.findLongestDuration(path.startNumber, index.newest.Number)
+		}
+		index.sessions[path.viewerID] = initial
 	}
 }
 
@@ -122,6 +128,7 @@ func (p *mediaPlaylist) slideStart() (start int, isLongEnough bool) {
 }
 
 // findLongestDuration returns the rounded duration of the longest known segment from firstNumber to before endNumber.
+// A firstNumber of 0 is unknown, and selects no expired segment, because those may be of any age.
 func (i *streamIndex) findLongestDuration(firstNumber, endNumber uint64) (longest time.Duration) {
 	for number, known := range i.segments {
 		if firstNumber <= number && number < endNumber {
@@ -129,7 +136,7 @@ func (i *streamIndex) findLongestDuration(firstNumber, endNumber uint64) (longes
 		}
 	}
 	for seconds, number := range i.expiredNumbers {
-		if firstNumber <= number {
+		if firstNumber != 0 && firstNumber <= number {
 			longest = max(longest, time.Duration(seconds)*time.Second)
 		}
 	}

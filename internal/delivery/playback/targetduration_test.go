@@ -1,6 +1,9 @@
 package playback
 
 import (
+	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,4 +70,49 @@ func TestTargetDurationOutlastsTheLossOfItsSegmentAndOfTheServer(t *testing.T) {
 			t.Errorf("target duration = %d after %d, expected no fall", actual, previous)
 		}
 	})
+}
+
+func TestRewindSessionKeepsItsTargetDurationOnABackupPathway(t *testing.T) {
+	for name, test := range map[string]struct{ countBeforeEntry, expected int }{
+		"long segment in the session":       {100, 9},
+		"long segment only in the listing":  {148, 2},
+		"long segment expired before entry": {200, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				first, backup := newFixture(t), newFixture(t)
+				saveSegments := func(count int, duration time.Duration) {
+					for range count {
+						time.Sleep(duration)
+						for _, server := range []*fixture{first, backup} {
+							server.saveSegments(1, func(next *segment.Segment) { next.Duration = duration })
+						}
+					}
+				}
+				expectTargetDuration := func(server *fixture, target string) {
+					t.Helper()
+					if playlist := server.sendGet(target).Body.String(); !strings.Contains(playlist, fmt.Sprintf("TARGETDURATION:%d\n", test.expected)) {
+						t.Errorf("%s starts with %.60q, expected a target duration of %d", target, playlist, test.expected)
+					}
+				}
+				saveSegments(1, 9*time.Second)
+				saveSegments(test.countBeforeEntry, 2*time.Second)
+				entry := first.sendGet("/hls/show/rewind.m3u8").Body.String()
+				lines := strings.Fields(entry)
+				playlistURL, steeringURL := lines[len(lines)-1], strings.Split(entry, `"`)[1]
+				expectTargetDuration(first, playlistURL)
+				var manifest steeringManifest
+				for range 2 { // The second is the reload from a directory node.
+					if err := json.Unmarshal(first.sendGet(steeringURL).Body.Bytes(), &manifest); err != nil {
+						t.Fatal(err)
+					}
+					steeringURL = manifest.ReloadURI
+				}
+				saveSegments(200, 2*time.Second)
+				expectTargetDuration(backup, manifest.PathwayClones[0].URIReplacement.PerVariantURIs[variantID])
+				first.service.catalog.removeIdleState(time.Now())
+				expectTargetDuration(first, playlistURL)
+			})
+		})
+	}
 }
