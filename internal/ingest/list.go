@@ -9,12 +9,19 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	listingMergeInterval = time.Second
+	maxListingMerges     = 4
 )
 
 // ListWindow returns cluster.ErrStreamUnknown if there is no window.
@@ -135,4 +142,23 @@ func mergeListings(first, second *ingestpb.DescribeResponse) *ingestpb.DescribeR
 		}
 	}
 	return merged
+}
+
+// mergePartnerListings passes the listings that ownership.Node.ListPartnersToMerge asks for to the node, until ctx ends.
+func (s *Service) mergePartnerListings(ctx context.Context) {
+	for timing.WaitForTick(ctx, listingMergeInterval) {
+		var partners map[string]cluster.NodeID
+		s.useNode(func(node *ownership.Node, now time.Time) { partners = node.ListPartnersToMerge(now) })
+		var calls errgroup.Group
+		calls.SetLimit(maxListingMerges)
+		for stream, partner := range partners {
+			calls.Go(func() error {
+				if listing := s.describeStream(ctx, string(partner), &ingestpb.DescribeRequest{Stream: stream, ListSegments: true}); listing != nil {
+					s.useNode(func(node *ownership.Node, now time.Time) { node.MergePartnerListing(now, stream, listing) })
+				}
+				return nil
+			})
+		}
+		_ = calls.Wait() // The next round repeats a failed call.
+	}
 }

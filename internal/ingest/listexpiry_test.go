@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -68,12 +69,51 @@ func TestListingKeepsTheExpiryIfOnlyTheRestartedHolderAnswers(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		isMuted.Store(true)
 		listing, err := c.servers[0].ListWindow(t.Context(), testStream)
-		if err == nil && len(listing.Segments) != 5 {
-			t.Fatalf("ListWindow() = %d segments, expected 5", len(listing.Segments))
+		if err != nil || len(listing.Segments) != 5 {
+			t.Fatalf("ListWindow() = %d segments, %v; expected 5", len(listing.Segments), err)
+		}
+		if delay := listing.Segments[0].ExpiresAt.Sub(expiresAt); delay.Abs() > 5*time.Second {
+			t.Errorf("segment 1 is listed with an expiry that is %v later", delay)
+		}
+	})
+}
+
+// Each process has run together with one that knows the expiry.
+func TestListingKeepsTheExpiryAcrossARollingRestart(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		expiresAt := time.Now().Add(ownership.Retention)
+		c.servers[0].publishSegments(t, 0, 4)
+		for index := range 2 {
+			time.Sleep(time.Minute)
+			c.restartWithHeldStreams(c.servers[index])
+		}
+		time.Sleep(20 * time.Second)
+		listing, err := c.servers[0].ListWindow(t.Context(), testStream)
+		if err != nil || len(listing.Segments) != 5 {
+			t.Fatalf("ListWindow() = %d segments, %v; expected 5", len(listing.Segments), err)
+		}
+		if delay := listing.Segments[0].ExpiresAt.Sub(expiresAt); delay.Abs() > 5*time.Second {
+			t.Errorf("segment 1 is listed with an expiry that is %v later", delay)
+		}
+	})
+}
+
+func TestListingKeepsTheExpiryIfBothHoldersRestartTogether(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		expiresAt := time.Now().Add(ownership.Retention)
+		c.servers[0].publishSegments(t, 0, 4)
+		time.Sleep(time.Minute)
+		c.restartWithHeldStreams(c.servers...)
+		time.Sleep(20 * time.Second)
+		listing, err := c.servers[0].ListWindow(t.Context(), testStream)
+		if err != nil || len(listing.Segments) != 5 {
+			t.Fatalf("ListWindow() = %d segments, %v; expected 5", len(listing.Segments), err)
 		}
 		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if err == nil && listing.Segments[0].ExpiresAt.Sub(expiresAt) > 5*time.Second {
-				t.Errorf("segment 1 is listed with an expiry that is %v later", listing.Segments[0].ExpiresAt.Sub(expiresAt))
+			if delay := listing.Segments[0].ExpiresAt.Sub(expiresAt); delay > 5*time.Second {
+				t.Errorf("segment 1 is listed with an expiry that is %v later", delay)
 			}
 		})
 	})
@@ -102,15 +142,20 @@ func TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders(t *testing
 	})
 }
 
+// publishExpiredLongSegment saves segment 1 with 8.6 s, and segments of 2 s until it has expired and its log file is removed.
+func (c *testCluster) publishExpiredLongSegment(t *testing.T) {
+	upload := newUpload("a", 0, makeBody("a", 0))
+	upload.Header.Set(api.HeaderDuration, "8.6")
+	if status := c.servers[0].serveRequest(upload).Code; status != http.StatusCreated {
+		t.Fatalf("the upload got status %d, expected 201", status)
+	}
+	c.servers[0].publishSegments(t, 1, 200)
+}
+
 func TestListingHasTheDurationsOfExpiredSegments(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
-		upload := newUpload("a", 0, makeBody("a", 0))
-		upload.Header.Set(api.HeaderDuration, "8.6")
-		if status := c.servers[0].serveRequest(upload).Code; status != http.StatusCreated {
-			t.Fatalf("the upload got status %d, expected 201", status)
-		}
-		c.servers[0].publishSegments(t, 1, 170)
+		c.publishExpiredLongSegment(t)
 		for _, reader := range c.servers {
 			listing, err := reader.ListWindow(t.Context(), testStream)
 			if err != nil {
@@ -121,4 +166,30 @@ func TestListingHasTheDurationsOfExpiredSegments(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestListingKeepsTheDurationsOfExpiredSegmentsAcrossRestartsAndHandovers(t *testing.T) {
+	for name, replaceProcesses := range map[string]func(c *testCluster){
+		"restart of both holders": func(c *testCluster) { c.restartWithHeldStreams(c.servers...) },
+		"each holder with an empty disk in turn": func(c *testCluster) {
+			for index, server := range c.servers {
+				server.stop()
+				c.startServer(index, memfs.New())
+				time.Sleep(20 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 1, 2)
+				c.publishExpiredLongSegment(t)
+				replaceProcesses(c)
+				time.Sleep(20 * time.Second)
+				listing, err := c.servers[0].ListWindow(t.Context(), testStream)
+				if err != nil || listing.ExpiredNumbers[9] != 1 {
+					t.Errorf("ListWindow() has the expired numbers %v and the error %v, expected number 1 for 9 s", listing.ExpiredNumbers, err)
+				}
+			})
+		})
+	}
 }

@@ -195,6 +195,10 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
+		s.mergePartnerListings(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		s.loadOwnedKeys(ctx)
 		return nil
 	})

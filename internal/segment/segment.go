@@ -54,7 +54,6 @@ type Listing struct {
 	// IsComplete is false during a repair, when Segments may lack any saved segment.
 	IsComplete bool
 	// ExpiredNumbers has, for each duration in rounded seconds, the highest such segment that a holder has expired.
-	// A holder knows only those of its own process.
 	ExpiredNumbers map[int64]uint64
 }
 

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"maps"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -17,6 +18,8 @@ type HeldStream struct {
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
 	// WindowEndedThrough is the highest number whose window has ended. The next process restarts its retention, but lists it as expired.
 	WindowEndedThrough uint64 `json:"window_ended_through,omitempty"`
+	// ExpiredNumbers is segment.Listing.ExpiredNumbers.
+	ExpiredNumbers map[int64]uint64 `json:"expired_numbers,omitempty"`
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
@@ -62,6 +65,9 @@ func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	held := HeldStream{
 		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough, WindowEndedThrough: s.findWindowEndedNumber(),
 		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision), RestoreID: restoreID,
+	}
+	if len(s.window.expiredNumbers) > 0 {
+		held.ExpiredNumbers = maps.Clone(s.window.expiredNumbers)
 	}
 	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
 		held.IdleSince, held.IdleNumber = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.number
@@ -112,6 +118,7 @@ func (n *Node) ListHeldStreams() []HeldStream {
 // restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.
 func (s *stream) restoreHeldStream(held HeldStream) {
 	s.heldBeforeStart, s.repair.heldExpiredThrough = &held, held.ExpiredThrough
+	maps.Copy(s.window.expiredNumbers, held.ExpiredNumbers)
 	s.formerOverdueMark = overdueMark{held.Record.Epoch, held.IdleNumber, held.IdleSince}
 	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
 	for key := range s.window.entries {

@@ -43,6 +43,8 @@ type entry struct {
 	expiresAt time.Time // Applies only to a saved entry.
 	// maxExpiresAt bounds what retries add to the retention.
 	maxExpiresAt time.Time
+	// partnerExpiresAt, unless zero, is the earliest expiry that a partner has listed after the retention had started again.
+	partnerExpiresAt time.Time
 	// isPostponed is true once postponeExpiry has covered the entry.
 	isPostponed bool
 }
@@ -88,6 +90,8 @@ type window struct {
 	nextExpiryAt   time.Time
 	// expiredNumbers is segment.Listing.ExpiredNumbers. An HLS session's target duration outlasts its segments.
 	expiredNumbers map[int64]uint64
+	// mergedListing describes the latest call of MergePartnerListing.
+	mergedListing mergedListing
 }
 
 func newWindow() window {
