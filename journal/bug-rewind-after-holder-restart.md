@@ -13,15 +13,19 @@ A session that changed to that server saw its start fall from 54 to 30. After a 
 |---|---|
 | One holder has restarted | A listing says whether a retention has started again. The reader then waits for the other holder, and takes the earlier time of each segment |
 | Both have restarted | `held-streams.json` has the highest number whose 300 s have ended. The next process lists the numbers up to it as expired |
+| Only the restarted holder answers, or both restart in turn | Each holder merges its partner's listing once in each epoch, and again after its repair. It then lists the earlier time itself. Its retention does not change |
 | A later listing reports a later time | A server keeps the earlier one |
 
 The case that showed it had no violation afterwards, in one run of each variant. Always waiting for both holders was not built: a silent holder would delay every listing, against `TestListingDoesNotWaitForASilentHolder`.
 
 **Cost.** For 315 s after a restart or a late retry, a listing waits for the farther holder, and 400 ms for a silent one. The file and the listing each have one optional field, which 074a7c2 ignores.
 After a restart of both holders, up to 1 s more of the window is not listed. It can still be fetched.
+The merge costs each holder one or two listings for each epoch, at most four at a time. It does not use the heartbeat, where the listings of many streams would delay the detection of failures.
 
-**Open.** A server without an earlier listing takes the restarted holder's times if the other does not answer within 400 ms, or has been lost since. They then apply until the next listing, at most 10 s later, or for good.
-The restarted holder cannot know the age, because the wall clock may have been stepped. A 503 was not built: after a restart of both holders, or the loss of the other, it would last for 5 minutes.
-`TestListingKeepsTheExpiryIfOnlyTheRestartedHolderAnswers` is an expected failure. Left to try: a holder that adopts its partner's expiry times for its listings as soon as both run.
+**Open.** If both holders restart together, or one is lost before the other has run with it for about a second, no process knows the age of the segments: the wall clock may have been stepped.
+A server with an earlier listing then starts the playlist later than one without. A 503 was not built, because it would last for 5 minutes.
+Storing each segment's remaining time (reasoned) would still be wrong by the downtime, and would rewrite the state file of an idle stream twice a second.
+`TestListingKeepsTheExpiryIfBothHoldersRestartTogether` is an expected failure.
 
-**Tests.** `TestListingKeepsTheExpiryAcrossARestartOfOneHolder`, `TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders`.
+**Tests.** `TestListingKeepsTheExpiryAcrossARestartOfOneHolder`, `TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders`,
+`TestListingKeepsTheExpiryIfOnlyTheRestartedHolderAnswers`, `TestListingKeepsTheExpiryAcrossARollingRestart`. Without the merge, the last two list an expiry that is 70 s late, in virtual time.

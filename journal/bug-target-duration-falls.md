@@ -2,13 +2,19 @@
 
 **Found by** an independent, model-run test of the connectors. The [other causes are fixed](bug-hls-playlist-continuity.md). So is the expiry, while a holder remembers it.
 
-**How it shows.** The session's server crashes. Its longest segment has expired, or is lost with both holders. The next server computes a lower value, against RFC 8216, 6.2.1.
+**How it shows.** The session's server crashes. Its longest segment has expired, or is lost with both holders. The second case is open. The next server computes a lower value, against RFC 8216, 6.2.1.
 
 **Fix for the expiry.** A holder keeps the highest expired number of each duration, at most 61 numbers for a stream, and sends them with a listing. A session's `{first}` selects those that it has had.
 On three servers, a session had one segment of 9 s, and its server was killed after that had expired. The next server sent 2 before the fix and 9 after it, in one run each.
-The memory is neither stored nor passed to a new holder, which would narrow the rest further. Tests: `TestTargetDurationOutlastsTheExpiryOfItsSegmentAndTheLossOfTheServer`, `TestListingHasTheDurationsOfExpiredSegments`.
+The memory is in `held-streams.json`, and a new holder takes it from its partner's listing within about a second.
+Tests: `TestListingKeepsTheDurationsOfExpiredSegmentsAcrossRestartsAndHandovers`, `TestTargetDurationOutlastsTheExpiryOfItsSegmentAndTheLossOfTheServer`, `TestListingHasTheDurationsOfExpiredSegments`.
 
-**Cost.** The URL of a rewind session has no start. After a crash it gets the longest duration that the holder remembers, and a player that polls then reloads less often.
+**A regression of that fix.** The URL of a rewind session had no start. After a crash it got the longest duration that the holder remembered: 9 after 2, from a segment that had expired before the session.
+The entry now lists the window, and writes its oldest number as `?start=` into the playlist and steering URLs. The steering manifest copies it into each pathway.
+`{first}` could not carry it, because 074a7c2 takes any value but 0 for a live playlist. Test: `TestRewindSessionKeepsItsTargetDurationOnABackupPathway`.
+
+**Cost.** The listing that a rewind session's first playlist waited for now delays its entry instead. If that listing fails, or a node of 074a7c2 writes the entry or the pathways, the URL has no start.
+After a crash such a session gets the longest segment that its next server knows of the window, as in 074a7c2.
 
 **Attempt: the session's URL.** Before a playlist with a higher value, the server sent a cacheable 301 to itself with `?target_duration=`. After a segment of 9 s, in the package's fixture:
 
