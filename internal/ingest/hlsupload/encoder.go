@@ -195,7 +195,7 @@ func (e *encoder) dropFile(decided *decision, c *candidate) (ingest.Result, erro
 		return ingest.Result{}, newSectionProblem(c.file)
 	} else if c.attribution.isInseparable {
 		return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
-			"file %d can come from either of two encoders that have started together; stop both, and start one", c.Index)
+			"file %d can come from either of two encoders whose first files have arrived together; stop every encoder with this key, and start one", c.Index)
 	}
 	return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d is late, or comes from another encoder than the current one", c.Index)
 }

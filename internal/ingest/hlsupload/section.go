@@ -201,8 +201,8 @@ func (d *decision) selectSection(c *candidate, timeout time.Duration) (*metadata
 			selected, selectedDelay = &section, delay
 		}
 	}
-	isAsNear := func(other metadata.InitializationSection) bool { // Two encoders have started together.
-		return c.RunName == 0 && other.RunName == 0 && !other.StartedAt.After(c.StartedAt) && !bytes.Equal(other.Body, selected.Body) &&
+	isAsNear := func(other metadata.InitializationSection) bool { // Two encoders have started together, or a proxy has forwarded two starts in any order.
+		return c.RunName == 0 && other.RunName == 0 && other.StartedAt.Sub(c.StartedAt) < minRequestGap && !bytes.Equal(other.Body, selected.Body) &&
 			other.CompletedAt.Sub(firstAt).Abs() < selected.CompletedAt.Sub(firstAt).Abs()+minRequestGap
 	}
 	if selected != nil && slices.ContainsFunc(d.sections, isAsNear) {
