@@ -32,7 +32,7 @@ This replaces the first fix.
 
 On real processes that case then took 47 s and lost nothing, in one run. In virtual time, windows of 158 and 3,600 segments had two copies within 60 s at round trips of 0.3 and 2.9 s. No pair works above 3 s.
 
-Windows that need 48 s of the link took 60 s, with and without this fix. The copy began after about 6 s, and the test's own window fetches shared the link, so the repair had 89% of it.
+Windows that need 48 s of the link took 60 s, with and without this fix. That had [other causes](bug-repair-of-a-full-link.md).
 
 **Cost.** A repair over a long path uses the link's spare rate sooner, and can queue a few round trips of it. A delay that rises during a repair adds no fetches.
 

@@ -100,3 +100,22 @@ func TestOnlyALateRepairTakesSlotsFromViewers(t *testing.T) {
 		})
 	}
 }
+
+func TestWindowFetchesDoNotMakeARepairLate(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var fetches sync.WaitGroup
+		for range 16 {
+			fetches.Go(func() {
+				for ctx.Err() == nil { // A refused fetch is repeated.
+					_ = f.servers["a"].options.Scheduler.AcquireGrant(ctx, egress.ClassWindow, segmentSize, time.Now().Add(2*time.Second))
+				}
+			})
+		}
+		if !f.sendRepair(55*50, true) { // The link carries 50 segments a second.
+			t.Error("a repair that needs 55 s of the link has not ended within 60 s")
+		}
+		cancel()
+		fetches.Wait()
+	})
+}

@@ -27,7 +27,9 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)
-	liveBps, moves := s.options.GetCopyBps(), moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
+	copyBps := s.options.GetCopyBps()
+	s.options.Scheduler.SetRequiredRates(copyBps, repair.RequiredBps)
+	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
 	for _, watching := range table.audiences {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
 		for visited := range watching.slots {

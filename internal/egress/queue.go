@@ -56,16 +56,19 @@ type Queue[T any] struct {
 	nanosecondsPerByte float64
 	// windowShare is what live deliveries, copies and a timely repair leave, and at least what admission reserves.
 	windowShare float64
+	// newWindowShare is what copies and a repair with a deadline leave. It limits the window fetches that begin.
+	newWindowShare float64
 	// heaps has the bodies of each class that have not begun, and then the continuations of each class.
 	heaps        [2 * classCount]itemHeap[T]
 	itemCount    int
 	waitingBytes [classCount]int
 	nextSequence uint64
-	// Four token buckets, each stored as the time at which it is empty.
+	// Five token buckets, each stored as the time at which it is empty.
 	linkReadyAt       time.Duration
 	firstReadyAt      time.Duration
 	backgroundReadyAt time.Duration
 	windowReadyAt     time.Duration
+	newWindowReadyAt  time.Duration
 	idleAt            time.Duration // The last time at which the Queue was empty.
 	windowGrantCount  int           // Since the last repair grant.
 }
@@ -78,6 +81,7 @@ func NewQueue[T any](capacityBps int64) *Queue[T] {
 		backgroundShare:    maxBackgroundShare,
 		urgentFirstShare:   minFirstShare,
 		windowShare:        maxWindowShare,
+		newWindowShare:     pacingShare,
 		linkReadyAt:        -idleBurst,
 		firstReadyAt:       -firstBurst,
 	}
@@ -89,6 +93,18 @@ func (q *Queue[T]) SetReservedRates(liveBps, repairBps int64) {
 	q.windowShare = max(spareShare-float64(repairBps)/float64(q.capacityBps), maxWindowShare)
 	q.urgentFirstShare = min(max(spareShare, minFirstShare), firstShare)
 	q.backgroundShare = min(max(spareShare, minBackgroundShare), maxBackgroundShare)
+}
+
+// SetRequiredRates records the rate of copies, and the rate below which a repair misses its deadline, or 0.
+// Viewers are not counted, because a late repair evicts them. The highest sum applies until repairBps is 0,
+// because repairBps falls with the missing bytes in the last seconds of a repair.
+func (q *Queue[T]) SetRequiredRates(copyBps, repairBps int64) {
+	if repairBps == 0 {
+		q.newWindowShare, q.newWindowReadyAt = pacingShare, 0
+		return
+	}
+	spareShare := pacingShare - float64(copyBps+repairBps)/float64(q.capacityBps)
+	q.newWindowShare = min(q.newWindowShare, max(spareShare, minBackgroundShare))
 }
 
 // Push adds item, whose Count must be positive. Call Pop afterwards.
@@ -242,9 +258,12 @@ func (q *Queue[T]) chooseBackgroundClass(now time.Duration) Class {
 	switch {
 	case q.CountItems(ClassRepair) == 0:
 		return ClassWindow
-	case q.CountItems(ClassWindow) > 0 && q.windowGrantCount < windowGrantsPerRepair && q.windowReadyAt <= now:
+	case q.CountItems(ClassWindow) > 0 && q.windowGrantCount < windowGrantsPerRepair && q.windowReadyAt <= now &&
+		(q.newWindowReadyAt <= now || q.getNextItem(ClassWindow).IsContinuation):
+		bytes := q.getNextItem(ClassWindow).Bytes
 		q.windowGrantCount++
-		q.windowReadyAt = q.debitShare(now, q.windowReadyAt, q.getNextItem(ClassWindow).Bytes, q.windowShare)
+		q.windowReadyAt = q.debitShare(now, q.windowReadyAt, bytes, q.windowShare)
+		q.newWindowReadyAt = q.debitShare(now, q.newWindowReadyAt, bytes, q.newWindowShare)
 		return ClassWindow
 	}
 	q.windowGrantCount = 0

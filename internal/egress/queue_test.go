@@ -187,6 +187,27 @@ func TestFetchesGetOnlyWhatTheReservationOfRepairLeaves(t *testing.T) {
 	}
 }
 
+func TestRequiredRepairDelaysNoFetchThatHasBegun(t *testing.T) {
+	const duration, linkCount = 10 * time.Second, 10 * capacityBps / 8 / segmentBytes
+	for _, test := range []struct {
+		requiredPercent, minPercent, maxPercent int
+		isContinuation                          bool
+	}{{0, 9, 13, false}, {60, 9, 13, false}, {73, 4, 6, false}, {90, 0, 2, false}, {90, 9, 13, true}} {
+		queue := NewQueue[string](capacityBps)
+		queue.SetReservedRates(capacityBps/5, capacityBps)
+		queue.SetRequiredRates(capacityBps/5, capacityBps*int64(test.requiredPercent)/100)
+		fetches := &Item[string]{Class: ClassWindow, Bytes: segmentBytes, Count: linkCount, Deadline: farDeadline, IsContinuation: test.isContinuation}
+		queue.Push(0, fetches)
+		pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)
+		for now := time.Duration(0); now < duration; now += 2 * time.Millisecond {
+			popAll(queue, now)
+		}
+		if count := linkCount - fetches.Count; count <= linkCount*test.minPercent/100 || count > linkCount*test.maxPercent/100 {
+			t.Errorf("fetches got %d grants of %d, expected the percentages of %+v", count, linkCount, test)
+		}
+	}
+}
+
 func TestWaitingFetchExpiresBehindContinuations(t *testing.T) {
 	const fetchDeadline = 100 * time.Millisecond
 	queue := NewQueue[string](segmentBytes)

@@ -99,6 +99,13 @@ func (s *Scheduler) SetReservedRates(liveBps, repairBps int64) {
 	s.queue.SetReservedRates(liveBps, repairBps)
 }
 
+// SetRequiredRates is Queue.SetRequiredRates.
+func (s *Scheduler) SetRequiredRates(copyBps, repairBps int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.SetRequiredRates(copyBps, repairBps)
+}
+
 // GetBacklog returns how long the link needs for the first and live transfers that wait or have started.
 func (s *Scheduler) GetBacklog() time.Duration {
 	s.mu.Lock()

@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // latencyConn delivers each write after latency, in order and at any rate.
@@ -63,6 +64,13 @@ type windowShape struct {
 
 // expectDistantRepair requires that a backup with an empty disk has the windows of shapes after 60 s.
 func expectDistantRepair(t *testing.T, roundTrip time.Duration, shapes ...windowShape) {
+	if missingCount := countMissingAfterRepairTime(t, roundTrip, shapes...); missingCount != 0 {
+		t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
+	}
+}
+
+// countMissingAfterRepairTime returns how many segments of shapes a backup lacks 60 s after the loss of its disk.
+func countMissingAfterRepairTime(t *testing.T, roundTrip time.Duration, shapes ...windowShape) int {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
 	c, latency, expectedCount := startCluster(t, 2, 1), new(atomic.Int64), 0
 	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return addLatency(connection, latency) }
@@ -85,9 +93,7 @@ func expectDistantRepair(t *testing.T, roundTrip time.Duration, shapes ...window
 	c.servers[1].stop()
 	successor := c.startServer(1, memfs.New())
 	time.Sleep(60 * time.Second)
-	if summary := successor.getSummary(); summary.EntryCount != expectedCount {
-		t.Errorf("summary 60 s after the loss of the disk = %+v, expected %d entries", summary, expectedCount)
-	}
+	return expectedCount - successor.getSummary().EntryCount
 }
 
 func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
@@ -115,4 +121,25 @@ func TestRepairOfMixedSegmentsFromADistantSourceEndsInTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+// fullLinkShape takes 54.1 s of the link.
+var fullLinkShape = windowShape{55, 30, testMaxSegmentBytes, 7 * time.Second}
+
+func TestRepairThatNeedsMostOfTheLinkEndsInTime(t *testing.T) {
+	runInBubble(t, func(t *testing.T) { expectDistantRepair(t, 170*time.Millisecond, fullLinkShape) })
+}
+
+func TestRepairThatNeedsMostOfTheLinkEndsInTimeOnAnyPath(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		missingCount := countMissingAfterRepairTime(t, 2500*time.Millisecond, fullLinkShape)
+		if segmentCount := fullLinkShape.streamCount * fullLinkShape.segmentCount; missingCount > segmentCount/4 {
+			t.Fatalf("%d of %d segments are missing, expected a repair that is only a few seconds late", missingCount, segmentCount)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if missingCount != 0 {
+				t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
+			}
+		})
+	})
 }

@@ -36,6 +36,11 @@ func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64)
 	return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number})
 }
 
+// IsSegmentStored reports whether ReadSegment finds the segment on this server.
+func (s *Service) IsSegmentStored(stream string, number uint64) bool {
+	return s.lookUpSegment(&ingestpb.ReadRequest{Stream: stream, Number: number}).Segment != nil
+}
+
 // readAnswer is the answer of one server or, with an empty server, of the metadata store.
 type readAnswer struct {
 	server         string

@@ -101,7 +101,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
-		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
+		IsSegmentStored: func(stream string, number uint64) bool { return s.ingest.IsSegmentStored(stream, number) },
+		ChargeEgress:    scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub

@@ -44,6 +44,7 @@ type testCluster struct {
 	areAllSaturated atomic.Bool
 	locateCount     atomic.Int64
 	windowReadCount atomic.Int64
+	isRepairing     atomic.Bool // No server stores a segment.
 
 	mu       sync.Mutex // Guards the fields below.
 	hubs     map[cluster.NodeID]*Hub
@@ -112,8 +113,9 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 			}
 			return readClockOffset()
 		}),
-		IsSaturated:  func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
-		ChargeEgress: func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
+		IsSaturated:     func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
+		IsSegmentStored: func(string, uint64) bool { return !c.isRepairing.Load() },
+		ChargeEgress:    func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)
 	c.updateState(func() { c.hubs[id], c.stops[id] = hub, func() { stopNetwork(); stopHub() } })

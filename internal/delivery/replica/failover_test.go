@@ -174,6 +174,22 @@ func TestNewOriginReadsItsNewestSegmentFromTheWindow(t *testing.T) {
 	})
 }
 
+func TestOnlyAUsedOriginReadsASegmentThatItsRepairLacks(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.isRepairing.Store(true)
+		c.startEpoch("f", "g")
+		time.Sleep(proofInterval + 2*tickInterval)
+		assertEqual(t, "window reads of unused origins", c.windowReadCount.Load(), 0)
+		c.acquireReplica("f")
+		time.Sleep(2 * tickInterval)
+		assertEqual(t, "window reads once one origin is in use", c.windowReadCount.Load(), 1)
+		c.isRepairing.Store(false)
+		time.Sleep(2 * tickInterval)
+		assertEqual(t, "window reads after the repair", c.windowReadCount.Load(), 2)
+		assertEqual(t, "saved segments", len(c.listSaved()), 1)
+	})
+}
+
 func TestRestartedSubscriberAndSourceResume(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, c *testCluster) {
 		c.startTree()

@@ -160,12 +160,29 @@ func (r *Replica) handleFetchFailure(from cluster.NodeID, number uint64) {
 	}
 }
 
-// fetchUnpublishedSegment reads the segment of the newest proof on an origin that lacks it, as
-// after a takeover.
+// fetchUnpublishedSegment reads the segment of the newest proof on an origin that lacks it, as after a takeover. An
+// unused origin waits until its repair has stored that segment: a read of another server would delay the repair.
 func (r *Replica) fetchUnpublishedSegment(now time.Time) {
-	isNeeded := len(r.pendingProofs) > 0 && (r.location.Live || r.isInUse(now))
-	if isNeeded && len(r.fetches) == 0 && now.Sub(r.upstream.progressAt) >= tickInterval {
+	if len(r.pendingProofs) == 0 || len(r.fetches) > 0 || now.Sub(r.upstream.progressAt) < tickInterval {
+		return
+	}
+	number := r.pendingProofs[len(r.pendingProofs)-1].NewestNumber
+	startFetch := func(r *Replica) {
 		r.upstream.progressAt = now.Add(sourceRetryDelay)
-		_, _, _ = r.findOrFetchSegment(r.pendingProofs[len(r.pendingProofs)-1].NewestNumber)
+		_, _, _ = r.findOrFetchSegment(number)
+	}
+	switch isStored := r.hub.options.IsSegmentStored; {
+	case r.isInUse(now), r.location.Live && isStored == nil:
+		startFetch(r)
+	case r.location.Live:
+		r.hub.startTask(fetchTimeout, func(context.Context) {
+			if isStored(r.stream, number) {
+				r.applyUpdate(func(r *Replica) {
+					if r.isOrigin && len(r.pendingProofs) > 0 {
+						startFetch(r)
+					}
+				})
+			}
+		})
 	}
 }

@@ -51,6 +51,8 @@ type Options struct {
 	Roster  cluster.RosterSource
 	Locator Locator
 	Window  Window
+	// IsSegmentStored reports whether the Window has a segment on this server. It is called without a lock. Nil means true.
+	IsSegmentStored func(stream string, number uint64) bool
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
