@@ -62,7 +62,7 @@ type streamIndex struct {
 	// The latest complete listing has shown that the numbers below expiredBelow have expired, and
 	// has covered those up to completeThrough.
 	expiredBelow, completeThrough uint64
-	// expiredNumbers is that of the latest listing.
+	// expiredNumbers merges those of all listings, and the segments that addSnapshot has removed from segments.
 	expiredNumbers map[int64]uint64
 
 	sessions map[uint64]progress // By viewer ID.
@@ -93,7 +93,7 @@ func newCatalog(window Window, logger *slog.Logger) *catalog {
 func (c *catalog) useIndex(stream string) *streamIndex {
 	index := c.indexes[stream]
 	if index == nil {
-		index = &streamIndex{segments: make(map[uint64]description), sessions: make(map[uint64]progress)}
+		index = &streamIndex{segments: make(map[uint64]description), expiredNumbers: make(map[int64]uint64), sessions: make(map[uint64]progress)}
 		c.indexes[stream] = index
 	}
 	index.usedAt = time.Now()
@@ -119,6 +119,7 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 	}
 	if len(i.segments) > maxListedCount+liveSegmentCount {
 		for _, number := range slices.Sorted(maps.Keys(i.segments))[:len(i.segments)-maxListedCount] {
+			i.addExpiredNumber(int64(i.segments[number].Duration.Round(time.Second)/time.Second), number)
 			delete(i.segments, number)
 		}
 	}
@@ -229,7 +230,10 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 		}
 		i.segments[listed.Number] = description{Info: listed.Info, listableUntil: listableUntil, isFromListing: true}
 	}
-	i.listedThrough, i.expiredNumbers = newestNumber, listing.ExpiredNumbers
+	for seconds, number := range listing.ExpiredNumbers {
+		i.addExpiredNumber(seconds, number)
+	}
+	i.listedThrough = newestNumber
 	if !listing.IsComplete {
 		return
 	}
@@ -237,6 +241,10 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	if len(listing.Segments) > 0 {
 		i.expiredBelow = listing.Segments[0].Number
 	}
+}
+
+func (i *streamIndex) addExpiredNumber(seconds int64, number uint64) {
+	i.expiredNumbers[seconds] = max(i.expiredNumbers[seconds], number)
 }
 
 // markSeen records that the viewer has received a playlist with the newest segment.

@@ -56,8 +56,8 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
 	listed := mediaPlaylist{infos: infos, targetDuration: max(time.Second, path.targetDuration, previous.targetDuration)}
 	startNumber := cmp.Or(path.firstNumber, path.startNumber)
-	if oldestNumber := infos[0].Number; !hasPrevious && path.targetDuration == 0 && oldestNumber > max(startNumber, 1) {
-		// A server that has failed may have listed the session's earlier segments.
+	if oldestNumber := infos[0].Number; !hasPrevious && (startNumber != 0 || path.targetDuration == 0) && oldestNumber > max(startNumber, 1) {
+		// A server that has failed may have listed the session's earlier segments. path.targetDuration has only those before a redirect.
 		if index.listedThrough+1 < oldestNumber {
 			return mediaPlaylist{}, errListingNeeded
 		}

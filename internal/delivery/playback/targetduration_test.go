@@ -116,3 +116,30 @@ func TestRewindSessionKeepsItsTargetDurationOnABackupPathway(t *testing.T) {
 		})
 	}
 }
+
+func TestMovedSessionRecoversALaterRiseOfItsTargetDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveSegments(1, func(next *segment.Segment) { next.Duration = 9 * time.Second })
+		for range 200 {
+			time.Sleep(2 * time.Second)
+			f.saveSegments(1, func(next *segment.Segment) { next.Duration = 2 * time.Second })
+		}
+		if actual := f.expectListed(t, f.buildPath(1, playlistFile)+"?target_duration=2", 187, 201).TargetDuration; actual != 9 {
+			t.Errorf("target duration = %d, expected 9", actual)
+		}
+	})
+}
+
+func TestTargetDurationCountsASegmentBeforeTheIndex(t *testing.T) {
+	for firstNumber, expected := range map[uint64]int{1: 9, 2: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			backup := newFixture(t)
+			backup.saveSegments(1, func(next *segment.Segment) { next.Duration = 9 * time.Second })
+			backup.saveSegments(1100, func(next *segment.Segment) { next.Duration = 100 * time.Millisecond })
+			if actual := backup.expectListed(t, backup.buildPath(firstNumber, playlistFile), 802, 1101).TargetDuration; actual != expected {
+				t.Errorf("target duration of a session from segment %d = %d, expected %d", firstNumber, actual, expected)
+			}
+		})
+	}
+}
