@@ -28,8 +28,13 @@ So does hls.js while a directory node of 074a7c2 writes its pathways, which then
 **Open.** For `rewind.m3u8` or a backup pathway, a server without that record gets the same request from a player that has an earlier playlist and from one that has none. The first needs an error, and the second the playlist.
 The browser test has this as an expected failure.
 
+A later independent, model-run test showed that the fix often does not help in the documented restore, which restarts all servers at once. hls.js uses up its pathways on connection errors.
+Of 8 players, 3 got a fatal error that way. The other 5 got the 410 on their last pathway, repeated its URL, and stalled at the jumped playlist without an error. In two other runs, 4 of 6 continued after 14 to 56 s.
+The browser test holds the reloads during the restore, and so misses this. `TestLastPathwayOfAScriptContinuesAtTheJumpOfARestore` is an expected failure.
+
 | Option | Why it lost |
 |---|---|
 | 410 if `_HLS_msn` is far below the playlist (built) | hls.js sent no `_HLS_msn` in the reload that met the jump, and stalled as before |
+| Repeat the 410 for the same pathway's token (built) | At best the stall becomes an error, because no pathway is left. One run with 8 players did not reach the case, so it showed no gain: no player got a 410, 7 continued after about 20 to 25 s, and the rewinding one stalled |
 | A second set of pathways that work only after a jump (reasoned) | Every player would try them too when its whole region is paused, with a timeout for each. They do not help `rewind.m3u8` |
-| Number a session's segments without the jump (reasoned) | Programs may rely on the documented equality of both numbers, as in `_HLS_msn`. The URL of a rewind session does not show which jumps it has passed |
+| Number a session's segments without the jump (left to try) | In a prototype, plain hls.js passed the jump in two runs. But every server must compute the same numbers from the URL. Programs may rely on the documented equality of both numbers, as in `_HLS_msn`. The URL of a rewind session does not show which jumps it has passed |

@@ -9,12 +9,19 @@ On three servers, a session had one segment of 9 s, and its server was killed af
 The memory is in `held-streams.json`, and a new holder takes it from its partner's listing within about a second.
 Tests: `TestListingKeepsTheDurationsOfExpiredSegmentsAcrossRestartsAndHandovers`, `TestTargetDurationOutlastsTheExpiryOfItsSegmentAndTheLossOfTheServer`, `TestListingHasTheDurationsOfExpiredSegments`.
 
-**A regression of that fix.** The URL of a rewind session had no start. After a crash it got the longest duration that the holder remembered: 9 after 2, from a segment that had expired before the session.
+**A regression of that fix,** which an independent, model-run test also found. The URL of a rewind session had no start. After a crash it got the longest duration that the holder remembered: 9 after 2, from a segment that had expired before the session.
 The entry now lists the window, and writes its oldest number as `?start=` into the playlist and steering URLs. The steering manifest copies it into each pathway.
 `{first}` could not carry it, because 074a7c2 takes any value but 0 for a live playlist. Test: `TestRewindSessionKeepsItsTargetDurationOnABackupPathway`.
 
 **Cost.** The listing that a rewind session's first playlist waited for now delays its entry instead. If that listing fails, or a node of 074a7c2 writes the entry or the pathways, the URL has no start.
 After a crash such a session gets the longest segment that its next server knows of the window, as in 074a7c2.
+
+**Two more causes,** found by an independent, model-run test of the first fix:
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A moved session got 2, 9, and 2 after a pause of 50 s | `?target_duration=` replaced the recovery, but has no rise after the move | It is only a lower bound. A moved session whose start its new server does not know now waits for a listing too | `TestMovedSessionRecoversALaterRiseOfItsTargetDuration` |
+| With segments of 0.1 s, a session got 1, 9, and 1 after a crash | The index keeps 1,000 segments, and the long one had not expired yet | A trimmed segment counts like an expired one | `TestTargetDurationCountsASegmentBeforeTheIndex` |
 
 **Attempt: the session's URL.** Before a playlist with a higher value, the server sent a cacheable 301 to itself with `?target_duration=`. After a segment of 9 s, in the package's fixture:
 

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -56,4 +59,31 @@ func TestJumpOfARestoreEndsOnePathwayOfAScript(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A restore restarts all servers, so hls.js can use up its other pathways on connection errors. It then repeats the URL after the 410.
+func TestLastPathwayOfAScriptContinuesAtTheJumpOfARestore(t *testing.T) {
+	f := newFixture(t)
+	target := f.buildPath(1, playlistFile) + "?" + queryBackupPathway + "=1"
+	f.saveSegments(1, nil)
+	f.expectListed(t, target, 1, 1)
+	f.saveSegments(1, func(next *segment.Segment) { next.Number, next.Discontinuity = 1<<50, true })
+	var recorder *httptest.ResponseRecorder
+	for range 2 {
+		request := httptest.NewRequest(http.MethodGet, target, nil)
+		request.Header.Set("Origin", "http://page")
+		recorder = httptest.NewRecorder()
+		f.mux.ServeHTTP(recorder, request)
+	}
+	_, rest, _ := strings.Cut(recorder.Body.String(), "#EXT-X-MEDIA-SEQUENCE:")
+	digits, _, _ := strings.Cut(rest, "\n")
+	mediaSequence, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil {
+		t.Fatalf("the repeated request got %d %s, expected a playlist", recorder.Code, recorder.Body)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if mediaSequence > 1+maxPlayableJump {
+			t.Errorf("media sequence number = %d after 1, expected a jump of at most %d", mediaSequence, maxPlayableJump)
+		}
+	})
 }
