@@ -43,5 +43,17 @@ so a server whose declarations exceed its link gives fetches 1% during any repai
 The third cause. The detection, the takeover and new connections take several round trips before the link is full. On a long path, or with a few percent of other traffic, a window near 55 s is then late by a few seconds.
 Not tried: pacing a repair at 100%, which would gain 1.1 s and queue saves behind it, and copying before the takeover. Neither is enough on the longest paths, where 5 s are under two round trips.
 
+An independent, model-run test found that a round trip of 600 ms makes even a window of 39 s late, and once one of 30 s. It had 16 streams of large segments and 64 of small ones, and a second disk loss at 60 s lost segments in 3 of 3 runs.
+With both fixes the window of 39 s took 67.8 and 68.9 s:
+
+| Seconds | What happened |
+|---|---|
+| To 8 or 10 | The only other server restarted, reached the distant etcd and became the backup |
+| To about 24 | 60 to 84 MB were sent, under half of the link. The connections were new, and each stream had few fetches in flight |
+| To 60 or 62 | The link was full |
+| The last 7 | The small segments that had waited behind the large ones followed, limited by round trips |
+
+More fetches from the start might shorten the second and the last phase. That was not tried.
+
 **Tests.** `TestOnlyAUsedOriginReadsASegmentThatItsRepairLacks` and `TestWindowFetchesDoNotMakeARepairLate` fail without their fixes. `TestRequiredRepairDelaysNoFetchThatHasBegun` checks the shares.
 `TestRepairThatNeedsMostOfTheLinkEndsInTimeOnAnyPath` is the expected failure.
