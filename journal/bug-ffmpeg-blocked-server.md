@@ -20,3 +20,10 @@ With two such clusters on three cores, saves took up to 15 s, and 12 and 49 of 1
 **Cost.** A save that takes over 1 s adds two reads and one write of etcd, which can make another server repeat the start of a run. Unnamed files are not recorded this way, because their record needs the window.
 
 **Test.** `TestNamedRunsWaitForTheFilesOfABlockedServer`.
+
+## Open: a server that is blocked for over about 10 s
+
+A second independent, model-run test of the fix lost 1 of 1,080 files with a cut, and none with a pause, on shared cores. That file got 409 after 11.4 s, and its neighbours took 8 to 12 s.
+In a simulation with files of 2 s, a run's first file is saved if its server is blocked for 10 s after its arrival, and lost from 11 s on: its successor has then waited its 8 s at another server, and starts the run.
+No acknowledged file is lost. A longer wait was not tried. It would leave the successor as little as 2 s of its 15 s for its own save, and stall the stream for as long whenever the other server has crashed.
+`TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer` is the expected failure.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -44,4 +46,23 @@ func TestNamedRunsWaitForTheFilesOfABlockedServer(t *testing.T) {
 			drawn.checkSaved(t, encodings)
 		}
 	}
+}
+
+// The second server resumes within the saveTimeout of the run's first file, but after the arrivalDelay of its successor.
+func TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer(t *testing.T) {
+	const faultAt, resumesAt = time.Second, fileDuration + 12*time.Second
+	encodings := []encodedRun{encodeRun(t, 'a', false)}
+	drawn := backlogCase{recordDelay: 80 * time.Millisecond, blockedAt: faultAt, resumesAt: resumesAt}
+	drawn.addPacedRun(rand.New(rand.NewPCG(0, 0)), process{encodedRun: encodings[0], fileCount: 6, runName: 1, startAt: fileDuration}, getRealTimeOffset)
+	drawn.requests[0].serverIndex, drawn.requests[1].serverIndex = 1, 1 // The first file and its playlist.
+	cluster, responses := drawn.sendRequests(t)
+	saved := strings.Join(labelSaved(cluster, encodings), " ")
+	if !strings.HasSuffix(saved, "a1 a2 a3 a4 a5") {
+		t.Fatalf("saved %q, expected every later file\n%s", saved, responses)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if !strings.HasPrefix(saved, "a0") {
+			t.Errorf("saved %q, expected the first file too\n%s", saved, responses)
+		}
+	})
 }
