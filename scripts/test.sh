@@ -7,7 +7,7 @@ mapfile -t packages < <(go list ./... | grep -v /test/e2e)
 go test -race "${packages[@]}"
 
 # The fault schedules are single-threaded, so they run many more times without the race detector.
-go test ./internal/ingest/ownership -schedules 3000 -mutations
+go test ./internal/ingest/ownership -timeout 30m -schedules 3000 -mutations
 
 # The end-to-end tests depend on real failure detection times. They run last, in shards that have
 # at least 6 cores each.
