@@ -7,8 +7,12 @@
 **Cause.** Chromium sets `navigator.onLine` to false on a machine without a LAN. After a network error, hls.js then waits for that value to change. It neither takes another pathway nor reports a fatal error.
 The page's own stall timeout did not apply, because the video had reached the end of its last playlist.
 
-**Fix.** The page defines `navigator.onLine` as true. hls.js has no setting for this. By its code, `shouldRetry` would not suffice, because it waits again once no pathway is left.
+**Fix.** A page whose host is `localhost` or a loopback address defines `navigator.onLine` as true. hls.js has no setting for this. By its code, `shouldRetry` would not suffice, because it waits again once no pathway is left.
 
-**Cost.** A device that really is offline shows "Reconnecting", and tries again every 8 to 10 s. Another page with plain hls.js still waits.
+**A regression of the first version,** which did so on every host. An independent, model-run test found that a viewer whose network was down lost the buffer within 1 to 3 s: hls.js failed all pathways at once, and the page joined again.
+`TestWatchPageOfARemoteClusterPlaysItsBufferWhileOffline` played 1.8 s of a buffer of over 12 s with that version, and plays the required 10 s now.
+
+**Cost.** A page that reaches loopback under another name still waits, and so does one with plain hls.js. For a remote cluster the behavior is that of before the fix:
+in both runs of that test, the page stood still for 15 s after the network had returned. The cause of that pause was not examined.
 
 **Test.** `TestWatchPageLeavesACrashedServerWhileTheBrowserReportsOffline` sets the value through the DevTools protocol, so it does not depend on the machine's network.

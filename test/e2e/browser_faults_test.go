@@ -126,6 +126,32 @@ func TestWatchPageLeavesACrashedServerWhileTheBrowserReportsOffline(t *testing.T
 	}
 }
 
+func TestWatchPageOfARemoteClusterPlaysItsBufferWhileOffline(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t, chromedp.Flag("host-resolver-rules", "MAP cluster.test 127.0.0.1"), chromedp.Flag("no-proxy-server", true))
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
+	startDemoWithHistory(t, c, "show", 4)
+	page := openBrowserPlayer(t, browser, strings.Replace(c.DirectoryURLs[0], "127.0.0.1", "cluster.test", 1)+"/watch/show")
+	setOffline := func(isOffline bool) {
+		callInWindow(page.browserWindow, network.OverrideNetworkState, network.OverrideNetworkStateParams{Offline: isOffline, DownloadThroughput: -1, UploadThroughput: -1})
+	}
+	setBlocked := func(isBlocked bool) {
+		callInWindow(page.browserWindow, network.SetBlockedURLs, network.SetBlockedURLsParams{
+			URLPatterns: []*network.BlockPattern{{URLPattern: "http://*:*/*", Block: isBlocked}},
+		})
+	}
+	page.waitForText("#status", "Live")
+	page.runScript(`window.video = document.querySelector("video"); video.pause()`)
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`video.buffered.end(video.buffered.length - 1) > video.currentTime + 12`))
+	setOffline(true)
+	setBlocked(true)
+	page.runScript(`void video.play()`)
+	waitForPlayback(t, "offline", map[string]videoPlayer{"watch page": page}, 10*time.Second)
+	setBlocked(false)
+	setOffline(false)
+	waitForPlayback(t, "online again", map[string]videoPlayer{"watch page": page}, 10*time.Second)
+}
+
 func TestPausedWatchPageStaysWhereItSwitched(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)

@@ -10,8 +10,10 @@ const RECENT_SEGMENT_COUNT = 15;
 const MIN_SEGMENT_SECONDS = 2;
 
 // While navigator.onLine is false, hls.js neither repeats a failed request nor changes its server, and has no setting for that.
-// The value says nothing about a cluster on loopback, and the page's own backoff covers a real outage.
-Object.defineProperty(navigator, "onLine", { value: true });
+// The value says nothing about a cluster on loopback. For any other, that wait lets the buffer play through an outage.
+if (/^((.+\.)?localhost|127(\.\d+){3}|\[::1\])$/.test(location.hostname)) {
+  Object.defineProperty(navigator, "onLine", { value: true });
+}
 
 /**
  * @param {number} firstByteTimeoutMs
