@@ -33,6 +33,14 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | While a restore awaits a stream's holders, the list answers 200 without that stream | [Reproduced and fixed](bug-stream-list-incomplete-after-restore.md) |
 | `bitlark remove` releases an awaited server that has not registered, without a check that it has stopped | [Reproduced and fixed](bug-removal-of-running-awaited-server.md) |
 | A metadata node exited with 1 after SIGTERM | Once. [Reproduced and fixed](bug-metadata-exit-status.md) |
+| Five running broadcasts got `broadcast-interrupted` for 30 s, although all servers ran | Once in 49 runs, after a cut, a power failure and one empty disk |
+| Unnamed ffmpeg runs lost files and got wrong sections while saves took 7 to 40 s | Five overloaded runs, four with pauses, at 0ee05e0 and later. Not repeated on idle cores |
+| A viewer's 410 and `EXT-X-ENDLIST` do not wait until both holders have stored the end | By reading, at 8cc9ea1 |
+| A join got 204 three seconds after the broadcast's end; four late HLS joiners got raid headers | Two runs with faults at 0ee05e0 |
+| Viewers skipped a fresh backlog, with a marker, while a region was down; 16 deliveries to stock viewers were late | Runs with overlapping faults at 0ee05e0 |
+| Writes to etcd resumed after 4.4 to 6.6 s when one member paused while another started | 3 of 8 trials at 0ee05e0, without a control |
+| Paused nodes caused chains of 6 to 8 redirects | Random operator actions at 0ee05e0 and 6c5f43a. The nine that were traced ended in 503 |
+| A rewound watch page stayed at "Buffering" after the end; another stood still for 15 s after its network returned | Once in 84 pages; in both runs of one test |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -75,9 +83,13 @@ The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revok
 |---|---|---|---|
 | 9a9aa73 | 1001 to 1011, 480 s each | 765,123 exchanges | 257: kills, pauses, partitions, drains, lost and old disks, both holders, regions, restores |
 | 168e9e4 and 93e177f | 1501 to 1505, 1507, 1508 | 29,076 segments | 132: the same kinds, and two upgrades from 074a7c2 with its backups |
+| 6c1ed82 | 2401 to 2404, 420 s each | 436,030 exchanges | 131 |
+| 0ee05e0 | 3001 to 3007 and 3011 to 3013, 200 to 400 s each | 802,592 exchanges | 142, with 11 restores |
+| 8cc9ea1 | 3501 to 3505, 400 s each | 567,235 exchanges | 96, with restarts of the whole cluster, one-way cuts and the loss of etcd's majority |
+| 9d7e35a | 3511 and 3512, 300 s each | 161,391 exchanges | 24, and two upgrades from 074a7c2 |
 
 No record had a conflict, a second number, disorder or a missing marker. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
-Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled. The checker has no check for about half of the promises, among them most of those of the operator's tools.
+Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled, and the cores were saturated during parts of seeds 3001 to 3003 and 3501 to 3503. The checker has no check for about half of the promises, among them most of those of the operator's tools.
 
 ## The reproductions
 
@@ -89,4 +101,4 @@ All 146 cases of the bugs that were known at 074a7c2 pass at fccf20a, and the te
 | A drain ignores an unresolved range | It waits 5 s after adding servers | A jump needs voters |
 | A drain omits segments from before a restore | It removes both holders first | A restore waits for former servers |
 | The observers' table is full | 1,100 streams start 60 broadcasts each | A stream's starts are limited |
-| A copied token of a dead server | It counts slots once the viewer's move has ended | It counted the reservation of that move |
+| A copied token of a dead server | It takes the lowest of four counts of slots, within a slot's idle time. All four are 2 at 074a7c2 | One count often included the reservation of a planned move |
