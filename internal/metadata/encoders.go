@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/segment"
@@ -94,8 +95,22 @@ func (c *Client) GetEncoder(ctx context.Context, stream string) (EncoderRecord, 
 	if err != nil {
 		return EncoderRecord{}, fmt.Errorf("read the encoder of stream %q: %w", stream, err)
 	}
-	record, err := decodeRead[EncoderRecord](result.responses[0])
-	record.Revision, record.NumberFloor = getModRevision(result.responses[0]), c.GetPosition().Generation.NumberFloor
+	return c.decodeEncoderRead(result.responses[0])
+}
+
+// GetStreamAndEncoder returns the results of GetStream and GetEncoder from one transaction.
+func (c *Client) GetStreamAndEncoder(ctx context.Context, stream string) (StreamRecord, EncoderRecord, error) {
+	record, responses, err := c.readStream(ctx, stream, clientv3.OpGet(encoderPrefix+stream))
+	if err != nil {
+		return StreamRecord{}, EncoderRecord{}, err
+	}
+	encoder, err := c.decodeEncoderRead(responses[0])
+	return record, encoder, err
+}
+
+func (c *Client) decodeEncoderRead(response *etcdserverpb.ResponseOp) (EncoderRecord, error) {
+	record, err := decodeRead[EncoderRecord](response)
+	record.Revision, record.NumberFloor = getModRevision(response), c.GetPosition().Generation.NumberFloor
 	return record, err
 }
 

@@ -25,6 +25,12 @@ type StreamObserver interface {
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
 // A stream without a record has Revision 0, and continues above the generation's NumberFloor.
 func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
+	record, _, err := c.readStream(ctx, stream)
+	return record, err
+}
+
+// readStream is GetStream. It also returns the responses to otherReads, which share its transaction.
+func (c *Client) readStream(ctx context.Context, stream string, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
 	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if floor > 0 {
@@ -34,12 +40,12 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.
 		reads = append(reads, buildKeyReads(stream)...)
 	}
-	result, err := c.reads.commitOperations(ctx, activePrefix+stream, reads...)
+	result, err := c.reads.commitOperations(ctx, activePrefix+stream, append(reads, otherReads...)...)
 	if err == nil && cached.Digest != nil {
-		err = c.cacheKeyReads(stream, result.responses, result.revision, time.Time{})
+		err = c.cacheKeyReads(stream, result.responses[:len(reads)], result.revision, time.Time{})
 	}
 	if err != nil {
-		return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
+		return StreamRecord{}, nil, fmt.Errorf("read stream %q: %w", stream, err)
 	}
 	record, err := c.decodeStreamReads(stream, result.responses[:2])
 	if record.NeedsKey { // No swap has stored the end of a takedown.
@@ -53,7 +59,7 @@ func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, er
 		record.addEndedBroadcasts(result.responses[3])
 	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
-	return record, err
+	return record, result.responses[len(reads):], err
 }
 
 // ListStreams returns every record that is not retired.

@@ -83,6 +83,11 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 		encoder.SectionRequestIDs = append(encoder.SectionRequestIDs, 1)
 		requireSuccess(t, client.SwapEncoder(t.Context(), "s", encoder))
 		h.checkReplay("a swap of the encoder")
+		record, swapped, err := client.GetStreamAndEncoder(t.Context(), "s")
+		requireSuccess(t, err)
+		if record.Revision == 0 || swapped.Revision <= encoder.Revision || len(swapped.SectionRequestIDs) != len(encoder.SectionRequestIDs) {
+			t.Errorf("GetStreamAndEncoder returned %+v and %+v, expected a stream and the successor of %+v", record, swapped, encoder)
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ type backlogCase struct {
 	description string
 	requests    []routedRequest
 	recordDelay time.Duration
+	// The first server is a distantCluster with roundTrip, unless that is 0.
+	roundTrip time.Duration
 	// The second server is a blockedCluster from blockedAt to resumesAt.
 	blockedAt, resumesAt time.Duration
 	// expected has the saved files, with "|" before each broadcast.
@@ -83,6 +85,9 @@ func (b backlogCase) sendRequests(t *testing.T) (*fakeCluster, string) {
 	synctest.Test(t, func(*testing.T) {
 		servers, startedAt := []testServer{newTestServer(cluster), newTestServer(cluster), newTestServer(cluster)}, time.Now()
 		servers[1].options.Ingest = blockedCluster{cluster, startedAt.Add(b.blockedAt), startedAt.Add(b.resumesAt)}
+		if distant := (distantCluster{cluster, b.roundTrip}); b.roundTrip != 0 {
+			servers[0].options.Ingest, servers[0].options.Metadata = distant, distant
+		}
 		var requests sync.WaitGroup
 		for index, request := range b.requests {
 			request.enteredAt = startedAt.Add(request.sentAt)

@@ -3,6 +3,7 @@ package hlsupload
 import (
 	"context"
 	"slices"
+	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
@@ -48,6 +49,8 @@ func (e *encoder) recordNamedFiles(ctx context.Context, arrived metadata.Encoder
 	if record.Waiting = trimWaitingFiles(record.Waiting); !isRecorded(arrived) {
 		return true
 	}
-	_ = e.writeRecord(ctx, record) // The next attempt reads the outcome.
+	if nextSwapAt := e.nextSwapAt.Load(); nextSwapAt == nil || !time.Now().Before(*nextSwapAt) {
+		_ = e.writeRecord(ctx, record) // The next attempt reads the outcome.
+	}
 	return false
 }

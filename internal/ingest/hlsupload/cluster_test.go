@@ -194,6 +194,12 @@ func (f *fakeCluster) GetStream(ctx context.Context, _ string) (metadata.StreamR
 	return record, err
 }
 
+func (f *fakeCluster) GetStreamAndEncoder(ctx context.Context, stream string) (metadata.StreamRecord, metadata.EncoderRecord, error) {
+	record, streamErr := f.GetStream(ctx, stream)
+	encoder, err := f.GetEncoder(ctx, stream)
+	return record, encoder, cmp.Or(streamErr, err)
+}
+
 func (f *fakeCluster) GetEncoder(ctx context.Context, _ string) (metadata.EncoderRecord, error) {
 	err := f.waitForEtcd(ctx)
 	f.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -52,12 +53,16 @@ type encoder struct {
 	// delayedRecording is held during recordNamedFiles.
 	delayedRecording *semaphore.Weighted
 	recordWrites     *rate.Limiter
+	// nextSwapAt is the time by which the turn can have repeated its latest swap, or nil. recordNamedFiles would make that fail too.
+	nextSwapAt atomic.Pointer[time.Time]
 
 	// Owned by the request that has the turn.
 	history      *history
 	decision     *decision
 	senders      senderTracker
 	needsRecords bool
+	// recordLoadTime is the time that the next load can take, by the latest read of the records. It is 0 if that has failed.
+	recordLoadTime time.Duration
 	// closedBroadcastID names the latest broadcast that the cluster has reported as over.
 	closedBroadcastID string
 	// lastSave is what this server knows about the segment that it has saved last, or zero after a failure.
@@ -255,6 +260,9 @@ func (e *encoder) startRun(ctx context.Context, decided *decision, c *candidate)
 // swapRecord returns errChanged unless it fails. The next history shows whether the swap has won.
 func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord) error {
 	e.invalidateHistory()
+	reserveRecord := func() { e.nextSwapAt.Store(new(time.Now().Add(e.recordLoadTime))) }
+	reserveRecord()
+	defer reserveRecord()
 	return cmp.Or(e.writeRecord(ctx, record), errChanged)
 }
 

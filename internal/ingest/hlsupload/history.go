@@ -17,7 +17,7 @@ import (
 const (
 	// historyLifetime is how long a history serves the requests that wait.
 	historyLifetime = 250 * time.Millisecond
-	// A run continues without etcd, so its files wait for the records only for optionalRecordTimeout.
+	// A run continues without etcd, so its files wait for the records only for optionalRecordTimeout, or longer if etcd is distant.
 	optionalRecordTimeout = time.Second
 	requiredRecordTimeout = 5 * time.Second
 	maxRunCount           = 8
@@ -55,7 +55,7 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 	if slices.ContainsFunc(e.queue.copyBacklog().files, e.isRoutine) { // Its save would outdate the new history.
 		return errUndecided
 	}
-	// In this order, the record of the encoder knows every run that the other two reads show.
+	// In this order, the record of the encoder knows every run that the window shows.
 	segments, err := e.service.options.Ingest.ListUploads(ctx, e.stream)
 	if err != nil && !errors.Is(err, cluster.ErrStreamUnknown) {
 		return fmt.Errorf("list the window of stream %s: %w", e.stream, err)
@@ -88,18 +88,17 @@ func (e *encoder) invalidateHistory() {
 }
 
 func (e *encoder) readRecords(ctx context.Context, loaded *history) {
-	timeout := optionalRecordTimeout
+	timeout := max(optionalRecordTimeout, e.recordLoadTime)
 	if e.needsRecords {
 		timeout, e.needsRecords = requiredRecordTimeout, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stream, err := e.service.options.Metadata.GetStream(ctx, e.stream)
-	if err != nil {
-		return
-	}
-	if record, err := e.service.options.Metadata.GetEncoder(ctx, e.stream); err == nil {
+	startedAt := time.Now()
+	e.recordLoadTime = 0
+	if stream, record, err := e.service.options.Metadata.GetStreamAndEncoder(ctx, e.stream); err == nil {
 		loaded.stream, loaded.record, loaded.hasRecords = stream, record, true
+		e.recordLoadTime = min(3*time.Since(startedAt), requiredRecordTimeout) // A read at a follower takes twice as long behind another.
 	}
 }
 

@@ -58,7 +58,7 @@ type Ingest interface {
 // Metadata is the part of *metadata.Client that the Service uses.
 type Metadata interface {
 	VerifyKey(ctx context.Context, stream, key string) error
-	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
+	GetStreamAndEncoder(ctx context.Context, stream string) (metadata.StreamRecord, metadata.EncoderRecord, error)
 	GetEncoder(ctx context.Context, stream string) (metadata.EncoderRecord, error)
 	SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) error
 }
