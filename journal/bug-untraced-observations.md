@@ -7,7 +7,7 @@
 | A small raid loses a replica while it grows | [`hosting-rule.md`](hosting-rule.md) | [Traced and fixed](bug-small-raid-loses-replica.md) |
 | An HLS viewer got 404 after a CPU shortage | [`cpu-queue.md`](cpu-queue.md) | Not reproduced. Three runs of `raid-after-shortage` (scale 0.001, seeds 1 to 3, half HLS viewers, three cores) had no 404 in 431,595 viewer exchanges. Nor had 6,252 HLS requests under 46 pauses of nodes |
 | Drops in dense and random fault runs; failovers of 5 to 7 s | [`fault-runs.md`](fault-runs.md) | Three runs at scale 0.01 on three cores. `dense` had no drop, one resume that was 15 ms late after a redirect, and failovers of up to 3.9 s. `random` seed 24 had no violation and 2.8 s. Seed 23 had 3.0 s, and one drop 2 s after a partition: by their counters, two servers had forwarded the viewer to each other. 35c2c74 breaks such cycles. With it, seed 23 had no such refusal and 3.1 s, but 256 other violations, whose samples follow a region's cut. That run is invalid, with a load generator 1 s late |
-| `stale-replica` outside a cut region that had etcd's leader | [`etcd-access.md`](etcd-access.md) | Traced, in 1 of 12 cuts. The two other members split their votes five times, so the election took 5.3 s and the takeovers over 6. Each stream with a holder in the cut region was stale meanwhile, which the promises excuse. Different election timeouts for the members were not tried |
+| `stale-replica` outside a cut region that had etcd's leader | [`etcd-access.md`](etcd-access.md) | Traced, in 1 of 12 cuts. The two other members split their votes five times, so the election took 5.3 s and the takeovers over 6. Each stream with a holder in the cut region was stale meanwhile, which the promises excuse. [Different election timeouts for the members](bug-etcd-split-votes.md) make that rarer between distant members, but slow elections between near ones, and are not merged |
 | Takeovers without a failure, at 1,000 streams | [`ingest-throughput.md`](ingest-throughput.md) | Not reproduced at a lower bitrate. Three runs of `BenchmarkIngestLoad/streams=1000` at 936a3e8, on four cores and tmpfs, had no takeover, with a p99 of 1.8, 1.8 and 0.1 s. Their segments had 400 kB instead of 1.5 MB, which would need 45 GB |
 | Joins refused beside free capacity, after a cut or a server's return | [`region-evacuation.md`](region-evacuation.md), [`late-reports.md`](late-reports.md) | After a return: not reproduced. In 15 runs on six full servers, the viewer count was within 2% of its limit 7 s after the restart. After a cut: up to 13 s of refusals in `random` seed 23, and 112 refusals in 12 other cuts. Evacuated viewers had filled the other regions, and displaced ones were refused. We infer that their admission holds kept joins from the emptied region, as they must; the holds were not logged |
 
