@@ -100,7 +100,11 @@ func (c *Client) GetEncoder(ctx context.Context, stream string) (EncoderRecord, 
 
 // GetStreamAndEncoder returns the results of GetStream and GetEncoder from one transaction.
 func (c *Client) GetStreamAndEncoder(ctx context.Context, stream string) (StreamRecord, EncoderRecord, error) {
-	record, responses, err := c.readStream(ctx, stream, clientv3.OpGet(encoderPrefix+stream))
+	return c.readStreamAndEncoder(ctx, stream, c.newStreamReader(stream))
+}
+
+func (c *Client) readStreamAndEncoder(ctx context.Context, stream string, commit commitFunc) (StreamRecord, EncoderRecord, error) {
+	record, responses, err := c.readStream(ctx, stream, commit, clientv3.OpGet(encoderPrefix+stream))
 	if err != nil {
 		return StreamRecord{}, EncoderRecord{}, err
 	}
@@ -114,13 +118,18 @@ func (c *Client) decodeEncoderRead(response *etcdserverpb.ResponseOp) (EncoderRe
 	return record, err
 }
 
-// SwapEncoder stores record if the revision is still record.Revision. The caller must read the
-// outcome with GetEncoder: a conflict may be with another attempt of the same call.
-func (c *Client) SwapEncoder(ctx context.Context, stream string, record EncoderRecord) error {
-	// Sections can be large, so the write does not share a transaction with those of other streams.
+// SwapEncoder stores record if the revision is still record.Revision, and returns what GetStreamAndEncoder would directly
+// afterwards. Only that shows the outcome: a conflict may be with another attempt of the same call.
+func (c *Client) SwapEncoder(ctx context.Context, stream string, record EncoderRecord) (StreamRecord, EncoderRecord, error) {
 	key := encoderPrefix + stream
-	if _, err := c.commitVerified(ctx, writeAccess, newConditionalWrite(key, record.Revision, clientv3.OpPut(key, encodeValue(record)))); err != nil {
-		return fmt.Errorf("swap the encoder of stream %q: %w", stream, err)
-	}
-	return nil
+	write := newConditionalWrite(key, record.Revision, clientv3.OpPut(key, encodeValue(record)))
+	return c.readStreamAndEncoder(ctx, stream, func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
+		// Sections can be large, so the write does not share a transaction with those of other streams.
+		result, err := c.commitVerified(ctx, writeAccess, append([]clientv3.Op{write}, reads...)...)
+		if err != nil {
+			return transactionResult{}, fmt.Errorf("swap its encoder: %w", err)
+		}
+		result.responses = result.responses[1 : 1+len(reads)]
+		return result, nil
+	})
 }

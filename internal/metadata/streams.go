@@ -25,12 +25,18 @@ type StreamObserver interface {
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
 // A stream without a record has Revision 0, and continues above the generation's NumberFloor.
 func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
-	record, _, err := c.readStream(ctx, stream)
+	record, _, err := c.readStream(ctx, stream, c.newStreamReader(stream))
 	return record, err
 }
 
-// readStream is GetStream. It also returns the responses to otherReads, which share its transaction.
-func (c *Client) readStream(ctx context.Context, stream string, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
+func (c *Client) newStreamReader(stream string) commitFunc {
+	return func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
+		return c.reads.commitOperations(ctx, activePrefix+stream, reads...)
+	}
+}
+
+// readStream is GetStream in a transaction of commit. It also returns the responses to otherReads, which share that transaction.
+func (c *Client) readStream(ctx context.Context, stream string, commit commitFunc, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
 	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if floor > 0 {
@@ -40,7 +46,7 @@ func (c *Client) readStream(ctx context.Context, stream string, otherReads ...cl
 	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.
 		reads = append(reads, buildKeyReads(stream)...)
 	}
-	result, err := c.reads.commitOperations(ctx, activePrefix+stream, append(reads, otherReads...)...)
+	result, err := commit(ctx, append(reads, otherReads...)...)
 	if err == nil && cached.Digest != nil {
 		err = c.cacheKeyReads(stream, result.responses[:len(reads)], result.revision, time.Time{})
 	}

@@ -82,8 +82,12 @@ func drawFastRuns(random *rand.Rand, encodings []encodedRun, runCount int, isNam
 // sendRequests returns the resulting cluster, and the log of the responses.
 func (b backlogCase) sendRequests(t *testing.T) (*fakeCluster, string) {
 	cluster, responses := &fakeCluster{recordDelay: b.recordDelay}, make([]string, len(b.requests))
+	if b.resumesAt != 0 { // Only a stream with a record has holders to wait for.
+		cluster.epoch = 1
+	}
 	synctest.Test(t, func(*testing.T) {
 		servers, startedAt := []testServer{newTestServer(cluster), newTestServer(cluster), newTestServer(cluster)}, time.Now()
+		cluster.startedAt = startedAt
 		servers[1].options.Ingest = blockedCluster{cluster, startedAt.Add(b.blockedAt), startedAt.Add(b.resumesAt)}
 		if distant := (distantCluster{cluster, b.roundTrip}); b.roundTrip != 0 {
 			servers[0].options.Ingest, servers[0].options.Metadata = distant, distant

@@ -50,7 +50,7 @@ func (e *encoder) recordNamedFiles(ctx context.Context, arrived metadata.Encoder
 		return true
 	}
 	if nextSwapAt := e.nextSwapAt.Load(); nextSwapAt == nil || !time.Now().Before(*nextSwapAt) {
-		_ = e.writeRecord(ctx, record) // The next attempt reads the outcome.
+		_, _, _ = e.writeRecord(ctx, record) // The next attempt reads the outcome.
 	}
 	return false
 }

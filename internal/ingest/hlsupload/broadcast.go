@@ -1,7 +1,6 @@
 package hlsupload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +33,14 @@ func (e *encoder) endOtherBroadcast(ctx context.Context) error {
 	if runID := parseRunID(e.history.stream.BroadcastID); !e.history.stream.Live || runID == "" || runID == e.history.current.ID {
 		return nil
 	}
-	return cmp.Or(e.endLiveBroadcast(ctx), errChanged)
+	if err := e.endLiveBroadcast(ctx); err != nil {
+		return err
+	}
+	// Directly after an end, ListUploads needs a read of etcd too.
+	if stream, record, err := e.fetchRecords(ctx, requiredRecordTimeout); err == nil {
+		e.reuseWindow(ctx, stream, record)
+	}
+	return errChanged
 }
 
 // endLiveBroadcast names the broadcast of the history, so it cannot end a later one, however late it is.

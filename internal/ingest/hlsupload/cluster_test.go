@@ -41,6 +41,8 @@ type fakeCluster struct {
 	lostCount int
 	// etcd answers nothing before etcdReturnsAt.
 	etcdReturnsAt time.Time
+	// startedAt is the origin of the times of a backlogCase.
+	startedAt time.Time
 	// recordDelay is how long the result of GetStream is in transit.
 	recordDelay time.Duration
 }
@@ -185,13 +187,18 @@ func (f *fakeCluster) waitForEtcd(ctx context.Context) error {
 func (f *fakeCluster) GetStream(ctx context.Context, _ string) (metadata.StreamRecord, error) {
 	err := f.waitForEtcd(ctx)
 	f.mu.Lock()
-	record, delay := metadata.StreamRecord{Epoch: f.epoch, Live: f.broadcastID != "", BroadcastID: f.broadcastID}, f.recordDelay
-	if !record.Live && f.lostCount < len(f.records) {
-		record.Tail = f.getTail()
-	}
+	record, delay := f.buildStreamRecord(), f.recordDelay
 	f.mu.Unlock()
 	time.Sleep(delay)
 	return record, err
+}
+
+func (f *fakeCluster) buildStreamRecord() metadata.StreamRecord {
+	record := metadata.StreamRecord{Revision: int64(f.epoch), Epoch: f.epoch, Live: f.broadcastID != "", BroadcastID: f.broadcastID}
+	if !record.Live && f.lostCount < len(f.records) {
+		record.Tail = f.getTail()
+	}
+	return record
 }
 
 func (f *fakeCluster) GetStreamAndEncoder(ctx context.Context, stream string) (metadata.StreamRecord, metadata.EncoderRecord, error) {
@@ -207,7 +214,7 @@ func (f *fakeCluster) GetEncoder(ctx context.Context, _ string) (metadata.Encode
 	return f.encoder, err
 }
 
-func (f *fakeCluster) SwapEncoder(ctx context.Context, _ string, record metadata.EncoderRecord) error {
+func (f *fakeCluster) SwapEncoder(ctx context.Context, _ string, record metadata.EncoderRecord) (metadata.StreamRecord, metadata.EncoderRecord, error) {
 	err := f.waitForEtcd(ctx)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -215,7 +222,7 @@ func (f *fakeCluster) SwapEncoder(ctx context.Context, _ string, record metadata
 		f.encoder = record
 		f.encoder.Revision++
 	}
-	return err
+	return f.buildStreamRecord(), f.encoder, err
 }
 
 // describeSaved lists the bodies, with "|" for each discontinuity and "end" if none can follow.

@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -45,12 +45,17 @@ func (d distantCluster) GetEncoder(ctx context.Context, stream string) (metadata
 	return encoder, err
 }
 
-func (d distantCluster) SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) error {
-	return d.delayCall(ctx, 2, func() error { return d.fakeCluster.SwapEncoder(ctx, stream, record) })
+func (d distantCluster) SwapEncoder(ctx context.Context, stream string, swapped metadata.EncoderRecord) (record metadata.StreamRecord, encoder metadata.EncoderRecord, err error) {
+	err = d.delayCall(ctx, 2, func() (err error) {
+		record, encoder, err = d.fakeCluster.SwapEncoder(ctx, stream, swapped)
+		return err
+	})
+	return record, encoder, err
 }
 
 func (d distantCluster) ListUploads(ctx context.Context, stream string) (records []metadata.SegmentRecord, err error) {
-	if records, err = d.fakeCluster.ListUploads(ctx, stream); err != nil { // No holder is known, so it reads etcd.
+	records, err = d.fakeCluster.ListUploads(ctx, stream)
+	if record, _ := d.GetStream(ctx, stream); !record.Live { // It reads etcd if no holder is known, and directly after an end.
 		timing.SleepFor(ctx, 3*d.roundTrip)
 	}
 	return records, err
@@ -91,17 +96,49 @@ func TestRunsAreSavedWholeFarFromEtcd(t *testing.T) {
 	}
 }
 
-// The loads and swaps of a start take longer than saveTimeout.
 func TestRunKeepsItsFirstFilesAtAnyDistanceFromEtcd(t *testing.T) {
 	encodings := []encodedRun{encodeRun(t, 'a', true)}
-	cluster, responses := drawDistantRuns(encodings, 900*time.Millisecond, true).sendRequests(t)
-	saved := strings.Join(labelSaved(cluster, encodings), " ")
-	if !strings.HasSuffix(saved, "a11") || strings.Contains(saved, "!") {
-		t.Fatalf("saved %q, expected the last file, and each with its section\n%s", saved, responses)
+	drawDistantRuns(encodings, 900*time.Millisecond, true).checkSaved(t, encodings)
+}
+
+// The first run needs a read, a swap and an upload. The successor of a killed run needs two more reads, around the end of its broadcast.
+func TestStartOfARunNeedsFewRoundTrips(t *testing.T) {
+	const roundTrip, fileCount = timeouts.PathAllowance, 8
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	drawn, random := backlogCase{roundTrip: roundTrip}, rand.New(rand.NewPCG(0, 0))
+	var endAt time.Duration
+	for _, encoded := range encodings {
+		endAt = drawn.addPacedRun(random, process{encodedRun: encoded, fileCount: fileCount, startAt: endAt + 2*fileDuration}, getRealTimeOffset)
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !strings.HasPrefix(saved, "a0") {
-			t.Errorf("saved %q, expected the first file too", saved)
+	cluster, responses := drawn.sendRequests(t)
+	if len(cluster.saved) != 2*fileCount {
+		t.Fatalf("saved %d files, expected %d\n%s", len(cluster.saved), 2*fileCount, responses)
+	}
+	for runIndex, maxCount := range []time.Duration{7, 15} {
+		sentAt := drawn.requests[runIndex*len(drawn.requests)/2].sentAt
+		if waitTime := cluster.saved[runIndex*fileCount].SavedAt.Sub(cluster.startedAt) - sentAt; waitTime > maxCount*roundTrip {
+			t.Errorf("run %d saved its first file after %v, expected at most %d round trips of %v", runIndex, waitTime, maxCount, roundTrip)
 		}
-	})
+	}
+}
+
+func TestWindowIsCompleteOnlyIfTheRecordExcludesLaterSegments(t *testing.T) {
+	listed, later := metadata.SegmentRecord{Info: segment.Info{Number: 7}}, metadata.SegmentRecord{Info: segment.Info{Number: 8}}
+	for name, test := range map[string]struct {
+		stream                            metadata.StreamRecord
+		isEmptyComplete, isListedComplete bool
+	}{
+		"absent":      {metadata.StreamRecord{}, true, false},
+		"provisional": {metadata.StreamRecord{IsProvisional: true}, false, false},
+		"retired":     {metadata.StreamRecord{Revision: 1, Retired: true, Tail: listed}, true, false},
+		"ended":       {metadata.StreamRecord{Revision: 1, Tail: listed}, false, true},
+		"ended later": {metadata.StreamRecord{Revision: 1, Tail: later}, false, false},
+		"live":        {metadata.StreamRecord{Revision: 1, Live: true, Tail: listed}, false, false},
+		"unresolved":  {metadata.StreamRecord{Revision: 1, Tail: listed, Ranges: []metadata.EpochRange{{First: 8, Last: 9, Unresolved: true}}}, false, false},
+	} {
+		isEmptyComplete, isListedComplete := isWindowComplete(nil, test.stream), isWindowComplete([]metadata.SegmentRecord{listed}, test.stream)
+		if isEmptyComplete != test.isEmptyComplete || isListedComplete != test.isListedComplete {
+			t.Errorf("%s: got %v for an empty window and %v for one that ends at 7, expected %v and %v", name, isEmptyComplete, isListedComplete, test.isEmptyComplete, test.isListedComplete)
+		}
+	}
 }

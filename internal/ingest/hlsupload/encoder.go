@@ -263,11 +263,15 @@ func (e *encoder) swapRecord(ctx context.Context, record metadata.EncoderRecord)
 	reserveRecord := func() { e.nextSwapAt.Store(new(time.Now().Add(e.recordLoadTime))) }
 	reserveRecord()
 	defer reserveRecord()
-	return cmp.Or(e.writeRecord(ctx, record), errChanged)
+	stream, swapped, err := e.writeRecord(ctx, record)
+	if err == nil {
+		e.reuseWindow(ctx, stream, swapped)
+	}
+	return cmp.Or(err, errChanged)
 }
 
 // writeRecord attempts the swap of record within the encoder's limit. It needs no turn.
-func (e *encoder) writeRecord(ctx context.Context, record metadata.EncoderRecord) error {
+func (e *encoder) writeRecord(ctx context.Context, record metadata.EncoderRecord) (metadata.StreamRecord, metadata.EncoderRecord, error) {
 	byteCount := minRecordBytes + max(len(record.Waiting)-maxWaitingCount, 0)*waitingFileBytes
 	for _, section := range record.Sections {
 		byteCount += len(section.Body)
@@ -276,7 +280,7 @@ func (e *encoder) writeRecord(ctx context.Context, record metadata.EncoderRecord
 		byteCount += len(recorded.Section)
 	}
 	if !e.recordWrites.AllowN(time.Now(), byteCount) {
-		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
+		return metadata.StreamRecord{}, metadata.EncoderRecord{}, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
 			"the restarts and initialization sections of the stream exceed %d bytes/s", recordBytesPerSecond).WithRetryAfter(time.Second)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requiredRecordTimeout)

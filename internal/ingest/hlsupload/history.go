@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -36,6 +37,8 @@ type history struct {
 	// earlier has the other runs with that key, and all has the runs of every key. Both are oldest first.
 	earlier, all []*run
 
+	// segments is the listing of the window.
+	segments []metadata.SegmentRecord
 	// record is that of the previous history unless hasRecords.
 	record     metadata.EncoderRecord
 	stream     metadata.StreamRecord
@@ -55,14 +58,72 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 	if slices.ContainsFunc(e.queue.copyBacklog().files, e.isRoutine) { // Its save would outdate the new history.
 		return errUndecided
 	}
-	// In this order, the record of the encoder knows every run that the window shows.
-	segments, err := e.service.options.Ingest.ListUploads(ctx, e.stream)
-	if err != nil && !errors.Is(err, cluster.ErrStreamUnknown) {
+	loaded := &history{record: previous.record}
+	if err := e.readWindow(ctx, loaded); err != nil {
 		return fmt.Errorf("list the window of stream %s: %w", e.stream, err)
 	}
-	loaded := &history{record: previous.record, advancedAt: previous.advancedAt}
-	e.readRecords(ctx, loaded)
-	loaded.assignSegments(segments, e.keyDigest)
+	if !loaded.hasRecords { // In this order, the record of the encoder knows every run that the window shows.
+		e.readRecords(ctx, loaded)
+	}
+	e.installHistory(ctx, loaded)
+	return nil
+}
+
+// readWindow sets loaded.segments. ListUploads needs etcd to find that a stream has no window. So while no segment
+// is known, the records are read at the same time, and are set instead if they show that.
+func (e *encoder) readWindow(ctx context.Context, loaded *history) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var read sync.WaitGroup
+	var early history
+	if len(e.history.segments) == 0 {
+		read.Go(func() {
+			stream, record, err := e.fetchRecords(ctx, requiredRecordTimeout)
+			if err == nil && isWindowComplete(nil, stream) {
+				early = history{stream: stream, record: record, hasRecords: true}
+				cancel()
+			}
+		})
+	}
+	segments, err := e.service.options.Ingest.ListUploads(ctx, e.stream)
+	loaded.segments = segments
+	isUnknown := errors.Is(err, cluster.ErrStreamUnknown)
+	if !isUnknown {
+		cancel()
+	}
+	read.Wait()
+	if early.hasRecords && len(loaded.segments) == 0 {
+		*loaded, e.needsRecords = early, false
+	} else if !isUnknown {
+		return err
+	}
+	return nil
+}
+
+// isWindowComplete reports whether stream shows that no segment was saved after segments, the result of ListUploads.
+func isWindowComplete(segments []metadata.SegmentRecord, stream metadata.StreamRecord) bool {
+	switch {
+	case stream.Live || stream.IsProvisional:
+		return false
+	case len(segments) == 0:
+		return stream.Revision == 0 || stream.Retired
+	}
+	isUnresolved := func(closed metadata.EpochRange) bool { return closed.Unresolved }
+	return !stream.Retired && segments[len(segments)-1].Number == stream.Tail.Number && !slices.ContainsFunc(stream.Ranges, isUnresolved)
+}
+
+// reuseWindow replaces a load if stream, which was read with record after e.history, shows that the window has not grown.
+func (e *encoder) reuseWindow(ctx context.Context, stream metadata.StreamRecord, record metadata.EncoderRecord) {
+	if isWindowComplete(e.history.segments, stream) {
+		e.installHistory(ctx, &history{segments: e.history.segments, record: record, stream: stream, hasRecords: true})
+	}
+}
+
+// installHistory builds the runs of loaded from its segments and records, and makes it e.history.
+func (e *encoder) installHistory(ctx context.Context, loaded *history) {
+	previous := e.history
+	loaded.advancedAt = previous.advancedAt
+	loaded.assignSegments(loaded.segments, e.keyDigest)
 	if current := loaded.current; current != nil {
 		e.describeNewestFile(ctx, current, previous.current)
 		if known := previous.current; known == nil || known.ID != current.ID || known.newest.Number != current.newest.Number {
@@ -70,7 +131,6 @@ func (e *encoder) refreshHistory(ctx context.Context, since time.Time) error {
 		}
 	}
 	loaded.loadedAt, e.history = time.Now(), loaded
-	return nil
 }
 
 // getHistoryLifetime is shorter while several servers save a backlog. Each file then waits until its server has seen the previous one's save.
@@ -92,14 +152,22 @@ func (e *encoder) readRecords(ctx context.Context, loaded *history) {
 	if e.needsRecords {
 		timeout, e.needsRecords = requiredRecordTimeout, false
 	}
+	e.recordLoadTime = 0
+	if stream, record, err := e.fetchRecords(ctx, timeout); err == nil {
+		loaded.stream, loaded.record, loaded.hasRecords = stream, record, true
+	}
+}
+
+// fetchRecords sets e.recordLoadTime if it succeeds.
+func (e *encoder) fetchRecords(ctx context.Context, timeout time.Duration) (metadata.StreamRecord, metadata.EncoderRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	startedAt := time.Now()
-	e.recordLoadTime = 0
-	if stream, record, err := e.service.options.Metadata.GetStreamAndEncoder(ctx, e.stream); err == nil {
-		loaded.stream, loaded.record, loaded.hasRecords = stream, record, true
+	stream, record, err := e.service.options.Metadata.GetStreamAndEncoder(ctx, e.stream)
+	if err == nil {
 		e.recordLoadTime = min(3*time.Since(startedAt), requiredRecordTimeout) // A read at a follower takes twice as long behind another.
 	}
+	return stream, record, err
 }
 
 // requireRecords returns errRecordsRequired if the history lacks them. The next load then waits longer.

@@ -82,6 +82,10 @@ func (e *encoder) storeSection(ctx context.Context, section metadata.Initializat
 		if err := e.service.verifyKey(ctx, e.stream, e.key); err != nil {
 			return err
 		}
+		decided := e.getDecision()
+		if first := decided.findClaimant(section); first != nil { // The swap of the start stores section.
+			return e.startRun(ctx, decided, first)
+		}
 		later := slices.DeleteFunc(e.listSections(), func(other metadata.InitializationSection) bool { // One write stores a burst.
 			return !other.CompletedAt.After(section.CompletedAt) || hasRequest(record.Sections, other.RequestID)
 		})
@@ -90,6 +94,18 @@ func (e *encoder) storeSection(ctx context.Context, section metadata.Initializat
 		}
 		return e.swapRecord(ctx, record)
 	})
+}
+
+// findClaimant returns the file that starts a run with section as the next step, or nil.
+func (d *decision) findClaimant(section metadata.InitializationSection) *candidate {
+	next := d.selectNext()
+	if next == nil || !next.isLocal || next.isContinuation || !next.needsSection() || !d.loadedAt.After(next.receivedAt) || d.findDisplacedRun(next.file) != nil {
+		return nil
+	}
+	if selected, _ := d.selectSection(next, arrivalDelay); selected == nil || selected.RequestID != section.RequestID {
+		return nil
+	}
+	return next
 }
 
 // listSections returns the sections of the encoder's key, in the record or at this server, that no run has claimed.

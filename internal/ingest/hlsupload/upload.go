@@ -60,7 +60,7 @@ type Metadata interface {
 	VerifyKey(ctx context.Context, stream, key string) error
 	GetStreamAndEncoder(ctx context.Context, stream string) (metadata.StreamRecord, metadata.EncoderRecord, error)
 	GetEncoder(ctx context.Context, stream string) (metadata.EncoderRecord, error)
-	SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) error
+	SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) (metadata.StreamRecord, metadata.EncoderRecord, error)
 }
 
 // Options configures a Service.
