@@ -138,18 +138,28 @@ func TestRandomFastRunsAreAllSaved(t *testing.T) {
 	})
 }
 
-func TestNamedFastRunsAtSeveralServersAreAllSaved(t *testing.T) {
-	checkBacklogs(t, func(random *rand.Rand, encodings []encodedRun) backlogCase {
-		drawn, serverCount, isRandom := drawFastRuns(random, encodings, 6, true), 2+random.IntN(2), random.IntN(2) == 0
-		drawn.description += fmt.Sprintf(", %d servers, random %v", serverCount, isRandom)
-		for index := range drawn.requests {
-			if drawn.requests[index].serverIndex = index % serverCount; isRandom {
-				drawn.requests[index].serverIndex = random.IntN(serverCount)
-			}
-			drawn.requests[index].sentAt += drawDuration(random, 10*time.Millisecond) // The balancer reorders them.
+func drawRunsAtSeveralServers(random *rand.Rand, encodings []encodedRun) backlogCase {
+	drawn, serverCount, isRandom := drawFastRuns(random, encodings, 6, true), 2+random.IntN(2), random.IntN(2) == 0
+	drawn.description += fmt.Sprintf(", %d servers, random %v", serverCount, isRandom)
+	for index := range drawn.requests {
+		if drawn.requests[index].serverIndex = index % serverCount; isRandom {
+			drawn.requests[index].serverIndex = random.IntN(serverCount)
 		}
-		return drawn
-	})
+		drawn.requests[index].sentAt += drawDuration(random, 10*time.Millisecond) // The balancer reorders them.
+	}
+	return drawn
+}
+
+func TestNamedFastRunsAtSeveralServersAreAllSaved(t *testing.T) {
+	checkBacklogs(t, drawRunsAtSeveralServers)
+}
+
+// With these seeds, requests keep arriving at the server of the earlier run until the first file of the later run has waited for pollInterval.
+func TestArrivalsDoNotPostponeTheRecordOfAWaitingFile(t *testing.T) {
+	for seed, isMP4 := range map[uint64]bool{41: true, 467: true, 515: false} {
+		encodings := []encodedRun{encodeRun(t, 'a', isMP4), encodeRun(t, 'b', isMP4), encodeRun(t, 'c', isMP4)}
+		drawRunsAtSeveralServers(rand.New(rand.NewPCG(seed, 0)), encodings).checkSaved(t, encodings)
+	}
 }
 
 // A directory node that resumes forwards the requests that have waited for it in any order.

@@ -86,6 +86,7 @@ func newEncoder(service *Service, stream, key string) *encoder {
 
 // repeatStep calls step with the turn until it succeeds, fails for good, or ctx ends.
 func (e *encoder) repeatStep(ctx context.Context, step func() error) error {
+	firstPollAt := time.Now().Add(pollInterval + time.Millisecond)
 	for err := errUndecided; ; {
 		changed := e.queue.getChanged()
 		if e.turn.Acquire(ctx, 1) != nil {
@@ -97,7 +98,11 @@ func (e *encoder) repeatStep(ctx context.Context, step func() error) error {
 		case !isTransient:
 			return err
 		case errors.Is(err, errUndecided):
-			_ = timing.WaitForChange(ctx, changed, pollInterval) // Acquire reports the end of ctx.
+			// Changes do not postpone the first poll. It records a file before another server starts the run of a later one.
+			if delay = time.Until(firstPollAt); delay <= 0 {
+				delay = pollInterval
+			}
+			_ = timing.WaitForChange(ctx, changed, delay) // Acquire reports the end of ctx.
 		case !errors.Is(err, errChanged):
 			timing.SleepFor(ctx, delay)
 		}
