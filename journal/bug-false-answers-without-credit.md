@@ -14,7 +14,10 @@ slot has 2 s of credit, which is within its hold, and pays all that it has. One 
 An independent, model-run test still got 14 refusals in 1,918 switches: a request overtook the end of the one that its viewer had canceled. Three other open requests are now tolerated, and
 `SwitchStream` to the current stream cancels nothing.
 
-**Cost.** A loop of single repeats gains one segment in 2 s, as a loop of switches always could. Five concurrent requests with one token can still be refused, and so can a resume at a
+**Cost.** A loop of single repeats gains one segment in 2 s, as a loop of switches always could. Concurrent requests with one token can still be refused, and so can a resume at a
 server where the viewer spent its last credit under 2 s ago.
+
+074a7c2 refused none of them. In the package's fixture, 2 to 8 concurrent repeats without credit got the false 204 or 410 there, unless one got the next segment. Today one more gets the repeat, and the rest get 503.
+The documents said that this takes five requests, but it takes two: the tolerance lets four wait for the credit, which pays for one body in 2 s. Serving all four would let one token take the bandwidth of four viewers.
 
 **Tests.** `TestViewerWithoutCreditGetsNoFalseAnswer`, `TestViewerWithOneRequestAtATimeIsNeverRefusedForCredit`.
