@@ -23,6 +23,9 @@ After a crash such a session gets the longest segment that its next server knows
 | A moved session got 2, 9, and 2 after a pause of 50 s | `?target_duration=` replaced the recovery, but has no rise after the move | It is only a lower bound. A moved session whose start its new server does not know now waits for a listing too | `TestMovedSessionRecoversALaterRiseOfItsTargetDuration` |
 | With segments of 0.1 s, a session got 1, 9, and 1 after a crash | The index keeps 1,000 segments, and the long one had not expired yet | A trimmed segment counts like an expired one | `TestTargetDurationCountsASegmentBeforeTheIndex` |
 
+**A viewer that entered again with its token** got 9 from its earlier session, and 2 after a crash. A later model-run test found that, also at 074a7c2. The server remembered one value for each viewer.
+It now remembers the start from which the value counts, and recovers the value for any other start from the window. Test: `TestSessionsOfOneViewerKeepTheirOwnTargetDurations`.
+
 **Attempt: the session's URL.** Before a playlist with a higher value, the server sent a cacheable 301 to itself with `?target_duration=`. After a segment of 9 s, in the package's fixture:
 
 | The next server is asked for | Its value |

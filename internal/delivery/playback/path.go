@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -36,7 +37,12 @@ type sessionPath struct {
 	targetDuration time.Duration
 	// startNumber is the oldest segment of a rewind session at its entry, from the query, or 0 if that is unknown.
 	startNumber uint64
+	// skipsBacklog is true for a player that keeps only chromiumQueueLength new segments of a reload, by the request's headers.
+	skipsBacklog bool
 }
+
+// getStartNumber returns the oldest segment that counts for the session's target duration, or 0 if that is unknown.
+func (p sessionPath) getStartNumber() uint64 { return cmp.Or(p.firstNumber, p.startNumber) }
 
 // getSlotClaims returns the claims that identify the session's slot.
 func (p sessionPath) getSlotClaims() token.Claims {
@@ -66,7 +72,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
 	}
 	path.viewerID, path.targetDuration = claims.ViewerID, parseTargetDuration(request.URL)
-	path.startNumber = parseStartNumber(request.URL)
+	path.startNumber, path.skipsBacklog = parseStartNumber(request.URL), isChromiumPlayer(request)
 	return path, claims, nil
 }
 

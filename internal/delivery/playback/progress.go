@@ -1,7 +1,6 @@
 package playback
 
 import (
-	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/replica"
@@ -23,10 +22,13 @@ const (
 // progress describes the latest playlist of a session on this server.
 type progress struct {
 	firstNumber, lastNumber uint64
-	targetDuration          time.Duration
+	// targetDuration counts the segments from startNumber. A viewer that enters again has sessions with different starts.
+	targetDuration time.Duration
+	startNumber    uint64
 	// isLive is false for a rewind playlist, which a live one of the same viewer does not bound.
 	isLive   bool
 	listedAt time.Time
+	skips    skipTags
 }
 
 // mediaPlaylist is the content of a session's playlist.
@@ -54,9 +56,13 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	// A viewer that has been admitted anew may have had later playlists elsewhere, so previous has only lower bounds.
 	hasPrevious = hasPrevious && !previous.listedAt.Before(admittedAt)
 	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
+	startNumber := path.getStartNumber()
+	hasSameStart := previous.startNumber == startNumber
+	if startNumber > previous.startNumber {
+		previous.targetDuration = 0
+	}
 	listed := mediaPlaylist{infos: infos, targetDuration: max(time.Second, path.targetDuration, previous.targetDuration)}
-	startNumber := cmp.Or(path.firstNumber, path.startNumber)
-	if oldestNumber := infos[0].Number; !hasPrevious && (startNumber != 0 || path.targetDuration == 0) && oldestNumber > max(startNumber, 1) {
+	if oldestNumber := infos[0].Number; (!hasPrevious || !hasSameStart) && (startNumber != 0 || path.targetDuration == 0) && oldestNumber > max(startNumber, 1) {
 		// A server that has failed may have listed the session's earlier segments. path.targetDuration has only those before a redirect.
 		if index.listedThrough+1 < oldestNumber {
 			return mediaPlaylist{}, errListingNeeded
@@ -77,9 +83,15 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		}
 		listed.infos = infos[start:]
 	}
+	skips := previous.skips
+	if path.skipsBacklog && !isMP4(newest.Info) { // Chromium closes a gap in fMP4 timestamps by itself.
+		skips.addTag(listed.infos, previous.lastNumber)
+		skips.applyTags(listed.infos)
+	}
 	listed.hasEnded = snapshot.Ended && index.isPastRestart(newest)
 	index.sessions[path.viewerID] = progress{
 		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
+		startNumber: startNumber, skips: skips,
 	}
 	return listed, nil
 }
@@ -102,13 +114,17 @@ func (c *catalog) beginSession(path sessionPath) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
-	if previous, isKnown := index.sessions[path.viewerID]; !isKnown || previous.isLive != isLive {
-		initial := progress{isLive: isLive, listedAt: index.usedAt}
+	initial, isKnown := index.sessions[path.viewerID]
+	if !isKnown || initial.isLive != isLive {
+		initial = progress{isLive: isLive, listedAt: index.usedAt}
+	}
+	if initial.startNumber != path.getStartNumber() {
+		initial.startNumber, initial.targetDuration = path.getStartNumber(), 0
 		if path.startNumber != 0 { // Its next server counts that segment too, even if it leaves the window before the first playlist.
 			initial.targetDuration = index.findLongestDuration(path.startNumber, index.newest.Number)
 		}
-		index.sessions[path.viewerID] = initial
 	}
+	index.sessions[path.viewerID] = initial
 }
 
 // slideStart raises the target duration for each segment in turn, and returns the index at which a live playlist

@@ -85,6 +85,9 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 		previous := s.catalog.getProgress(path.stream, path.viewerID)
 		targetDuration := max(path.targetDuration, previous.targetDuration)
 		s.redirects.recordRedirect(path.stream, targetDuration)
+		if previous.startNumber != path.getStartNumber() { // The bounds are those of another session of this viewer.
+			return path.buildPath(file)
+		}
 		if resource == resourcePlaylist {
 			setTargetDuration(request.URL, targetDuration)
 		}

@@ -143,3 +143,41 @@ func TestTargetDurationCountsASegmentBeforeTheIndex(t *testing.T) {
 		})
 	}
 }
+
+// The viewer enters again with its token, and may still use the URL of its earlier session.
+func TestSessionsOfOneViewerKeepTheirOwnTargetDurations(t *testing.T) {
+	for _, entryFile := range []string{"index.m3u8", "rewind.m3u8"} {
+		for _, order := range [][]int{{0, 1, 0}, {1, 0, 1}} {
+			synctest.Test(t, func(t *testing.T) {
+				first, backup := newFixture(t), newFixture(t)
+				saveSegments := func(count int, duration time.Duration) {
+					for range count {
+						time.Sleep(duration)
+						for _, server := range []*fixture{first, backup} {
+							server.saveSegments(1, func(next *segment.Segment) { next.Duration = duration })
+						}
+					}
+				}
+				expectTargetDuration := func(server *fixture, target string, expected int) {
+					t.Helper()
+					if playlist := server.sendGet(target).Body.String(); !strings.Contains(playlist, fmt.Sprintf("TARGETDURATION:%d\n", expected)) {
+						t.Errorf("%s, order %v: %s starts with %.60q, expected a target duration of %d", entryFile, order, target, playlist, expected)
+					}
+				}
+				saveSegments(3, 2*time.Second)
+				earlierURL := first.joinStream(t, entryFile)
+				saveSegments(1, 9*time.Second)
+				for range 20 {
+					saveSegments(10, 2*time.Second)
+					expectTargetDuration(first, earlierURL, 9)
+				}
+				urls, expected := []string{earlierURL, first.joinStream(t, entryFile)}, []int{9, 2}
+				for _, index := range order {
+					first.openErrors = []error{&delivery.Redirect{Target: first.members[1], Token: first.SignToken(), Moved: true}}
+					expectTargetDuration(backup, first.sendGet(urls[index]).Header().Get("Location"), expected[index])
+					expectTargetDuration(first, urls[index], expected[index])
+				}
+			})
+		}
+	}
+}
