@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"text/tabwriter"
 
 	"bitlark.example/bitlark/client"
@@ -35,6 +36,9 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Incomplete }) {
+		fmt.Fprintln(os.Stderr, "Warning: some nodes have not answered, so the figures are incomplete. bitlark status names them.")
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(streams)

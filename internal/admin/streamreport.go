@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -25,6 +26,8 @@ type streamReport struct {
 	ViewerCounts map[string]int `json:"viewer_counts"`
 	// UnreachableRegions are missing from ViewerCounts.
 	UnreachableRegions []string `json:"-"`
+	// IsIncomplete is true if a region or a live node has not answered.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
 func formatSelection(selection health.Selection) string {
@@ -53,9 +56,11 @@ func (s *Service) collectStreams(ctx context.Context, selection health.Selection
 		if report, isAnswered := callRegion[streamReport](ctx, s.options.Transport, roster, region, pathStreams+formatSelection(selection)); isAnswered {
 			return report
 		}
-		return streamReport{Uploads: s.pollUploads(ctx, region, selection, regionTimeout), UnreachableRegions: []string{region}}
+		uploads, _ := s.pollUploads(ctx, region, selection, regionTimeout)
+		return streamReport{Uploads: uploads, UnreachableRegions: []string{region}, IsIncomplete: true}
 	}) {
 		total.Uploads.MergeReports(report.Uploads)
+		total.IsIncomplete = total.IsIncomplete || report.IsIncomplete
 		total.UnreachableRegions = append(total.UnreachableRegions, report.UnreachableRegions...)
 		for stream, count := range report.ViewerCounts {
 			total.ViewerCounts[stream] += count
@@ -65,14 +70,17 @@ func (s *Service) collectStreams(ctx context.Context, selection health.Selection
 }
 
 func (s *Service) collectOwnStreams(ctx context.Context, selection health.Selection) streamReport {
+	uploads, isIncomplete := s.pollUploads(ctx, s.options.Self.Region, selection, nodeTimeout)
 	return streamReport{
-		Uploads:      s.pollUploads(ctx, s.options.Self.Region, selection, nodeTimeout),
+		Uploads:      uploads,
+		IsIncomplete: isIncomplete,
 		ViewerCounts: s.options.Directory.CountViewers(selection.IncludesAll, selection.Names),
 	}
 }
 
-// pollUploads omits what only a node that does not answer knows.
-func (s *Service) pollUploads(ctx context.Context, region string, selection health.Selection, timeout time.Duration) health.Reports {
+// pollUploads omits what only a node that does not answer knows, and reports whether a live one has not.
+func (s *Service) pollUploads(ctx context.Context, region string, selection health.Selection, timeout time.Duration) (health.Reports, bool) {
+	var isIncomplete atomic.Bool
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	roster, path, total := s.options.Metadata.GetRoster(), pathUploads+formatSelection(selection), make(health.Reports)
@@ -81,13 +89,16 @@ func (s *Service) pollUploads(ctx context.Context, region string, selection heal
 		if member.ID == s.options.Self.ID {
 			return s.options.Uploads.ListReports(selection)
 		} else if member.Live {
-			reports, _ = callNode[health.Reports](ctx, s.options.Transport, http.MethodGet, member.ID, path)
+			var err error
+			if reports, err = callNode[health.Reports](ctx, s.options.Transport, http.MethodGet, member.ID, path); err != nil {
+				isIncomplete.Store(true)
+			}
 		}
 		return reports
 	}) {
 		total.MergeReports(reports)
 	}
-	return total
+	return total, isIncomplete.Load()
 }
 
 func newUploadsHandler(uploads *health.Tracker) http.Handler {

@@ -78,7 +78,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
 	location := s.options.Directory.GetLocation(stream)
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
-	condition.DeclaredBitrateBps = location.BitrateBps
+	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete
 	return api.StreamSummary{StreamCondition: condition, ViewerCount: report.ViewerCounts[stream]}
 }
 

@@ -157,6 +157,19 @@ func TestListWaitsForAWatchThatIsBehindEtcd(t *testing.T) {
 	}
 }
 
+func TestHealthStatesThatANodeHasNotAnswered(t *testing.T) {
+	// The entry is node-13. Node-14 owns the stream in the region of node-0, and node-27 is in the entry's region.
+	for _, silentNode := range []string{"", "node-0", "node-14", "node-27"} {
+		f := newFakeFleet(t, fleetRegionCount, 1)
+		f.handlers[silentNode] = http.NotFoundHandler()
+		summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0])
+		streams, listErr := f.admin.ListStreams(t.Context())
+		if expected := silentNode != ""; err != nil || listErr != nil || summary.Incomplete != expected || streams[0].Incomplete != expected {
+			t.Errorf("without node %q: health %+v (%v) and list %+v (%v), expected Incomplete = %v", silentNode, summary, err, streams, listErr, expected)
+		}
+	}
+}
+
 // BenchmarkFullScale includes the work of all 1,214 nodes, without a network and without caches.
 func BenchmarkFullScale(b *testing.B) {
 	f := newFakeFleet(b, 1200, 60_000)

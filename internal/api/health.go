@@ -47,6 +47,8 @@ type StreamHealth struct {
 	// RejectedUploadCount counts error responses, also those whose retry has succeeded.
 	RejectedUploadCount uint64           `json:"rejected_upload_count"`
 	LastRejection       *UploadRejection `json:"last_rejection,omitempty"`
+	// Incomplete is true if a region or a live node has not answered, so the figures may be too low or absent.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // UploadRejection is the error response of Node to an upload.

@@ -1,0 +1,14 @@
+# A stream's health omitted silent nodes without saying so
+
+**Found by** an independent, model-run test with a record of requests.
+
+**Symptom.** Across a failed link to the owner's region, `/health` and `bitlark streams` showed no bitrate, no save and no drops for a stream that saved each second and had three drops.
+
+**Cause.** The figures are in the memory of the nodes. The poll ignored each node that did not answer, and `/health` also discarded the unreachable regions.
+
+**Fix.** Each stream's figures have `incomplete` if a region or a live node has not answered, and `bitlark streams` warns of it. The same real case shows both.
+A 503 was rejected: one failed region would hide the health of every stream, when operators need it most.
+
+**Cost.** One field, which 074a7c2 ignores. A directory node of that version does not report the silent nodes of its region.
+
+**Test.** `TestHealthStatesThatANodeHasNotAnswered`.
