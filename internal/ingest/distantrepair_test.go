@@ -71,9 +71,14 @@ func expectDistantRepair(t *testing.T, roundTrip time.Duration, shapes ...window
 
 // countMissingAfterRepairTime returns how many segments of shapes a backup lacks 60 s after the loss of its disk.
 func countMissingAfterRepairTime(t *testing.T, roundTrip time.Duration, shapes ...windowShape) int {
+	return countMissingAfterRepairOnPath(t, roundTrip, addLatency, shapes...)
+}
+
+// countMissingAfterRepairOnPath is countMissingAfterRepairTime with wrapConnection in place of addLatency.
+func countMissingAfterRepairOnPath(t *testing.T, roundTrip time.Duration, wrapConnection func(net.Conn, *atomic.Int64) net.Conn, shapes ...windowShape) int {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
 	c, latency, expectedCount := startCluster(t, 2, 1), new(atomic.Int64), 0
-	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return addLatency(connection, latency) }
+	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return wrapConnection(connection, latency) }
 	for shapeIndex, shape := range shapes {
 		for index := range shape.segmentCount {
 			for streamIndex := range shape.streamCount {
@@ -121,6 +126,45 @@ func TestRepairOfMixedSegmentsFromADistantSourceEndsInTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The large segments take 53.1 s of the link, so the small ones must not need round trips after them.
+func TestRepairOfSmallSegmentsKeepsUpWithThatOfLargeOnes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		expectDistantRepair(t, 600*time.Millisecond, windowShape{54, 30, testMaxSegmentBytes, 7 * time.Second}, windowShape{32, 150, 1, 50 * time.Millisecond})
+	})
+}
+
+// slowProtocolConn needs 2 s for a segment if its handshake names protocol.
+type slowProtocolConn struct {
+	slowPathConn
+	protocol  string
+	slowCount *atomic.Int64
+}
+
+func (c slowProtocolConn) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(c.protocol)) {
+		c.timePerByte.Store(int64(2 * time.Second / testMaxSegmentBytes))
+		c.slowCount.Add(1)
+	}
+	return c.slowPathConn.Write(data)
+}
+
+// A quarter of the segments would take 150 s on the slow connection.
+func TestOneSlowConnectionDoesNotMakeARepairLate(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var slowCount atomic.Int64
+		wrapConnection := func(connection net.Conn, latency *atomic.Int64) net.Conn {
+			return slowProtocolConn{slowPathConn{addLatency(connection, latency), new(atomic.Int64)}, "ingest-repair-1", &slowCount}
+		}
+		missingCount := countMissingAfterRepairOnPath(t, 170*time.Millisecond, wrapConnection, windowShape{10, 30, testMaxSegmentBytes, 7 * time.Second})
+		if slowCount.Load() != 1 {
+			t.Fatalf("%d connections were slow, expected 1", slowCount.Load())
+		}
+		if missingCount != 0 {
+			t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
+		}
+	})
 }
 
 // fullLinkShape takes 54.1 s of the link.

@@ -24,6 +24,9 @@ type peer struct {
 	repairRates   repairRates
 	bodySentAt    time.Time // The last segment that this server sent on the connection for saves.
 	disconnected  bool
+	// pendingFetchBytes has the estimated size of the answers that each repair connection owes. A fetch uses the
+	// connection with the least, so all pass TCP's slow start together, and a slow one gets fewer fetches.
+	pendingFetchBytes [RepairConnectionCount]int64
 }
 
 func (n *Node) openPeer(id cluster.NodeID) *peer {
@@ -91,7 +94,7 @@ func (n *Node) sendPings() {
 	}
 	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
 		isInRepair := p.repairRates.neededBps > 0 || p.repairRates.requested.getBps(n.now) > 0 // A former holder pings nobody.
-		return !isInRepair && n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
+		return !isInRepair && slices.Max(p.pendingFetchBytes[:]) == 0 && n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
 	})
 }
 

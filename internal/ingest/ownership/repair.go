@@ -31,8 +31,8 @@ type repair struct {
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
-	// extraFetchCount also overrides the limits. It grows with each answer that has waited for less than a round trip, so a
-	// long path does not leave the source's link idle. A refusal or a failure halves it.
+	// extraFetchCount also overrides the limits. It grows with each answer that has waited for less than a round trip, or that
+	// finds isRepairLagging, so a long path does not leave the source's link idle. A refusal or a failure halves it.
 	extraFetchCount int
 	// urgentRanges is the partner's StreamStatus.UncopiedRanges.
 	urgentRanges numberRanges
@@ -58,6 +58,9 @@ type fetch struct {
 	startedAt time.Time
 	// sourceIndex selects source, and failedCount is the number of sources that have failed for key.
 	sourceIndex, failedCount int
+	// estimatedBytes counts toward peer.pendingFetchBytes[connectionIndex] of source.
+	connectionIndex int
+	estimatedBytes  int64
 }
 
 // listMissing returns the saved segments of the window of which this holder has no intact copy, ascending.
@@ -129,9 +132,8 @@ func (s *stream) advanceRepair() {
 		r.retries, r.isStalled, r.extraFetchCount = nil, false, 0
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
-	windowCount := len(s.window.entries) + r.countFetchable()
-	r.extraFetchCount = min(r.extraFetchCount, windowCount/minRepairRoundTrips)
-	minFetchLimit := 1 + windowCount/maxRepairRoundTrips + r.extraFetchCount
+	r.extraFetchCount = min(r.extraFetchCount, s.countWindowSegments()/minRepairRoundTrips)
+	minFetchLimit := s.getBaseFetchLimit() + r.extraFetchCount
 	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
 	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
@@ -145,16 +147,30 @@ func (s *stream) advanceRepair() {
 			continue
 		}
 		source := s.getRepairSource(next.sourceIndex)
-		next.source, next.startedAt = source, n.now
+		p := n.openPeer(source)
+		next.source, next.startedAt, next.estimatedBytes = source, n.now, max(int64(s.estimateSegmentSize()), 1)
+		next.connectionIndex = slices.Index(p.pendingFetchBytes[:], slices.Min(p.pendingFetchBytes[:]))
+		p.pendingFetchBytes[next.connectionIndex] += next.estimatedBytes
 		r.fetches = append(r.fetches, next)
 		n.fetchCount++
-		rates := &n.openPeer(source).repairRates
 		request := &ingestpb.Fetch{
-			Epoch: key.epoch, Number: key.number, NeededBps: rates.neededBps, RequiredBps: rates.requiredBps,
-			ConnectionIndex: uint32(key.number % RepairConnectionCount),
+			Epoch: key.epoch, Number: key.number, NeededBps: p.repairRates.neededBps, RequiredBps: p.repairRates.requiredBps,
+			ConnectionIndex: uint32(next.connectionIndex),
 		}
 		s.sendMessage(source, &ingestpb.Message{Kind: &ingestpb.Message_Fetch{Fetch: request}}, nil)
 	}
+}
+
+func (s *stream) countWindowSegments() int { return len(s.window.entries) + s.repair.countFetchable() }
+
+// getBaseFetchLimit returns the number of fetches that s may have in flight, whatever other streams have.
+func (s *stream) getBaseFetchLimit() int { return 1 + s.countWindowSegments()/maxRepairRoundTrips }
+
+// isRepairLagging reports whether s, even with one more fetch, needs more rounds of fetches than the mean byte that is missing
+// from source p. It would then end after the others, on an idle link. The fetches that prevent this add about baseFetchBytes at most.
+func (s *stream) isRepairLagging(p *peer) bool {
+	fetchLimit, rates := s.getBaseFetchLimit()+s.repair.extraFetchCount+1, &p.repairRates
+	return float64(fetchLimit)*rates.missingBytes < float64(s.repair.countFetchable())*rates.baseFetchBytes
 }
 
 // compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.
@@ -250,6 +266,7 @@ func (s *stream) removeFetch(index int) fetch {
 	removed := s.repair.fetches[index]
 	s.repair.fetches = slices.Delete(s.repair.fetches, index, index+1)
 	s.node.fetchCount--
+	s.node.openPeer(removed.source).pendingFetchBytes[removed.connectionIndex] -= removed.estimatedBytes
 	return removed
 }
 
@@ -324,7 +341,7 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 			if fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos)); !r.loss.hasDeadline() {
 				r.sourceIndex = finished.sourceIndex
 			}
-			if now.Sub(finished.startedAt) < 2*s.node.openPeer(from).baseRoundTrip {
+			if p := s.node.openPeer(from); now.Sub(finished.startedAt) < 2*p.baseRoundTrip || s.isRepairLagging(p) {
 				r.extraFetchCount++
 			}
 		} else {

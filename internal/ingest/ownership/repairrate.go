@@ -42,21 +42,28 @@ type repairRates struct {
 	requested, demanded recentRate
 	// standbyBps is what the loss of the peer would need from this server.
 	standbyBps int64
+	// missingBytes estimates what this server lacks from the peer, and baseFetchBytes the part that getBaseFetchLimit keeps in flight.
+	missingBytes, baseFetchBytes float64
+}
+
+// estimateSegmentSize returns the mean size of the stored segments, or the size of the tail if there are none.
+func (s *stream) estimateSegmentSize() float64 {
+	if len(s.window.entries) == 0 {
+		return float64(s.tail.Size)
+	}
+	return float64(s.window.byteCount) / float64(len(s.window.entries))
 }
 
 // computeRepairBps returns the rate that copies segmentCount segments of s within duration.
 func (s *stream) computeRepairBps(segmentCount int, duration time.Duration) int64 {
-	meanSize := float64(s.tail.Size)
-	if len(s.window.entries) > 0 {
-		meanSize = float64(s.window.byteCount) / float64(len(s.window.entries))
-	}
-	return int64(8 * float64(segmentCount) * meanSize / duration.Seconds())
+	return int64(8 * float64(segmentCount) * s.estimateSegmentSize() / duration.Seconds())
 }
 
 // updateRepairRates computes the rates that end each current and each possible repair within repairTargetTime.
 func (n *Node) updateRepairRates() {
 	for _, p := range n.peers {
 		p.repairRates.neededBps, p.repairRates.requiredBps, p.repairRates.standbyBps = 0, 0, 0
+		p.repairRates.missingBytes, p.repairRates.baseFetchBytes = 0, 0
 	}
 	for _, s := range n.streams {
 		if s.role == roleNone {
@@ -79,6 +86,8 @@ func (n *Node) updateRepairRates() {
 			rates := &n.openPeer(source).repairRates
 			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
 			rates.requiredBps += requiredBps * fetchCount / totalCount // Each source evicts viewers only for its part.
+			rates.missingBytes += s.estimateSegmentSize() * float64(missingCount)
+			rates.baseFetchBytes += s.estimateSegmentSize() * float64(min(s.getBaseFetchLimit(), missingCount))
 		}
 	}
 }
