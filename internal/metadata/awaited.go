@@ -1,10 +1,10 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,7 +21,8 @@ const (
 	// writeBackPrefix has one key for the WriteBackTime of each restore, and below it one for each released server.
 	// They share the lease of the awaited servers.
 	writeBackPrefix = keyRoot + "write-back/"
-	// awaitedAddressPrefix has the last known peer address of each awaited server, or "", under the same lease.
+	// awaitedAddressPrefix has a key for each peer address, or "", that anyone knows of an awaited server, under the same
+	// lease. Nothing shows which of them is the newest: a backup and a data-dir can both be old.
 	awaitedAddressPrefix = keyRoot + "awaited-address/"
 	// restoreIDKey has the ID of a restore from before its wait for the running servers. Unlike the ID of a fence, which
 	// returns with its volume, no node can have read it while another volume still started epochs.
@@ -55,12 +56,21 @@ func getWriteBackKey(numberFloor uint64) string {
 	return fmt.Sprintf("%s%d/", writeBackPrefix, numberFloor)
 }
 
-// buildAwaitedPuts returns the writes that await server id, whose peer address may be "".
-func buildAwaitedPuts(generation Generation, id cluster.NodeID, address string, lease clientv3.LeaseID) []clientv3.Op {
-	return []clientv3.Op{
-		clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), generation.ID, clientv3.WithLease(lease)),
-		clientv3.OpPut(awaitedAddressPrefix+string(id), address, clientv3.WithLease(lease)),
+func getAddressPrefix(numberFloor uint64) string {
+	return fmt.Sprintf("%s%d/", awaitedAddressPrefix, numberFloor)
+}
+
+func getAddressKey(numberFloor uint64, id cluster.NodeID, address string) string {
+	return getAddressPrefix(numberFloor) + string(id) + "/" + address
+}
+
+// buildAwaitedPuts returns the writes that await server id. Its addresses are distinct, and may include "".
+func buildAwaitedPuts(generation Generation, id cluster.NodeID, lease clientv3.LeaseID, addresses ...string) []clientv3.Op {
+	writes := []clientv3.Op{clientv3.OpPut(getAwaitedPrefix(generation.NumberFloor)+string(id), generation.ID, clientv3.WithLease(lease))}
+	for _, address := range addresses {
+		writes = append(writes, clientv3.OpPut(getAddressKey(generation.NumberFloor, id, address), address, clientv3.WithLease(lease)))
 	}
+	return writes
 }
 
 // getLease returns the lease of a read of one key, or clientv3.NoLease.
@@ -71,7 +81,7 @@ func getLease(read *etcdserverpb.ResponseOp) clientv3.LeaseID {
 	return clientv3.NoLease
 }
 
-// buildAwaitedWrites returns writes that await each of ids that is neither released nor removed since the restore, or none after the WriteBackTime.
+// buildAwaitedWrites returns writes that await, at its address, each of ids that is neither released nor removed since the restore, or none after the WriteBackTime.
 func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID, addresses map[cluster.NodeID]string) (writes []clientv3.Op, err error) {
 	floor := c.GetPosition().Generation.NumberFloor
 	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getWriteBackKey(floor)))
@@ -80,17 +90,16 @@ func (c *Client) buildAwaitedWrites(ctx context.Context, ids []cluster.NodeID, a
 	}
 	generation, lease := Generation{ID: getValue(current.responses[0]), NumberFloor: floor}, getLease(current.responses[0])
 	for _, id := range ids {
-		key := getAwaitedPrefix(floor) + string(id)
+		key := getAddressKey(floor, id, addresses[id])
 		hasNoLaterRemoval := clientv3.Compare(clientv3.ModRevision(removalPrefix+string(id)), "<", getModRevision(current.responses[0]))
 		conditions := []clientv3.Cmp{compareRevision(key, 0), compareRevision(getWriteBackKey(floor)+string(id), 0), hasNoLaterRemoval}
-		writes = append(writes, clientv3.OpTxn(conditions, buildAwaitedPuts(generation, id, addresses[id], lease), nil))
+		writes = append(writes, clientv3.OpTxn(conditions, buildAwaitedPuts(generation, id, lease, addresses[id]), nil))
 	}
 	return writes, nil
 }
 
-// listFormerServers returns the peer address, or "", of the registered servers and those of backup. It ignores removals: an old copy
-// of etcd does not show whether a removed ID has returned.
-func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[cluster.NodeID]string, error) {
+// listRegisteredServers returns the peer address of each registered server.
+func (c *Client) listRegisteredServers(ctx context.Context) (map[cluster.NodeID]string, error) {
 	members, _, err := listValues[cluster.Member](ctx, c, memberPrefix)
 	if err != nil {
 		return nil, err
@@ -101,31 +110,48 @@ func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[clus
 			addresses[member.ID] = member.PeerAddress
 		}
 	}
+	return addresses, nil
+}
+
+// listFormerServers returns the known peer addresses of the registered servers and those of backup. It ignores removals: an old copy
+// of etcd does not show whether a removed ID has returned.
+func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[cluster.NodeID][]string, error) {
+	registered, err := c.listRegisteredServers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addresses := make(map[cluster.NodeID][]string)
+	for id, address := range registered {
+		addresses[id] = []string{address}
+	}
 	for _, id := range backup.Servers {
-		addresses[id] = cmp.Or(backup.ServerAddresses[id], addresses[id])
+		if address := backup.ServerAddresses[id]; !slices.Contains(addresses[id], address) {
+			addresses[id] = append(addresses[id], address)
+		}
 	}
 	return addresses, nil
 }
 
 // awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released, or for WriteBackTime.
-func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID]string) error {
+func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID][]string) error {
 	lease, err := c.endpoints.grantLease(ctx, WriteBackTime)
 	if err != nil {
 		return err
 	}
 	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), generation.ID, clientv3.WithLease(lease.ID))}
-	for id, address := range addresses {
-		writes = append(writes, buildAwaitedPuts(generation, id, address, lease.ID)...)
+	for id, knownAddresses := range addresses {
+		writes = append(writes, buildAwaitedPuts(generation, id, lease.ID, knownAddresses...)...)
 	}
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
 }
 
-// ListAbsentServers returns the ID and the last known PeerAddress of each former server that is not live, for the
+// ListAbsentServers returns the ID with each known PeerAddress of each former server that is not live, for the
 // WriteBackTime after a restore.
 func (c *Client) ListAbsentServers(ctx context.Context) (servers []cluster.Member, err error) {
-	entries, _, err := c.listPrefix(ctx, awaitedAddressPrefix)
+	prefix := getAddressPrefix(c.GetPosition().Generation.NumberFloor)
+	entries, _, err := c.listPrefix(ctx, prefix)
 	for _, entry := range entries {
-		id := cluster.NodeID(entry.Key[len(awaitedAddressPrefix):])
+		id := cluster.NodeID(entry.Key[len(prefix) : len(entry.Key)-len(entry.Value)-len("/")])
 		if registered, _ := c.GetRoster().GetMember(id); !registered.Live && len(entry.Value) > 0 {
 			servers = append(servers, cluster.Member{ID: id, PeerAddress: string(entry.Value)})
 		}
@@ -134,22 +160,24 @@ func (c *Client) ListAbsentServers(ctx context.Context) (servers []cluster.Membe
 }
 
 // RemoveAwaitedServer is ReleaseAwaitedServer for the operator's removal of a server that the roster lacks. It
-// returns ErrMemberLive while that server holds a lease, or answers at its last known peer address.
+// returns ErrMemberLive while that server holds a lease, or answers at a known peer address.
 func (c *Client) RemoveAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error) {
 	floor := c.GetPosition().Generation.NumberFloor
 	if floor == 0 {
 		return false, nil
 	}
-	current, err := c.commitVerified(ctx, readAccess,
-		clientv3.OpGet(getAwaitedPrefix(floor)+string(id)), clientv3.OpGet(leasePrefix+string(id)), clientv3.OpGet(awaitedAddressPrefix+string(id)))
+	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getAwaitedPrefix(floor)+string(id)), clientv3.OpGet(leasePrefix+string(id)))
 	if err != nil {
 		return false, fmt.Errorf("read awaited server %q: %w", id, err)
 	}
 	if getModRevision(current.responses[0]) == 0 {
 		return false, nil
 	}
-	if address := getValue(current.responses[2]); getModRevision(current.responses[1]) != 0 || (address != "" && c.hasRunningProcess(ctx, id, address)) {
+	if getModRevision(current.responses[1]) != 0 {
 		return false, ErrMemberLive
+	}
+	if err := c.checkProcessStopped(ctx, id); err != nil {
+		return false, err
 	}
 	return c.ReleaseAwaitedServer(ctx, id)
 }

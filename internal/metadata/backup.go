@@ -109,7 +109,7 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	if err != nil {
 		return Backup{}, err
 	}
-	addresses, err := m.client.listFormerServers(ctx, Backup{})
+	addresses, err := m.client.listRegisteredServers(ctx)
 	if err != nil {
 		return Backup{}, err
 	}
@@ -196,7 +196,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return RestoreResult{}, err
 	}
 	if len(backup.Servers) == 0 {
-		formerServers[UnknownServers] = ""
+		formerServers[UnknownServers] = nil
 	}
 	restoringValue := newRestoringValue(generation)
 	if err := m.beginRestore(ctx, current.Responses[0], restoringValue, isFenced); err != nil {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
@@ -89,8 +91,8 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 		if err := api.GetCommand(ctx).CheckVersion(FormatMemberVersion(member)); err != nil {
 			return err
 		}
-		if c.hasRunningProcess(ctx, id, member.PeerAddress) {
-			return ErrMemberLive
+		if err := c.checkProcessStopped(ctx, id, member.PeerAddress); err != nil {
+			return err
 		}
 		writes := []clientv3.Op{clientv3.OpDelete(memberKey), clientv3.OpPut(removalPrefix+string(id), "")}
 		result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), writes, nil))
@@ -100,10 +102,33 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 	}
 }
 
-// hasRunningProcess reports whether any process of node id answers at peerAddress. One that cannot reach etcd
-// has no lease, and after a restart no registration of its BootID.
-func (c *Client) hasRunningProcess(ctx context.Context, id cluster.NodeID, peerAddress string) bool {
-	return c.isRunning != nil && c.isRunning(ctx, cluster.Member{ID: id, PeerAddress: peerAddress})
+// checkProcessStopped returns ErrMemberLive if any process of node id answers at one of addresses, or at one
+// that a restore knows. One that cannot reach etcd has no lease, and after a restart no registration of its BootID.
+func (c *Client) checkProcessStopped(ctx context.Context, id cluster.NodeID, addresses ...string) error {
+	if c.isRunning == nil {
+		return nil
+	}
+	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
+		known, err := c.commitMembership(ctx, readAccess, clientv3.OpGet(getAddressKey(floor, id, ""), clientv3.WithPrefix()))
+		if err != nil {
+			return fmt.Errorf("read the peer addresses of node %q: %w", id, err)
+		}
+		for _, entry := range known.responses[0].GetResponseRange().Kvs {
+			if address := string(entry.Value); address != "" && !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	var probes errgroup.Group
+	for _, address := range addresses {
+		probes.Go(func() error {
+			if c.isRunning(ctx, cluster.Member{ID: id, PeerAddress: address}) {
+				return ErrMemberLive
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
 }
 
 // FormatMemberVersion returns the version of member for an api.Command. It changes with each restart.

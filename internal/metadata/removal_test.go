@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,6 +67,39 @@ func TestRunningServerThatARestoreAwaitsIsNotRemoved(t *testing.T) {
 			_, err = directory.RemoveAwaitedServer(t.Context(), holder.ID)
 			requireSuccess(t, err)
 			checkProvisional(t, directory, "the removal of a stopped server", false)
+		})
+	}
+}
+
+func TestRunningServerThatHasChangedItsAddressIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	const currentAddress, formerAddress = "current.example:7000", "former.example:7000"
+	for name, test := range map[string]struct{ backupAddress, retainedAddress string }{
+		"the backup is older":   {formerAddress, currentAddress},
+		"the data-dir is older": {currentAddress, formerAddress},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holder, restored := cluster.NodeID("holder"), metadatatest.StartEmptyEtcd(t, 1)
+			servers := []cluster.NodeID{"a", holder}
+			backup := metadata.Backup{Version: metadata.FormatVersion, Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.backupAddress}}
+			_, err := openMaintenance(t, restored).RestoreBackup(t.Context(), time.Now(), backup)
+			requireSuccess(t, err)
+			returnServer(t, restored, "a", metadata.RetainedHistory{Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.retainedAddress}})
+			options := restored.NewOptions(t, cluster.Member{ID: "directory"})
+			options.IsRunning = func(_ context.Context, member cluster.Member) bool {
+				return member.ID == holder && member.PeerAddress == currentAddress
+			}
+			directory := metadatatest.StartClient(t, options)
+
+			if _, err := directory.RemoveAwaitedServer(t.Context(), holder); !errors.Is(err, metadata.ErrMemberLive) {
+				t.Errorf("RemoveAwaitedServer() of a running server = %v, expected ErrMemberLive", err)
+			}
+			absent, err := directory.ListAbsentServers(t.Context())
+			requireSuccess(t, err)
+			if !slices.ContainsFunc(absent, func(member cluster.Member) bool { return member.ID == holder && member.PeerAddress == currentAddress }) {
+				t.Errorf("ListAbsentServers() = %+v, expected %q at %q", absent, holder, currentAddress)
+			}
 		})
 	}
 }

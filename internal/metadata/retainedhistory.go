@@ -148,21 +148,23 @@ func (c *Client) FinishWriteBack(ctx context.Context) error {
 	return nil
 }
 
-// writeServersBack omits the servers that are awaited or released. Each server would otherwise cause a write for every other.
+// writeServersBack omits the servers that are released, or awaited at their retained address. Each server would otherwise cause a write for every other.
 func (c *Client) writeServersBack(ctx context.Context, generation Generation, retained RetainedHistory) error {
-	prefixes := []string{getAwaitedPrefix(generation.NumberFloor), getWriteBackKey(generation.NumberFloor)}
-	stored, err := c.endpoints.commitOperations(ctx,
-		clientv3.OpGet(prefixes[0], clientv3.WithPrefix(), clientv3.WithKeysOnly()), clientv3.OpGet(prefixes[1], clientv3.WithPrefix(), clientv3.WithKeysOnly()))
+	floor := generation.NumberFloor
+	stored, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(getAddressPrefix(floor), clientv3.WithPrefix(), clientv3.WithKeysOnly()),
+		clientv3.OpGet(getWriteBackKey(floor), clientv3.WithPrefix(), clientv3.WithKeysOnly()))
 	if err != nil {
 		return err
 	}
-	isKnown := make(map[cluster.NodeID]bool)
-	for index, prefix := range prefixes {
-		for _, entry := range stored.Responses[index].GetResponseRange().Kvs {
-			isKnown[cluster.NodeID(entry.Key[len(prefix):])] = true
+	isStored := make(map[string]bool)
+	for _, response := range stored.Responses {
+		for _, entry := range response.GetResponseRange().Kvs {
+			isStored[string(entry.Key)] = true
 		}
 	}
-	ids := slices.DeleteFunc(slices.Clone(retained.Servers), func(id cluster.NodeID) bool { return isKnown[id] })
+	ids := slices.DeleteFunc(slices.Clone(retained.Servers), func(id cluster.NodeID) bool {
+		return isStored[getAddressKey(floor, id, retained.ServerAddresses[id])] || isStored[getWriteBackKey(floor)+string(id)]
+	})
 	if len(ids) == 0 {
 		return nil
 	}
