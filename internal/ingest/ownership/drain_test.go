@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
 func (s *server) startDrain() {
@@ -58,5 +60,19 @@ func TestRepairOfADrainUsesTheSourceThatIsNotBusy(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestTakenDownSegmentsBlockNoDrainWhileServersAreAwaited(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	holder, retired := sim.listHolders()[0], ownership.BuildTakedownRecord(sim.record)
+	sim.restoreProvisionally(retired)
+	sim.runFor(10 * time.Second)
+	if holder.startDrain(); holder.isDrained() {
+		t.Fatal("the drain has ended without a takedown, expected that it waits for the provisional record")
+	}
+	isRemoved := func(_ string, number uint64) bool { return number <= retired.ExpiredThrough }
+	if handovers := holder.node.ListHandovers(sim.now, isRemoved); len(handovers) != 0 {
+		t.Errorf("handovers = %+v, expected none after a takedown", handovers)
 	}
 }

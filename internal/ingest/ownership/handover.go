@@ -39,10 +39,16 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number
 	n.beginEvent(now)
 	var handovers []Handover
 	for _, s := range n.streams {
+		hasSegments := false
+		for key := range s.window.entries { // A restart finds removed entries in the log, and a provisional record deletes none.
+			if hasSegments = !isRemoved(s.name, key.number); hasSegments {
+				break
+			}
+		}
 		switch {
-		case s.dependsOnThisServer():
+		case s.dependsOnThisServer(hasSegments):
 			handovers = append(handovers, Handover{Stream: s.name})
-		case len(s.window.entries) > 0 && !s.isVacant():
+		case hasSegments && !s.isVacant():
 			handovers = append(handovers, Handover{Stream: s.name, Route: ingestpb.EncodeRoute(s.record), Numbers: slices.Collect(maps.Keys(s.window.byNumber))})
 		}
 	}
@@ -57,13 +63,13 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number
 }
 
 // dependsOnThisServer reports whether this server is a holder, has agreed to become one, or may store
-// segments that the holders do not know to be saved.
-func (s *stream) dependsOnThisServer() bool {
+// segments that the holders do not know to be saved. hasSegments is true if it has an entry that no takedown has removed.
+func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 	self := s.node.self.ID
 	if s.role != roleNone || s.access.swap != nil || s.node.now.Before(s.awaitEpochUntil) {
 		return true
 	}
-	if len(s.window.entries) == 0 {
+	if !hasSegments {
 		return false
 	}
 	_, isWitness := s.findUnresolvedRange(func(r metadata.EpochRange) bool {
