@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -117,5 +118,75 @@ func TestWindowFetchesDoNotMakeARepairLate(t *testing.T) {
 		}
 		cancel()
 		fetches.Wait()
+	})
+}
+
+// countExpiredFetches runs a repair that fills the link of server a for 50 s, beside fetches for 4% of that link. It
+// returns how many of the fetches get only refusals for 15 s, which is the time from the end of the window to the expiry.
+func (f *fixture) countExpiredFetches() int64 {
+	scheduler := f.servers["a"].options.Scheduler
+	ctx, cancel := context.WithTimeout(f.t.Context(), 50*time.Second)
+	defer cancel()
+	var transfers sync.WaitGroup
+	for range 16 {
+		transfers.Go(func() {
+			for ctx.Err() == nil {
+				_ = scheduler.AcquireGrant(ctx, egress.ClassRepair, segmentSize, time.Now().Add(time.Minute)) // Only ctx ends the wait.
+			}
+		})
+	}
+	var expiredCount atomic.Int64
+	for range 60 {
+		time.Sleep(500 * time.Millisecond)
+		transfers.Go(func() {
+			for expiresAt := time.Now().Add(15 * time.Second); time.Now().Before(expiresAt); time.Sleep(time.Second) {
+				if scheduler.AcquireGrant(f.t.Context(), egress.ClassWindow, segmentSize, time.Now().Add(2*time.Second)) == nil {
+					return
+				}
+			}
+			expiredCount.Add(1)
+		})
+	}
+	transfers.Wait()
+	return expiredCount.Load()
+}
+
+// fullLinkBps is the rate of the 50 segments a second that the link carries.
+const fullLinkBps = 50 * 8 * segmentSize
+
+func TestWindowFetchesGetWhatARepairDoesNotNeed(t *testing.T) {
+	for name, lowerRate := range map[string]func(*testServer){
+		"segments expire before the deadline": func(server *testServer) { server.expiringRepairBps.Store(fullLinkBps * 15 / 100) },
+		"copies send less than they have declared": func(server *testServer) {
+			server.copyBps.Store(fullLinkBps / 2)
+			server.requiredRepairBps.Store(fullLinkBps * 6 / 10)
+		},
+		"the first estimate was too high": func(server *testServer) {
+			time.AfterFunc(2*time.Second, func() { server.requiredRepairBps.Store(fullLinkBps * 85 / 100) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				f.servers["a"].repairBps.Store(fullLinkBps)
+				f.servers["a"].requiredRepairBps.Store(fullLinkBps)
+				lowerRate(f.servers["a"])
+				if expiredCount := f.countExpiredFetches(); expiredCount != 0 {
+					t.Errorf("%d fetches were refused for 15 s, expected 0", expiredCount)
+				}
+			})
+		})
+	}
+}
+
+func TestRepairThatNeedsTheWholeLinkLetsNoFetchExpire(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.servers["a"].repairBps.Store(fullLinkBps)
+		f.servers["a"].requiredRepairBps.Store(fullLinkBps)
+		expiredCount := f.countExpiredFetches()
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if expiredCount != 0 {
+				t.Errorf("%d fetches were refused for 15 s, expected 0", expiredCount)
+			}
+		})
 	})
 }

@@ -36,6 +36,9 @@ const (
 	// While repair waits, window fetches get windowGrantsPerRepair grants for each of its own, and at
 	// most Queue.windowShare of the link.
 	windowGrantsPerRepair = 3
+	// newWindowShareGrowth is the most that Queue.newWindowShare rises in a second. The required rate of a repair falls
+	// with the missing bytes in its last seconds, even if it is late. Its first estimate may also be too high.
+	newWindowShareGrowth = 0.01
 )
 
 // Grant lets Count transfers of Item start.
@@ -57,7 +60,8 @@ type Queue[T any] struct {
 	// windowShare is what live deliveries, copies and a timely repair leave, and at least what admission reserves.
 	windowShare float64
 	// newWindowShare is what copies and a repair with a deadline leave. It limits the window fetches that begin.
-	newWindowShare float64
+	newWindowShare     float64
+	requiredRatesSetAt time.Duration
 	// heaps has the bodies of each class that have not begun, and then the continuations of each class.
 	heaps        [2 * classCount]itemHeap[T]
 	itemCount    int
@@ -96,15 +100,18 @@ func (q *Queue[T]) SetReservedRates(liveBps, repairBps int64) {
 }
 
 // SetRequiredRates records the rate of copies, and the rate below which a repair misses its deadline, or 0.
-// Viewers are not counted, because a late repair evicts them. The highest sum applies until repairBps is 0,
-// because repairBps falls with the missing bytes in the last seconds of a repair.
-func (q *Queue[T]) SetRequiredRates(copyBps, repairBps int64) {
-	if repairBps == 0 {
+// Viewers are not counted, because a late repair evicts them.
+func (q *Queue[T]) SetRequiredRates(now time.Duration, copyBps, repairBps int64) {
+	previousShare, elapsed := q.newWindowShare, now-q.requiredRatesSetAt
+	if q.requiredRatesSetAt = now; repairBps == 0 {
 		q.newWindowShare, q.newWindowReadyAt = pacingShare, 0
 		return
 	}
 	spareShare := pacingShare - float64(copyBps+repairBps)/float64(q.capacityBps)
-	q.newWindowShare = min(q.newWindowShare, max(spareShare, minBackgroundShare))
+	q.newWindowShare = min(previousShare+newWindowShareGrowth*elapsed.Seconds(), max(spareShare, minBackgroundShare))
+	if debt := q.newWindowReadyAt - now; debt > 0 && q.newWindowShare > previousShare { // The bucket now fills faster.
+		q.newWindowReadyAt = now + time.Duration(float64(debt)*previousShare/q.newWindowShare)
+	}
 }
 
 // Push adds item, whose Count must be positive. Call Pop afterwards.

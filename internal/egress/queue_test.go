@@ -195,7 +195,7 @@ func TestRequiredRepairDelaysNoFetchThatHasBegun(t *testing.T) {
 	}{{0, 9, 13, false}, {60, 9, 13, false}, {73, 4, 6, false}, {90, 0, 2, false}, {90, 9, 13, true}} {
 		queue := NewQueue[string](capacityBps)
 		queue.SetReservedRates(capacityBps/5, capacityBps)
-		queue.SetRequiredRates(capacityBps/5, capacityBps*int64(test.requiredPercent)/100)
+		queue.SetRequiredRates(0, capacityBps/5, capacityBps*int64(test.requiredPercent)/100)
 		fetches := &Item[string]{Class: ClassWindow, Bytes: segmentBytes, Count: linkCount, Deadline: farDeadline, IsContinuation: test.isContinuation}
 		queue.Push(0, fetches)
 		pushBatch(queue, 0, ClassRepair, linkCount, farDeadline)

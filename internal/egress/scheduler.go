@@ -60,6 +60,7 @@ type Scheduler struct {
 	cpuBacklogSince      time.Duration
 	waiterCount          uint64 // Since New.
 	windowRate           decayingRate
+	chargedRate          decayingRate
 	repairBytes          int64 // Granted since New.
 	loan                 loan
 	timer                *time.Timer
@@ -77,6 +78,7 @@ func New(options Options) *Scheduler {
 		waitlists:      make(map[<-chan struct{}]*itemHeap[*Waiter]),
 		cpuQueue:       options.CPUQueue,
 		windowRate:     decayingRate{maxBps: maxWindowShare * float64(options.CapacityBps)},
+		chargedRate:    decayingRate{maxBps: float64(options.CapacityBps)},
 		waiters:        sync.Pool{New: newBlockedWaiter},
 	}
 	scheduler.metrics = newMetrics(options.Metrics, scheduler.countWaiters)
@@ -88,7 +90,9 @@ func (s *Scheduler) ChargeBytes(bytes int) {
 	s.metrics.chargedBytes.Add(float64(bytes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.ChargeBytes(time.Since(s.origin), bytes)
+	now := time.Since(s.origin)
+	s.queue.ChargeBytes(now, bytes)
+	s.chargedRate.addBytes(now, bytes)
 }
 
 // SetReservedRates is Queue.SetReservedRates. Window fetches and repair get what liveBps leaves of the
@@ -99,11 +103,12 @@ func (s *Scheduler) SetReservedRates(liveBps, repairBps int64) {
 	s.queue.SetReservedRates(liveBps, repairBps)
 }
 
-// SetRequiredRates is Queue.SetRequiredRates.
+// SetRequiredRates is Queue.SetRequiredRates. Of the declared copyBps it counts only the recent rate of ChargeBytes.
 func (s *Scheduler) SetRequiredRates(copyBps, repairBps int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.SetRequiredRates(copyBps, repairBps)
+	now := time.Since(s.origin)
+	s.queue.SetRequiredRates(now, min(copyBps, int64(s.chargedRate.getBps(now))), repairBps)
 }
 
 // GetBacklog returns how long the link needs for the first and live transfers that wait or have started.

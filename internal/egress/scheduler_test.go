@@ -178,3 +178,17 @@ func TestLiveBodyIsCompletedBeforeLaterOnesBegin(t *testing.T) {
 		}
 	})
 }
+
+func TestWindowFetchesYieldToTheMeasuredCopiesDuringARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(Options{CapacityBps: capacityBps})
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			scheduler.ChargeBytes(capacityBps / 8 / 10 / 5)
+		}
+		scheduler.SetRequiredRates(capacityBps/2, capacityBps*73/100)
+		if share := scheduler.queue.newWindowShare; share < 0.04 || share > 0.06 {
+			t.Errorf("share of new fetches = %.3f beside copies for 20%% and a repair for 73%% of the link, expected 0.05", share)
+		}
+	})
+}

@@ -13,6 +13,12 @@ func (s *Service) GetRequiredRepairBps() (requiredBps int64) {
 	return requiredBps
 }
 
+// GetExpiringRepairBps returns the part of GetRequiredRepairBps for segments that expire before they need a second copy.
+func (s *Service) GetExpiringRepairBps() (expiringBps int64) {
+	s.useNode(func(node *ownership.Node, now time.Time) { expiringBps = node.GetExpiringRepairBps(now) })
+	return expiringBps
+}
+
 // repairReceiver is the receiver of the repair connections.
 type repairReceiver struct{ receiver }
 

@@ -110,6 +110,32 @@ func (n *Node) GetRequiredRepairBps(now time.Time) (requiredBps int64) {
 	return requiredBps
 }
 
+// GetExpiringRepairBps returns the part of GetRequiredRepairBps for segments that expire before their repairDeadline.
+// A requester counts them, because it does not know their age, but fetches them last.
+func (n *Node) GetExpiringRepairBps(now time.Time) (expiringBps int64) {
+	ratesByPartner := make(map[*peer]int64)
+	for _, s := range n.streams {
+		if s.role != roleNone && !s.repair.loss.partnerLacksSince.IsZero() && !s.hasSpareCopy() {
+			ratesByPartner[n.openPeer(s.getPartner().ID)] += s.computeExpiringRepairBps(now)
+		}
+	}
+	for p, rateBps := range ratesByPartner {
+		expiringBps += min(rateBps, p.repairRates.demanded.getBps(now))
+	}
+	return expiringBps
+}
+
+func (s *stream) computeExpiringRepairBps(now time.Time) int64 {
+	loss, byteCount := &s.repair.loss, 0.0
+	deadline := loss.partnerLacksSince.Add(repairDeadline)
+	for number, stored := range s.window.byNumber {
+		if stored.expiresAt.Before(deadline) && (loss.uncopiedRanges == nil || loss.uncopiedRanges.containsNumber(number)) {
+			byteCount += float64(stored.Size)
+		}
+	}
+	return int64(8 * byteCount / max(deadline.Sub(now), minRepairTimeLeft).Seconds())
+}
+
 // GetRepairBps returns the rate to keep free for repair. It always covers the loss of any one partner,
 // because only a late repair may drop admitted viewers. Suspected partners add up, because their
 // viewers arrive before the takeovers end.
