@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -128,6 +129,35 @@ func TestServerWithoutReplicaTellsOfflineFromFull(t *testing.T) {
 		f.expectStatus(replaceStream(formatJoinURL("b"), "unknown"), http.StatusNotFound)
 		f.expectStatus(replaceStream(formatJoinURL("b"), "unknown")+"?hops=3", http.StatusNotFound)
 		f.expectStatus(link, http.StatusNotFound)
+	})
+}
+
+func (*fixture) ConfirmOffline(context.Context, placement.RouteRequest) bool { return false }
+
+// distantRouter knows no stream, and needs etcdDelay to confirm that.
+type distantRouter struct {
+	Router
+	etcdDelay time.Duration
+}
+
+func (distantRouter) RouteViewer(context.Context, placement.RouteRequest) (cluster.Member, time.Duration, error) {
+	return cluster.Member{}, 0, placement.ErrStreamUnconfirmed
+}
+
+func (d distantRouter) ConfirmOffline(ctx context.Context, _ placement.RouteRequest) bool {
+	return timing.SleepFor(ctx, d.etcdDelay)
+}
+
+func TestFullServerFarFromEtcdTellsOfflineFromFull(t *testing.T) {
+	runScenario(t, func(_ *testing.T, f *fixture) {
+		server := f.servers["b"]
+		server.copyBps.Store(testCapacityBps)
+		server.GetLoad()
+		for etcdDelay, expected := range map[time.Duration]int{time.Second: http.StatusNotFound, time.Hour: http.StatusServiceUnavailable} {
+			synctest.Wait()
+			server.options.Router = distantRouter{f, etcdDelay}
+			f.expectStatus(replaceStream(formatJoinURL("b"), "unknown"), expected)
+		}
 	})
 }
 

@@ -86,8 +86,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if mayRedirect || request.IsRefused {
 		// After the whole wait for a replica, a lookup that times out must leave time for the response.
 		timeout := timeouts.PathAllowance/2 + min(max(time.Until(s.getReplicaDeadline()), 0), timeouts.PathAllowance/2)
-		var isOffline bool
-		if target, retryAfter, isOffline = service.routeViewer(ctx, request, timeout); isOffline && reason != causeStale {
+		if target, retryAfter, err = service.routeViewer(ctx, request, timeout); reason != causeStale && s.confirmOffline(ctx, request, err) {
 			return s.newOfflineProblem()
 		}
 	}
@@ -104,6 +103,16 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	return s.newRefusal(reason).WithRetryAfter(time.Until(retryAt))
 }
 
+// confirmOffline reports whether the stream has nothing for the viewer of request, whose lookup has returned routeErr.
+func (s *Session) confirmOffline(ctx context.Context, request placement.RouteRequest, routeErr error) bool {
+	if !errors.Is(routeErr, placement.ErrStreamUnconfirmed) {
+		return errors.Is(routeErr, placement.ErrStreamOffline)
+	}
+	ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
+	defer cancel()
+	return s.service.options.Router.ConfirmOffline(ctx, request)
+}
+
 func (s *Session) newRouteRequest() placement.RouteRequest {
 	request := placement.RouteRequest{Stream: s.Stream, Region: s.getRegion(), Kind: s.kind}
 	if request.Kind != placement.ViewerNew {
@@ -113,17 +122,17 @@ func (s *Session) newRouteRequest() placement.RouteRequest {
 }
 
 // routeViewer returns the zero Member if the Router refuses, fails or names this server.
-func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest, timeout time.Duration) (target cluster.Member, retryAfter time.Duration, isOffline bool) {
+func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest, timeout time.Duration) (target cluster.Member, retryAfter time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	target, retryAfter, err := s.options.Router.RouteViewer(ctx, request)
+	target, retryAfter, err = s.options.Router.RouteViewer(ctx, request)
 	if err != nil {
 		s.options.Logger.Debug("route viewer failed", "stream", request.Stream, "error", err)
 	}
 	if err != nil || target.ID == s.options.Self.ID {
 		target = cluster.Member{}
 	}
-	return target, retryAfter, errors.Is(err, placement.ErrStreamOffline)
+	return target, retryAfter, err
 }
 
 func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {

@@ -28,8 +28,10 @@ import (
 // Router finds another server for a viewer.
 type Router interface {
 	// RouteViewer returns a target with an empty ID, and a retry hint, for a refusal. Its error wraps
-	// placement.ErrStreamOffline if that is the cause.
+	// placement.ErrStreamOffline if that is the cause, or placement.ErrStreamUnconfirmed if it may be.
 	RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error)
+	// ConfirmOffline reports whether etcd confirms the cause of a placement.ErrStreamUnconfirmed.
+	ConfirmOffline(ctx context.Context, request placement.RouteRequest) bool
 	// IsIsolated reports whether the server's region is cut off from all others.
 	IsIsolated() bool
 	// HasWaitingViewers reports whether displaced viewers of region are waiting for capacity anywhere.

@@ -101,6 +101,9 @@ type RouteRequest struct {
 // ErrStreamOffline indicates that a directory node has confirmed that no server could serve the viewer of a RouteRequest.
 var ErrStreamOffline = errors.New("stream is offline or unknown")
 
+// ErrStreamUnconfirmed is ErrStreamOffline without etcd's confirmation, for which a batch of routes does not wait long.
+var ErrStreamUnconfirmed = errors.New("stream may be offline or unknown")
+
 // Decision is the answer to a RouteRequest.
 type Decision struct {
 	// Target is a server or another directory node. It is "" for a refusal.

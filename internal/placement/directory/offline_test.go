@@ -30,6 +30,29 @@ func TestRefusalStatesThatAStreamIsOffline(t *testing.T) {
 	})
 }
 
+func TestServerConfirmsAnOfflineStreamFarFromEtcd(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.metadata.setStream("ended", false)
+		f.setFreeRate(0)
+		f.metadata.barrierDelay.Store(int64(400 * time.Millisecond))
+		server := f.servers["east-server-0"]
+		expectOffline := func(request placement.RouteRequest, expectedErr error, expected bool) {
+			t.Helper()
+			_, _, err := server.RouteViewer(t.Context(), request)
+			if isOffline := server.ConfirmOffline(t.Context(), request); !errors.Is(err, expectedErr) || isOffline != expected {
+				t.Errorf("for %+v, RouteViewer = %v and ConfirmOffline = %v, expected %v and %v", request, err, isOffline, expectedErr, expected)
+			}
+		}
+		expectOffline(placement.RouteRequest{Stream: "unknown"}, placement.ErrStreamUnconfirmed, true)
+		expectOffline(placement.RouteRequest{Stream: "ended"}, placement.ErrStreamUnconfirmed, true)
+		expectOffline(placement.RouteRequest{Stream: "ended", AcceptsEnded: true}, placement.ErrStreamUnconfirmed, false)
+		expectOffline(placement.RouteRequest{Stream: "chess"}, nil, false)
+		f.metadata.stopEtcd()
+		expectOffline(placement.RouteRequest{Stream: "unknown"}, placement.ErrStreamUnconfirmed, false)
+		expectOffline(placement.RouteRequest{Stream: "ended"}, placement.ErrStreamUnconfirmed, false)
+	})
+}
+
 func TestOnlyAStreamFromBeforeARestoreWaitsForItsServers(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.metadata.setStream("ended", false) // Its epoch is 3.

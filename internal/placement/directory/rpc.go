@@ -50,7 +50,9 @@ func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.Locat
 		return &directorypb.LocateResponse{}, err
 	}
 	sources := r.options.Policy.ChooseSources(time.Now(), r.random, request.Stream, cluster.NodeID(request.Server))
-	return &directorypb.LocateResponse{Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources)}, nil
+	return &directorypb.LocateResponse{
+		Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources), EndConfirmed: !request.SkipConfirmation && err == nil && !location.Live,
+	}, nil
 }
 
 func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteRequest) (*directorypb.RouteResponse, error) {
@@ -65,7 +67,7 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 	if mayBeOffline(request) || slices.ContainsFunc(request.Batch, mayBeOffline) {
 		ctx, cancel := context.WithTimeout(ctx, routeBarrierTimeout)
 		defer cancel()
-		barrierErr = r.options.Metadata.WaitForStreamWatch(ctx) // After an error, the viewers of an unknown stream are refused.
+		barrierErr = r.options.Metadata.WaitForStreamWatch(ctx) // After an error, the server confirms each such stream by LocateStream.
 	}
 	now := time.Now()
 	response := r.answerRouteRequest(now, request, r.isConfirmed(request.Stream, barrierErr))
@@ -102,8 +104,8 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 	response := &directorypb.RouteResponse{
 		Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter), RefusalDelayNanoseconds: int64(refusalDelay),
 	}
-	if isConfirmed && decision.Target == "" {
-		response.StreamUnknown, response.StreamEnded = location == nil, location != nil && !location.Live
+	if decision.Target == "" && (location == nil || !location.Live) {
+		response.StreamUnknown, response.StreamEnded, response.StreamUnconfirmed = isConfirmed && location == nil, isConfirmed && location != nil, !isConfirmed
 	}
 	for _, command := range decision.Commands {
 		r.metrics.commandCounts[command.Kind].Inc()

@@ -35,7 +35,7 @@ type routeCall struct {
 // ID is "" and retryAfter is the hint. A displaced viewer's refusal returns once other nodes have
 // the admission hold of its region. If the target is request.EntryServer, this server hosts the stream,
 // whose replica has started unless the stream is not live. The error
-// wraps placement.ErrStreamOffline for a refusal with that cause. Concurrent calls share one message. It needs Run.
+// wraps placement.ErrStreamOffline or placement.ErrStreamUnconfirmed for a refusal with that cause. Concurrent calls share one message. It needs Run.
 func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error) {
 	if request.EntryServer == "" {
 		notify.SendSignal(a.routed)
@@ -74,11 +74,20 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 	if delay := time.Duration(call.response.RefusalDelayNanoseconds); delay > 0 {
 		timing.SleepFor(ctx, delay)
 	}
+	if response := call.response; response.StreamUnconfirmed {
+		return cluster.Member{}, time.Duration(response.RetryNanoseconds), fmt.Errorf("route a viewer of stream %q: %w", request.Stream, placement.ErrStreamUnconfirmed)
+	}
 	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(call.response.Target))
 	if request.IsReturning && target.Region != request.Region { // A directory node of an earlier version ignores IsReturning.
 		target = cluster.Member{}
 	}
 	return target, time.Duration(call.response.RetryNanoseconds), nil
+}
+
+// ConfirmOffline reports whether etcd confirms the cause of a placement.ErrStreamUnconfirmed for request. It delays no other viewer.
+func (a *Agent) ConfirmOffline(ctx context.Context, request placement.RouteRequest) bool {
+	response, err := a.askForLocation(ctx, request.Stream, false)
+	return err == nil && (response.Location == nil || response.EndConfirmed && !request.AcceptsEnded)
 }
 
 // sendRouteBatches sends all waiting calls at once, and never waits for more, until ctx ends.

@@ -547,8 +547,10 @@ func (x *LocateRequest) GetSkipConfirmation() bool {
 type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the stream is neither live nor in the window.
-	Location      *StreamLocation `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	Sources       []string        `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Location *StreamLocation `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Sources  []string        `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Set if etcd has confirmed that the location is not live.
+	EndConfirmed  bool `protobuf:"varint,3,opt,name=end_confirmed,json=endConfirmed,proto3" json:"end_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *LocateResponse) GetSources() []string {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *LocateResponse) GetEndConfirmed() bool {
+	if x != nil {
+		return x.EndConfirmed
+	}
+	return false
 }
 
 type RouteRequest struct {
@@ -728,8 +737,10 @@ type RouteResponse struct {
 	// For a refusal, the state of the stream as etcd has confirmed it: neither live nor in the window, or only in the window.
 	StreamUnknown bool `protobuf:"varint,6,opt,name=stream_unknown,json=streamUnknown,proto3" json:"stream_unknown,omitempty"`
 	StreamEnded   bool `protobuf:"varint,7,opt,name=stream_ended,json=streamEnded,proto3" json:"stream_ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set instead of either if etcd has not confirmed it in time.
+	StreamUnconfirmed bool `protobuf:"varint,8,opt,name=stream_unconfirmed,json=streamUnconfirmed,proto3" json:"stream_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RouteResponse) Reset() {
@@ -807,6 +818,13 @@ func (x *RouteResponse) GetStreamUnknown() bool {
 func (x *RouteResponse) GetStreamEnded() bool {
 	if x != nil {
 		return x.StreamEnded
+	}
+	return false
+}
+
+func (x *RouteResponse) GetStreamUnconfirmed() bool {
+	if x != nil {
+		return x.StreamUnconfirmed
 	}
 	return false
 }
@@ -1337,10 +1355,11 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12+\n" +
-	"\x11skip_confirmation\x18\x03 \x01(\bR\x10skipConfirmation\"i\n" +
+	"\x11skip_confirmation\x18\x03 \x01(\bR\x10skipConfirmation\"\x8e\x01\n" +
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asources\"\xc5\x02\n" +
+	"\asources\x18\x02 \x03(\tR\asources\x12#\n" +
+	"\rend_confirmed\x18\x03 \x01(\bR\fendConfirmed\"\xc5\x02\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1352,7 +1371,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\fentry_server\x18\b \x01(\tR\ventryServer\x12\x1c\n" +
 	"\treturning\x18\t \x01(\bR\treturning\x12\x19\n" +
 	"\bcan_move\x18\n" +
-	" \x01(\bR\acanMove\"\xca\x02\n" +
+	" \x01(\bR\acanMove\"\xf9\x02\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
@@ -1360,7 +1379,8 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x19refusal_delay_nanoseconds\x18\x04 \x01(\x03R\x17refusalDelayNanoseconds\x126\n" +
 	"\bcommands\x18\x05 \x03(\v2\x1a.bitlark.directory.CommandR\bcommands\x12%\n" +
 	"\x0estream_unknown\x18\x06 \x01(\bR\rstreamUnknown\x12!\n" +
-	"\fstream_ended\x18\a \x01(\bR\vstreamEnded\"\x0e\n" +
+	"\fstream_ended\x18\a \x01(\bR\vstreamEnded\x12-\n" +
+	"\x12stream_unconfirmed\x18\b \x01(\bR\x11streamUnconfirmed\"\x0e\n" +
 	"\fWatchRequest\"\xfe\x02\n" +
 	"\x0eAdmissionHolds\x12p\n" +
 	"\x15remaining_nanoseconds\x18\x01 \x03(\v2;.bitlark.directory.AdmissionHolds.RemainingNanosecondsEntryR\x14remainingNanoseconds\x12j\n" +
