@@ -10,6 +10,6 @@ it required the registered boot ID, and a node that starts again without etcd ha
 **Fix.** The backup and each server's `retained-history.json` have the servers' peer addresses, and a restore keeps them under `awaited-address/`. A removal gets 409 while any process with that ID answers there, or holds a lease.
 The reproduction now gets 409 twice, with a backup and without. With a backup, the retry gets number 3 once the holders reach etcd.
 
-**Cost.** One optional field in each of the two files. The removal of an unreachable server takes up to 1.5 s longer. A server that is cut off from the directory node, or has changed its address since, still counts as stopped.
+**Cost.** One optional field in each of the two files. The removal of an unreachable server takes up to 1.5 s longer. A server that is cut off from the directory node, or has [an address that nobody knows](bug-removal-of-moved-server.md), still counts as stopped.
 
 **Tests.** `TestHoldersWithoutEtcdStopSavingAfterARestore`, whose new check failed before, and `TestRunningServerThatARestoreAwaitsIsNotRemoved`.

@@ -37,6 +37,7 @@ The first version differs only in the share of fetches.
 
 **Cost.** During such a repair most window fetches of the source get 503: 11 to 16 of about 20 in these runs, against none before. A segment near the end of its window can expire meanwhile. Declared bitrates count for the copies,
 so a server whose declarations exceed its link gives fetches 1% during any repair with a deadline. The first viewer of a new holder can wait one tick and one read longer.
+A [later fix](bug-fetch-starved-by-repair.md) replaced this rule for the share.
 
 ## Still open
 
@@ -53,7 +54,7 @@ With both fixes the window of 39 s took 67.8 and 68.9 s:
 | To 60 or 62 | The link was full |
 | The last 7 | The small segments that had waited behind the large ones followed, limited by round trips |
 
-More fetches from the start might shorten the second and the last phase. That was not tried.
+A [later fix](bug-slow-ramp-up-of-repair.md) shortened the second and the last phase.
 
 **Tests.** `TestOnlyAUsedOriginReadsASegmentThatItsRepairLacks` and `TestWindowFetchesDoNotMakeARepairLate` fail without their fixes. `TestRequiredRepairDelaysNoFetchThatHasBegun` checks the shares.
 `TestRepairThatNeedsMostOfTheLinkEndsInTimeOnAnyPath` is the expected failure.
