@@ -72,7 +72,7 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 	defer allocateBallast(directoryBallastBytes)()
 	environment := c.Process.newEnvironment(terminated)
 	priority.YieldToServers(environment.Logger)
-	return runNode(ctx, node.RunDirectory, c.Settings, environment)
+	return runNode(ctx, new(node.DirectoryProcess).RunDirectory, c.Settings, environment)
 }
 
 // MetadataCommand runs an embedded etcd member.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/admin"
 	"bitlark.example/bitlark/internal/cluster"
@@ -12,8 +13,18 @@ import (
 	"bitlark.example/bitlark/internal/web"
 )
 
+// DirectoryProcess is what a directory node keeps when a restore of etcd makes it start again. The zero value is a new process.
+type DirectoryProcess struct {
+	latestService atomic.Pointer[directory.Service]
+}
+
 // RunDirectory runs a directory node until ctx ends.
 func RunDirectory(ctx context.Context, settings config.Directory, environment Environment) error {
+	return new(DirectoryProcess).RunDirectory(ctx, settings, environment)
+}
+
+// RunDirectory is the function RunDirectory. It forwards the files of ffmpeg that an earlier call still holds.
+func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Directory, environment Environment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m, err := newMember(ctx, identity{role: cluster.RoleDirectory}, settings.Node, environment)
@@ -29,7 +40,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 	revoker := admin.Revoker{Client: m.metadata, Transport: adminTransport}
 	service := directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: revoker, Policy: m.Policy(m.self), Signer: m.signer,
-		ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads,
+		ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
 		AdminToken: files.adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	mux := newMux(m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })

@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -21,6 +23,7 @@ type ServerProcess struct {
 	stopDeadline time.Time
 	// serversInService has the last time at which each other server was in the roster and not draining.
 	serversInService map[cluster.NodeID]time.Time
+	latestHLSUpload  atomic.Pointer[hlsupload.Service]
 }
 
 // RunServer runs a server until ctx ends or the drain that environment.StopRequested starts is over.

@@ -156,7 +156,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{
-		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads,
+		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads, Latest: &s.process.latestHLSUpload,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)

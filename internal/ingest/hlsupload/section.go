@@ -59,7 +59,11 @@ func isClaimed(record metadata.EncoderRecord, section metadata.InitializationSec
 // storeSection adds section to the record in etcd, where it outlasts this server and the window.
 func (e *encoder) storeSection(ctx context.Context, section metadata.InitializationSection) error {
 	receivedAt := time.Now()
-	return e.repeatStep(ctx, func() error {
+	latest := e.service
+	err := e.repeatStep(ctx, func() error {
+		if latest = e.service.getLatestService(); latest != e.service {
+			return nil
+		}
 		if err := e.refreshHistory(ctx, receivedAt); err != nil {
 			return err
 		}
@@ -94,6 +98,12 @@ func (e *encoder) storeSection(ctx context.Context, section metadata.Initializat
 		}
 		return e.swapRecord(ctx, record)
 	})
+	if latest == e.service {
+		return err
+	}
+	successor := latest.useEncoder(e.stream, e.key)
+	successor.queue.addSection(section)
+	return successor.storeSection(ctx, section)
 }
 
 // findClaimant returns the file that starts a run with section as the next step, or nil.

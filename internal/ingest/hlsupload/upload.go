@@ -17,6 +17,7 @@ import (
 	"path"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +73,8 @@ type Options struct {
 	Uploads         *health.Tracker
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
+	// Latest, unless nil, is shared by the Services of one process. Run sets it, and sections that wait at an earlier Service move there.
+	Latest *atomic.Pointer[Service]
 }
 
 // Service serves api.RouteHLSIngest on one server.
@@ -117,6 +120,9 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 
 // Run returns after ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	if s.options.Latest != nil {
+		s.options.Latest.Store(s)
+	}
 	for timing.SleepFor(ctx, encoderIdleTimeout/2) {
 		s.mu.Lock()
 		maps.DeleteFunc(s.encoders, func(_ encoderKey, e *encoder) bool { return time.Since(e.usedAt) > encoderIdleTimeout })
@@ -125,10 +131,10 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) useEncoder(stream string, request *http.Request) *encoder {
+func (s *Service) useEncoder(stream, key string) *encoder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	name := encoderKey{stream, request.PathValue("key")}
+	name := encoderKey{stream, key}
 	if s.encoders[name] == nil {
 		s.encoders[name] = newEncoder(s, stream, name.key)
 	}
@@ -144,7 +150,7 @@ func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.R
 		err = s.verifyKey(request.Context(), stream, request.PathValue("key"))
 	}
 	if err == nil {
-		source, announced := s.useEncoder(stream, request), newTicket(request, readEntryTime(request, api.HeaderRequestStart, 0, time.Now()))
+		source, announced := s.useEncoder(stream, request.PathValue("key")), newTicket(request, readEntryTime(request, api.HeaderRequestStart, 0, time.Now()))
 		source.queue.addTicket(announced)
 		defer source.queue.removeTicket(announced)
 		buffered := s.options.UploadBudget.BeginUpload(stream, source.key)
@@ -204,7 +210,7 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 
 func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
 	startedAt, receivedAt := httpserver.GetRequestStart(request), time.Now()
-	stream, err := s.authorizeRequest(request)
+	stream, err := s.authorizeRequest(writer, request, api.MayBeInitializationSection(request))
 	if err != nil {
 		return err
 	}
@@ -217,7 +223,7 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 		writer.Header().Set("Allow", "PUT, POST, DELETE")
 		return api.NewProblem(http.StatusMethodNotAllowed, api.ProblemInvalidRequest, "method is %s, expected PUT, POST or DELETE", request.Method)
 	}
-	name, source := request.PathValue("file"), s.useEncoder(stream, request)
+	name, source := request.PathValue("file"), s.useEncoder(stream, request.PathValue("key"))
 	described, err := source.describeEntry(request, startedAt, receivedAt)
 	switch extension := path.Ext(name); {
 	case err != nil:
@@ -243,8 +249,8 @@ func getHoldTimeout(request *http.Request) time.Duration {
 	return saveTimeout
 }
 
-// authorizeRequest waits for etcd if this server does not know the key.
-func (s *Service) authorizeRequest(request *http.Request) (string, error) {
+// authorizeRequest waits for etcd if this server does not know the key. If buffersBody, it reads the body before that wait.
+func (s *Service) authorizeRequest(writer http.ResponseWriter, request *http.Request, buffersBody bool) (string, error) {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return "", err
@@ -256,6 +262,13 @@ func (s *Service) authorizeRequest(request *http.Request) (string, error) {
 		return stream, err
 	}
 	defer s.keyWaiters.Release(1)
+	if buffersBody {
+		release, err := s.bufferUnverifiedBody(writer, request, stream)
+		defer release()
+		if err != nil {
+			return stream, err
+		}
+	}
 	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay); _, isTransient = getRetryDelay(err) {
 		err = s.verifyKey(ctx, stream, request.PathValue("key"))
 	}
@@ -265,7 +278,7 @@ func (s *Service) authorizeRequest(request *http.Request) (string, error) {
 func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
 	defer cancel()
-	err := s.options.Metadata.VerifyKey(ctx, stream, key)
+	err := s.getLatestService().options.Metadata.VerifyKey(ctx, stream, key)
 	if errors.Is(err, metadata.ErrInvalidKey) {
 		return api.NewInvalidKeyProblem(stream)
 	}
@@ -276,7 +289,7 @@ func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
 func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, buffered *requestbody.Upload, maxBytes int) ([]byte, error) {
 	body, err := buffered.ReadBody(writer, request, maxBytes)
 	if err == nil {
-		_, err = s.authorizeRequest(request)
+		_, err = s.authorizeRequest(writer, request, false)
 	}
 	return body, err
 }
@@ -333,7 +346,7 @@ func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	case isMP4 && len(fragments) == 0:
 		section := metadata.InitializationSection{
 			EncoderRequest: described.EncoderRequest, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization),
-			CompletedAt: readEntryTime(request, api.HeaderRequestEnd, described.clockOffset, httpserver.GetRequestEnd(request)),
+			CompletedAt: readEntryTime(request, api.HeaderRequestEnd, described.clockOffset, getBodyEnd(request)),
 		}
 		source.queue.addSection(section)
 		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -37,6 +38,7 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 		receivedAt := time.Now()
 		request.Header.Set(api.HeaderRequestEnd, httpserver.GetRequestEnd(request).UTC().Format(time.RFC3339Nano))
 		for round := 1; ; round++ {
+			f := f.getLatestForwarder()
 			// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
 			// A section is also held: the other nodes may be cut off too, and no file is saved without it.
 			if request.Header.Get("X-Forwarded-For") != "" && !writer.isRefused && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay {
@@ -55,6 +57,14 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 			}
 		}
 	})
+}
+
+// getLatestForwarder returns f, or the forwarder that has replaced it after a restore of etcd.
+func (f *forwarder) getLatestForwarder() *forwarder {
+	if f.options.Latest == nil {
+		return f
+	}
+	return cmp.Or(f.options.Latest.Load(), f.Service).forwarder
 }
 
 // announceFile keeps a request of api.RouteHLSAnnouncement open at the stream's server until ctx ends.

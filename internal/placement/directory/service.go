@@ -69,6 +69,8 @@ type Options struct {
 	Uploads         *health.Tracker
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
+	// Latest, unless nil, is shared by the Services of one process. Run sets it, and ffmpeg's files that wait at an earlier Service are forwarded by it.
+	Latest *atomic.Pointer[Service]
 }
 
 // Service is one directory node.
@@ -147,6 +149,9 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 func (s *Service) Run(ctx context.Context) error {
 	defer s.pool.Close()
 	defer s.forwarder.transport.CloseIdleConnections()
+	if s.options.Latest != nil {
+		s.options.Latest.Store(s)
+	}
 	s.planReplicas()
 	server, listener := s.options.Network.NewGRPCServer(wire.Protocol,
 		grpc.StaticStreamWindowSize(wire.WindowBytes), grpc.StaticConnWindowSize(wire.WindowBytes))
