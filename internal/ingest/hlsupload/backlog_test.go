@@ -27,6 +27,8 @@ type backlogCase struct {
 	roundTrip time.Duration
 	// The second server is a blockedCluster from blockedAt to resumesAt.
 	blockedAt, resumesAt time.Duration
+	// The first server is a fencedCluster from fencedAt, unless that is 0.
+	fencedAt time.Duration
 	// expected has the saved files, with "|" before each broadcast.
 	expected []string
 	hasEnd   bool
@@ -91,6 +93,9 @@ func (b backlogCase) sendRequests(t *testing.T) (*fakeCluster, string) {
 		servers[1].options.Ingest = blockedCluster{cluster, startedAt.Add(b.blockedAt), startedAt.Add(b.resumesAt)}
 		if distant := (distantCluster{cluster, b.roundTrip}); b.roundTrip != 0 {
 			servers[0].options.Ingest, servers[0].options.Metadata = distant, distant
+		}
+		if b.fencedAt != 0 {
+			servers[0].options.Metadata = fencedCluster{cluster, startedAt.Add(b.fencedAt)}
 		}
 		var requests sync.WaitGroup
 		for index, request := range b.requests {

@@ -95,6 +95,7 @@ func (e *encoder) getDecision() *decision {
 	d.proveCandidates(true)
 	for _, c := range d.candidates { // The current run's own file with that index may follow.
 		c.isProved = c.isProved && (!c.isContinuation || !d.current.attribution.disputes(c.attribution) || d.hasOutwaitedCurrentRun(c))
+		d.rememberRestart(c)
 	}
 	return d
 }
@@ -134,7 +135,7 @@ func (d *decision) addCandidate(f *file) {
 	if c.isLocal {
 		f.updateSavedDigest(d.listRuns())
 	}
-	if d.isContinuation(f) {
+	if d.isContinuation(f) && !d.isRememberedRestart(f) {
 		isRestart, isPending := d.judgeRestart(f)
 		c.isContinuation, c.isPending = !isRestart, isPending
 	}

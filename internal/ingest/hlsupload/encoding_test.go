@@ -30,13 +30,18 @@ type encodedRun struct {
 
 // encodeRun returns encodedFileCount files of a frame size that only this letter has.
 func encodeRun(t *testing.T, letter rune, isMP4 bool) encodedRun {
+	return encodeSource(t, "testsrc2", letter, isMP4)
+}
+
+// encodeSource is encodeRun for a source filter of ffmpeg.
+func encodeSource(t *testing.T, source string, letter rune, isMP4 bool) encodedRun {
 	directory, encoded, segmentType := t.TempDir(), encodedRun{name: string(letter), extension: ".ts"}, "mpegts"
 	if isMP4 {
 		encoded.extension, segmentType = ".m4s", "fmp4"
 	}
 	mediatest.RunFFmpeg(t, nil, append(strings.Fields(fmt.Sprintf(
-		"-v error -f lavfi -i testsrc2=size=%dx32:rate=5 -t %v -c:v libx264 -preset ultrafast -threads 1 -g 10 -f hls -hls_segment_type %s",
-		32+16*(letter-'a'), encodedFileCount*fileDuration.Seconds(), segmentType)), filepath.Join(directory, "index.m3u8"))...)
+		"-v error -f lavfi -i %s=size=%dx32:rate=5 -t %v -c:v libx264 -preset ultrafast -threads 1 -g 10 -f hls -hls_segment_type %s",
+		source, 32+16*(letter-'a'), encodedFileCount*fileDuration.Seconds(), segmentType)), filepath.Join(directory, "index.m3u8"))...)
 	readFile := func(name string) string {
 		content, err := os.ReadFile(filepath.Join(directory, name))
 		if err != nil {

@@ -57,6 +57,8 @@ type file struct {
 	attribution  attribution
 	// savedDigests caches the result of computeSavedDigest, by run ID.
 	savedDigests map[string]segment.Digest
+	// replacedRunID names the run that the file fits without a gap, although it follows a file of a later process. See rememberRestart.
+	replacedRunID string
 }
 
 // newFile describes body. Segment bodies are opaque to the cluster, so media that cannot be parsed is saved too.
@@ -147,6 +149,8 @@ func (f *file) precedes(later *file) bool {
 func (f *file) directlyPrecedes(next *file) bool {
 	return countSteps(f.Index, next.Index) == 1 && f.precedes(next)
 }
+
+func (f *file) directlyFollows(previous *file) bool { return previous.directlyPrecedes(f) }
 
 // canFollow reports whether later advances from earlier in its index and, by an amount that fits,
 // in its fragment number or else its timestamps and continuity counters.

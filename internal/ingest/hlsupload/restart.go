@@ -52,6 +52,29 @@ func (d *decision) judgeRestart(f *file) (isRestart, isPending bool) {
 	return min(lag.Abs(), (nextLag-lag).Abs()) < deviation || (isInBurst && previous.isFirst()), false
 }
 
+// rememberRestart stores in c, if it fits the current run without a gap, whether the waiting file before it shows a later process.
+// Without etcd that process cannot start its run, and the request of that file times out first. c would then be saved without a discontinuity.
+func (d *decision) rememberRestart(c *candidate) {
+	if d.current == nil || !d.current.leadsTo(c.file) || d.current.countMissing(c.Index) > 0 {
+		return
+	}
+	if slices.ContainsFunc(d.files, c.directlyFollows) {
+		isProof := func(other *candidate) bool {
+			// The request that has saved the newest file leaves the queue only after its turn.
+			isLater := other.StartedAt.After(d.current.newestAt) && !hasSameNonce(other.RequestID, d.current.newest.RequestID)
+			return isLater && !other.isContinuation && other.isProved && !other.isObsolete && !other.isCopy && c.directlyFollows(other.file)
+		}
+		if c.replacedRunID = ""; !c.isContinuation && d.findCandidate(isProof) != nil {
+			c.replacedRunID = d.current.ID
+		}
+	}
+}
+
+// isRememberedRestart reports whether f, which fits the current run, has followed a file of a later process that no longer waits.
+func (d *decision) isRememberedRestart(f *file) bool {
+	return f.replacedRunID == d.current.ID && !slices.ContainsFunc(d.files, f.directlyFollows)
+}
+
 // mayHaveOvertakenItsStart reports whether the continuation f can be a fragment of a burst whose earlier requests are about to arrive.
 func (d *decision) mayHaveOvertakenItsStart(f *file) bool {
 	waitTime := time.Since(f.receivedAt)
