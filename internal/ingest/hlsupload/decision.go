@@ -179,7 +179,7 @@ func (d *decision) isOutlasted(f *file) bool {
 // run, or the section of another, a file that is off pace belongs to a run whose first files were lost.
 func (d *decision) isContinuation(f *file) bool {
 	current := d.current
-	if current == nil || !current.leadsTo(f) {
+	if current == nil || !current.leadsTo(f) || d.predatesCurrentRun(f) {
 		return false
 	}
 	lag := current.measureLag(f)

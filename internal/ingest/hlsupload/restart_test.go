@@ -59,3 +59,22 @@ func TestSecondEncoderThatIsKilledAfterItsFirstFileDoesNotPassForARestart(t *tes
 		}
 	}
 }
+
+// The fragments of the killed run still wait for their section when the next run has saved its first files.
+func TestWaitingFragmentsOfAKilledRunDoNotContinueTheNextRun(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	for _, lostCount := range []int{1, 2, 3} {
+		for _, waitingCount := range []int{1, 2, 3} {
+			for gap := 100 * time.Millisecond; gap < 6*time.Second; gap += 700 * time.Millisecond {
+				var drawn backlogCase
+				random := rand.New(rand.NewPCG(0, 0))
+				endAt := drawn.addPacedRun(random, process{encodedRun: encodings[0], fileCount: lostCount + waitingCount}, getRealTimeOffset)
+				drawn.requests, drawn.expected = drawn.requests[1+2*lostCount:], nil // The section, and each file with its playlist.
+				drawn.description = fmt.Sprintf("%d lost and %d waiting files, restart after %v", lostCount, waitingCount, gap)
+				next := process{encodedRun: encodings[1], fileCount: 10, startAt: endAt + gap + fileDuration, sectionOpenDuration: fileDuration}
+				drawn.addPacedRun(random, next, getRealTimeOffset)
+				drawn.checkSaved(t, encodings)
+			}
+		}
+	}
+}

@@ -184,6 +184,14 @@ func (d *decision) hasSectionOfNextRun(f *file) bool {
 	return f.needsSection() && !isRetry && len(sections) > 0 && (!isNextFile || slices.ContainsFunc(sections, isEarlier))
 }
 
+// predatesCurrentRun reports whether the request of the unnamed fragment f has started before that of the latest claimed
+// section, and clearly before the current run's first file. It would be of that run only if a proxy had delayed both.
+func (h *history) predatesCurrentRun(f *file) bool {
+	claimedIDs := h.record.SectionRequestIDs
+	return f.needsSection() && f.RunName == 0 && len(claimedIDs) > 0 && f.StartedAt.Before(decodeStartTime(claimedIDs[len(claimedIDs)-1])) &&
+		h.current.First.StartedAt.Sub(f.StartedAt) > paceTolerance
+}
+
 // mayNeedLostSection reports whether the continuation f can come from an unknown run instead, whose section and
 // first files were lost. That run has started after the current one, so f must be late by all of the current run's media.
 func (d *decision) mayNeedLostSection(f *file) bool {
