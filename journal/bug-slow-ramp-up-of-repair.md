@@ -42,7 +42,7 @@ With fix 1 the link was full from second 14 instead of 22, but the small streams
 
 Runs in which compilers and tests shared the cores took up to 78 s with either version. Four such runs at 20 and 170 ms are omitted, and the figures before the fix in the last table had some such load, except in its last row.
 
-**Cost.** The repair keeps the source's queue full for more of its time, so window fetches get fewer idle moments. With fixes 1 and 2 alone, 7 to 9 fetches got 503 on the link of 25 Mbit/s, against none before; with the larger share none did.
+**Cost.** The repair keeps the source's queue full for more of its time, so window fetches get fewer idle moments. With fixes 1 and 2 alone, 9 fetches got 503 on the link of 25 Mbit/s, against none before; with the larger share none did.
 At 600 ms the slowest save took 0.8 to 1.7 s, against 1.2 to 1.5 s before, and 2.2 to 2.3 s in two runs of intermediate versions, whose cause was not found. On the overdeclared link it took 0.36 instead of 0.28 s.
 
 ## Still open
