@@ -128,6 +128,13 @@ func TestWatchPageLeavesACrashedServerWhileTheBrowserReportsOffline(t *testing.T
 
 func TestWatchPageOfARemoteClusterPlaysItsBufferWhileOffline(t *testing.T) {
 	t.Parallel()
+	for name, hasPendingReload := range map[string]bool{"requests fail": false, "the pending reload times out": true} {
+		t.Run(name, func(t *testing.T) { testPlaybackWhileOffline(t, hasPendingReload) })
+	}
+}
+
+func testPlaybackWhileOffline(t *testing.T, hasPendingReload bool) {
+	t.Parallel()
 	browser := startBrowser(t, chromedp.Flag("host-resolver-rules", "MAP cluster.test 127.0.0.1"), chromedp.Flag("no-proxy-server", true))
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
 	startDemoWithHistory(t, c, "show", 4)
@@ -144,6 +151,16 @@ func TestWatchPageOfARemoteClusterPlaysItsBufferWhileOffline(t *testing.T) {
 	page.runScript(`window.video = document.querySelector("video"); video.pause()`)
 	runInWindow(page.browserWindow, chromedp.Poll[bool](`video.buffered.end(video.buffered.length - 1) > video.currentTime + 12`))
 	setOffline(true)
+	if hasPendingReload { // A link that goes down fails no request in flight.
+		page.runScript(`{
+			const send = XMLHttpRequest.prototype.send;
+			XMLHttpRequest.prototype.send = () => {
+				XMLHttpRequest.prototype.send = send;
+				window.hasLostRequest = true;
+			};
+		}`)
+		runInWindow(page.browserWindow, chromedp.Poll[bool]("window.hasLostRequest"))
+	}
 	setBlocked(true)
 	page.runScript(`void video.play()`)
 	waitForPlayback(t, "offline", map[string]videoPlayer{"watch page": page}, 10*time.Second)

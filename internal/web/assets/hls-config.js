@@ -8,6 +8,8 @@ import { BODY_TIMEOUT_MS, PLAYLIST_TIMEOUT_MS, SEGMENT_TIMEOUT_MS } from "./sess
 /** The length of a live playlist. */
 const RECENT_SEGMENT_COUNT = 15;
 const MIN_SEGMENT_SECONDS = 2;
+/** The length of the window. */
+const WINDOW_SECONDS = 300;
 
 // While navigator.onLine is false, hls.js neither repeats a failed request nor changes its server, and has no setting for that.
 // The value says nothing about a cluster on loopback. For any other, that wait lets the buffer play through an outage.
@@ -76,15 +78,19 @@ function buildLoaderClass(downloads) {
 
 /**
  * A live player plays faster after a stall, and seeks if it is far behind.
+ * hls.js also seeks to liveSyncDuration if its position has left the playlist, so any other player names the oldest segment.
  * A session's target duration never falls, so the latency follows the longest recent segment of details.
  * @param {boolean} isLive
  * @param {LevelDetails | null} [details]
  * @returns {Partial<HlsConfig>}
  */
 export function buildLatencyConfig(isLive, details) {
+  if (!isLive) {
+    return { liveSyncDuration: WINDOW_SECONDS, liveMaxLatencyDuration: Infinity, maxLiveSyncPlaybackRate: 1 };
+  }
   const recentSeconds = details?.fragments.slice(-RECENT_SEGMENT_COUNT).map(({ duration }) => Math.round(duration)) ?? [];
   const segmentSeconds = Math.max(MIN_SEGMENT_SECONDS, ...recentSeconds);
-  return { liveSyncDuration: 3 * segmentSeconds, liveMaxLatencyDuration: isLive ? 7 * segmentSeconds : Infinity, maxLiveSyncPlaybackRate: isLive ? 1.25 : 1 };
+  return { liveSyncDuration: 3 * segmentSeconds, liveMaxLatencyDuration: 7 * segmentSeconds, maxLiveSyncPlaybackRate: 1.25 };
 }
 
 /**
@@ -96,7 +102,8 @@ export function buildConfig(session, isLive) {
   return {
     ...buildLatencyConfig(isLive),
     startPosition: session.startSeconds,
-    startOnSegmentBoundary: !session.isResumed, // A seek to just before the first frame would wait for the next gap check.
+    // A seek to just before the first frame would wait for the next gap check, which does not move a paused player.
+    startOnSegmentBoundary: !session.isResumed || session.hasExpiredPosition,
     loader: buildLoaderClass(session.downloads),
     // With the default timeouts, hls.js leaves a paused server only after 30 s.
     playlistLoadPolicy: buildLoadPolicy(PLAYLIST_TIMEOUT_MS, 1),

@@ -50,6 +50,10 @@ export class Player {
   #previousTime = 0;
   /** @type {{sn: number, start: number} | undefined} A segment ahead with other tracks, which needs a new MediaSource. */
   #rejectedFragment;
+  /** @type {{sn: number, start: number} | undefined} The latest segment that has contained the position. The playlist may no longer list it. */
+  #currentFragment;
+  /** Whether hls.js has given up while the browser was offline. The next join would discard the buffer, so it waits. */
+  #hasFailedOffline = false;
 
   /**
    * @param {HTMLVideoElement} video
@@ -231,7 +235,9 @@ export class Player {
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
     hls.on(Hls.Events.ERROR, (_, error) => {
-      if (error.fatal && !(this.#rejectedFragment && error.type === Hls.ErrorTypes.MEDIA_ERROR)) {
+      if (error.fatal && error.type === Hls.ErrorTypes.NETWORK_ERROR && !navigator.onLine) {
+        this.#hasFailedOffline = true;
+      } else if (error.fatal && !(this.#rejectedFragment && error.type === Hls.ErrorTypes.MEDIA_ERROR)) {
         const status = error.type === Hls.ErrorTypes.NETWORK_ERROR ? "Reconnecting" : describeMediaError(error.error.message);
         this.#retryJoin(status, getResponseHeader(error.networkDetails, "Retry-After"));
       }
@@ -296,6 +302,8 @@ export class Player {
     this.#hls = undefined;
     this.#previousTime = 0;
     this.#rejectedFragment = undefined;
+    this.#currentFragment = undefined;
+    this.#hasFailedOffline = false;
     this.server = "";
   }
 
@@ -370,7 +378,8 @@ export class Player {
     const { currentTime, readyState } = this.#video;
     // The time is 0 until hls.js has sought to the start position.
     if (fragments && readyState > HTMLMediaElement.HAVE_NOTHING && currentTime > 0) {
-      const fragment = fragments.findLast(({ start }) => start <= currentTime) ?? fragments[0];
+      const fragment = fragments.findLast(({ start }) => start <= currentTime) ?? this.#currentFragment ?? fragments[0];
+      this.#currentFragment = fragment;
       this.#position = { segmentNumber: fragment.sn, offsetSeconds: currentTime - fragment.start };
     }
   }
@@ -387,6 +396,10 @@ export class Player {
   }
 
   #checkProgress() {
+    if (this.#hasFailedOffline && (navigator.onLine || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA)) {
+      this.#retryJoin("Reconnecting");
+      return;
+    }
     const rejected = this.#rejectedFragment;
     const isBufferExhausted = this.#video.readyState === HTMLMediaElement.HAVE_CURRENT_DATA && !this.#video.seeking; // The shorter track ends it.
     if (rejected && (isBufferExhausted || this.#video.currentTime > rejected.start - TOLERANCE_SECONDS / 2)) {
@@ -399,8 +412,11 @@ export class Player {
     } else if (performance.now() - this.#progressAt > STALL_TIMEOUT_MS + details.targetduration * 1000) {
       this.#retryJoin("Reconnecting");
     }
-    if (details && !this.isLive && this.#video.currentTime < details.fragmentStart && this.#hls?.url?.includes("/index.m3u8")) {
-      this.rewindBy(0); // Only the rewind playlist still lists the position.
+    if (details && !this.isLive && this.#video.currentTime < details.fragmentStart) {
+      const hasGapAhead = (this.#hls?.mainForwardBufferInfo?.end ?? Infinity) < details.fragmentStart - TOLERANCE_SECONDS;
+      if (this.#hls?.url?.includes("/index.m3u8") || (hasGapAhead && !this.#video.paused)) {
+        this.rewindBy(0); // A new rewind session lists the position, or reports that it has expired.
+      }
     }
   }
 }

@@ -73,13 +73,15 @@ function findStart(playlist, position) {
 export async function openSession(entryUrl, position) {
   /** @type {Session["downloads"]} */
   const downloads = new Map();
-  /** @type {(url: string, response: Response) => Promise<string>} */
-  const readPlaylist = async (url, response) => {
+  /** @type {(url: string, response: Response, extraTags?: string) => Promise<string>} */
+  const readPlaylist = async (url, response, extraTags = "") => {
     const data = await response.text();
-    downloads.set(url, Promise.resolve({ response, data }));
+    downloads.set(url, Promise.resolve({ response, data: data + extraTags }));
     return data;
   };
-  const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl))).trim().split("\n").at(-1) ?? "";
+  // If its start position expires before its first request, hls.js follows EXT-X-START, which the media playlist sets to the live edge.
+  const startTag = entryUrl.includes("/rewind.m3u8") ? "#EXT-X-START:TIME-OFFSET=0\n" : "";
+  const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl), startTag)).trim().split("\n").at(-1) ?? "";
   const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
   const playlist = await readPlaylist(variantUrl, playlistResponse);
   const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position);
