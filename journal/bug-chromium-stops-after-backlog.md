@@ -29,6 +29,6 @@ Listing only three new segments in each reload was not built. The player stops r
 If its input loses 24 s, ffmpeg cuts one segment of 26 s with the gap inside. The player stopped at 11.5 s with the buffered ranges 0 to 11.5 s and 35.7 to 37 s. A segment of 28 s without a gap played.
 
 No playlist can mark that gap: `EXT-X-DISCONTINUITY` stands between two segments (RFC 8216, 4.3.2.3), and the player parses each segment in one call. The server would have to cut, rewrite or withhold a saved segment,
-which other players can play. A gap between two segments needs the publisher's `Bitlark-Discontinuity`, which `bitlark publish` sends.
+which other players can play. A gap between two segments needs the publisher's `Bitlark-Discontinuity`, which `bitlark publish` sends only for a gap of over 10 s, because a shorter one may be a long frame.
 
 `TestChromiumPlayerContinuesAfterAGapInsideASegment` is an expected failure.

@@ -44,3 +44,36 @@ Every URL that the cluster knows names one node, so a session cannot outlive a r
 The remaining choice is which node the URL names. An attempt gave four ffmpeg 5.1 players a multivariant playlist whose variant was at a directory node, on five servers. All four played through two drains and skipped nothing.
 But all four ended when that directory node stopped, which today affects no player. And each reload became a lookup that does not know the viewer's slot: the players changed servers 3 to 17 times in 39 segments,
 each time with a new admission that a full fleet can refuse. It was not adopted.
+
+## A crash of the player's server
+
+**Open.** Chromium's own player, GStreamer, ffmpeg and VLC stop: `TestStockPlayersContinueAfterTheCrashOfTheirServer`. They do not follow content steering, and a dead server sends no redirect.
+
+So the other server must be in the multivariant playlist. An attempt listed two mock servers as variants of equal bandwidth, and closed the one in use after 16 s. In the next 40 s, one run each:
+
+| | Chromium 156 | `playbin` | `playbin3` | ffmpeg 5.1 | VLC 3.0 |
+|---|---|---|---|---|---|
+| Seconds played, from the buffer | 5.8 | 0.3 | 2.7 | 3.8 | 1.9 |
+| Segments from the other server | 0 | 0 | 0 | 0 | 0 |
+
+A variant at a directory node only changes which crash ends the session, as the attempt above shows. It takes an address that outlives a node, which the cluster does not have.
+
+## Plain hls.js at a server that hangs
+
+**Open.** It asks a backup after 30 s: `TestPlainHLSJSLeavesAPausedServerInTime`. Its default `playlistLoadPolicy` waits 10 s for the first byte and repeats twice. Only the page can set that, and the watch page does.
+
+The one running node that the player hears is the directory node of its steering manifest. In an attempt, a mock manifest ranked the backup first from the instant of the hang. Two runs each:
+
+| `TTL` | hls.js 1.7 left after |
+|---|---|
+| 20 s, as today | 4.9 and 14.9 s |
+| 4 s | 0.9 and 3.0 s |
+
+It was not adopted. The 6 s need the short `TTL`, which is five times the requests: 250,000 a second at the directory nodes for a million players. A real directory node also learns of the hang only later, and does not know the player's
+server: after a move, the pathway's URL still names the first one, and the browser follows a cached 301. With the long `TTL` it would shorten some stalls, and move every player of a healthy server that a directory node cannot reach.
+
+## GStreamer and the timestamps of fMP4
+
+**Open.** `playbin` waits at a join for the first timestamp, and `playbin3` freezes when a restart sets the timestamps back: `TestGStreamerJoinsAnOldFMP4Broadcast`, `TestGStreamerContinuesAfterTheRestartOfAnFMP4Broadcast`.
+The playlist has the `EXT-X-DISCONTINUITY` that RFC 8216, 4.3.2.3, requires. [Eight variants on a mock server](hls-playback.md#gstreamer-and-fragmented-mp4) showed that only rewritten timestamps help, and that entry says why the server does not rewrite them.
+A join would need them rewritten for each session.

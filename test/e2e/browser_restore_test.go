@@ -25,6 +25,18 @@ const holdReloadsScript = `{
   window.sendHeldReloads = () => { prototype.load = load; heldReloads.forEach((send) => send()); };
 }`
 
+// waitForFrame waits until player shows the frame of expectedSeconds of encodeBrowserSegments, or a later one.
+func waitForFrame(t testing.TB, player browserPlayer, expectedSeconds float64, timeout time.Duration) {
+	t.Helper()
+	window := &browserWindow{t: t, ctx: player.ctx}
+	testwait.WaitUntil(t, timeout, func() error {
+		if seconds := window.readFrameTime(); seconds < expectedSeconds {
+			return fmt.Errorf("the player shows the frame of %.1f s, expected that of %.0f s or later", seconds, expectedSeconds)
+		}
+		return nil
+	})
+}
+
 // Each player loads one playlist before the restore and its next one after the numbers have jumped.
 func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 	t.Parallel()
@@ -56,15 +68,6 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 	page.runScript(`meter.playedSeconds = 0; sendHeldReloads()`)
 	stock.runScript(`sendHeldReloads()`)
 	rewinding.runScript(`sendHeldReloads()`)
-	waitForFrame := func(t testing.TB, player browserPlayer, expectedSeconds float64, timeout time.Duration) {
-		window := &browserWindow{t: t, ctx: player.ctx}
-		testwait.WaitUntil(t, timeout, func() error {
-			if seconds := window.readFrameTime(); seconds < expectedSeconds {
-				return fmt.Errorf("the player shows the frame of %.1f s, expected that of %.0f s or later", seconds, expectedSeconds)
-			}
-			return nil
-		})
-	}
 	waitForFrame(t, page, 26, progressTimeout)
 	waitForFrame(t, stock, 26, progressTimeout)
 	knownissue.ExpectFailure(t, func(t testing.TB) { waitForFrame(t, rewinding, 16, 5*time.Second) })

@@ -161,16 +161,17 @@ func waitForAudience(t *testing.T, c *testcluster.Cluster, stream string, viewer
 	return servers
 }
 
+func startGStreamer(t *testing.T, element, entryURL string) videoPlayer {
+	return startPipePlayer(t, "gst-launch-1.0", "-q", element, "uri="+entryURL, "audio-sink=fakesink sync=true",
+		"video-sink=videoconvert ! video/x-raw,format=I420 ! fdsink sync=true")
+}
+
 func startStockPlayers(t *testing.T, entryURL string) map[string]videoPlayer {
-	startGStreamer := func(element string) videoPlayer {
-		return startPipePlayer(t, "gst-launch-1.0", "-q", element, "uri="+entryURL, "audio-sink=fakesink sync=true",
-			"video-sink=videoconvert ! video/x-raw,format=I420 ! fdsink sync=true")
-	}
 	return map[string]videoPlayer{
 		"ffmpeg": startPipePlayer(t, "ffmpeg", "-v", "warning", "-nostdin", "-i", entryURL,
 			"-map", "0:v", "-vsync", "passthrough", "-vf", "setpts=N/25/TB", "-f", "rawvideo", "-"),
-		"GStreamer playbin":  startGStreamer("playbin"),
-		"GStreamer playbin3": startGStreamer("playbin3"),
+		"GStreamer playbin":  startGStreamer(t, "playbin", entryURL),
+		"GStreamer playbin3": startGStreamer(t, "playbin3", entryURL),
 		"VLC": startPipePlayer(t, "cvlc", "--ignore-config", "--no-dbus", "--no-video-title-show", "--avcodec-hw=none", "--aout=adummy",
 			"--vout=yuv", "--yuv-yuv4mpeg2", "--yuv-chroma=I420", "--yuv-file=/dev/stdout", "--play-and-exit", entryURL),
 	}
