@@ -25,12 +25,41 @@ The other timeouts of calls to etcd in the package are 5 s for one call, and wer
 
 **Test.** `TestRunsAreSavedWholeFarFromEtcd` simulates the calls' round trips. The old code fails it from 200 ms, and at 600 ms it fails without any one of the three changes.
 
-## Open: from about 250 ms
+## Second fix: from about 250 ms
 
-A start still needs several cycles of a listing, a read and a swap: for the section, for files that wait, for the run, and for the end of the previous one. At 250 ms that leaves no slack in the 15 s of a file, and at 300 ms files are lost.
-Storing the section in the swap of the start, and using the result of a swap instead of a new load, would each remove cycles. Neither was tried.
-`TestRunKeepsItsFirstFilesAtAnyDistanceFromEtcd` is the expected failure.
+A start still needed several cycles of a listing, a read and a swap. A trace at 300 ms showed two further causes. The listing of a stream without holders reads etcd with a timeout of 1 s, so it failed again and again.
+And once a backlog had formed, each step ended with the 15 s of the oldest request. An independent, model-run test also lost files at 150 ms, with fMP4 runs of 5 s that followed each other.
+
+One rule now replaces most listings: if the stream's record is not live, not provisional and has no unresolved range, its tail shows whether a known listing is complete (`isWindowComplete`).
+
+| Change | Simulated wait of a first file without it, at 400 ms (limits of the test: 2.8 s, and 6 s after a killed run) |
+|---|---|
+| A swap returns the records of the stream and the encoder from its own transaction | 4.2 s |
+| The swap of a start stores the section. Its 204 still follows the record that shows it | 3.4 s, and 8.2 s after a killed run |
+| While no segment is known, the records are read during the listing | 6 s |
+| After the end of the previous broadcast, only the records are read | 7 s after a killed run |
+
+The listing of a live stream is never reused. That would save one more read, but nothing would show that another server has saved no file meanwhile.
+
+Measured with six real ffmpeg processes, two runs each, three regions with one etcd member each, three repetitions. Every acknowledged segment had its bytes, its section and its order.
+
+| Round trip | Rejected before, of 156 | Rejected now | Longest wait now |
+|---|---|---|---|
+| 300 ms | 33, 10, 20 | 0, 0, 0 | 9.3 s |
+| 400 ms | Not run | 0, 0, 0 | 12.5 s |
+| 400 ms, no run names, first run killed | Not run | 0, 0, 0 of 150 | 11.4 s |
+
+An earlier run of the last setting, with the same four changes, answered 503 for two first files although they were saved: their uploads took over the owner's 4 s. 074a7c2 waited at most 5.5 s at 300 ms and 8.3 s at 400 ms, in one run each.
+400 ms is the protocol's `PathAllowance`. At 500 ms the test cluster did not start with either release. The runs of 5 s at 150 ms lost 0 of 328 files in one run, where the test had lost 11 of 314.
+
+**A race that the faster start exposed.** Each arrival began a waiting file's poll interval again, so its record could come after another server had started a later run.
+Of 2,000 seeds with fast runs at several servers, 2 lost a run before, and 3 after the changes. The first poll now has a fixed time, and none does. Repeating a conflicting record at once was tried, and changed nothing.
+
+**Cost.** A server's first load of a stream that has a window makes one more read of etcd, which it cancels.
+
+**Tests.** `TestRunKeepsItsFirstFilesAtAnyDistanceFromEtcd`, `TestStartOfARunNeedsFewRoundTrips` (it fails without any one of the four changes), `TestWindowIsCompleteOnlyIfTheRecordExcludesLaterSegments` and `TestArrivalsDoNotPostponeTheRecordOfAWaitingFile`.
+The tests of a blocked server now begin with a stream that has a record, because one without holders no longer waits for a listing.
 
 ## Effect on restarts during a fault
 
-The real test of named restarts at 80 ms lost 0 of 1,080 files in two runs with cuts and one with pauses. A fourth run, with cuts, shared its four cores with other clusters and lost 797. Its saves took over 15 s before the first fault.
+After the first fix, the real test of named restarts at 80 ms lost 0 of 1,080 files in two runs with cuts and one with pauses. A fourth run, with cuts, shared its four cores with other clusters and lost 797. Its saves took over 15 s before the first fault.

@@ -18,7 +18,8 @@ import (
 
 // ffmpeg sends init.mp4 once. A restore closes the connection of that request, and starts the node again within its process.
 func TestInitializationSectionWaitsAcrossARestore(t *testing.T) {
-	const section, fragment = "\x00\x00\x00\x0bmoovnew", "\x00\x00\x00\x08moof"
+	// The section exceeds what a node reads together with the headers. ffmpeg sends it seconds after them.
+	section, fragment := "\x00\x00\x80\x00moov"+strings.Repeat("s", 0x8000-8), "\x00\x00\x00\x08moof"
 	for name, entryID := range map[string]string{"server": "server-0-0", "directory node without servers": "directory-0-0"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,7 +78,7 @@ func TestInitializationSectionWaitsAcrossARestore(t *testing.T) {
 					return json.Unmarshal(body, &saved)
 				})
 				if _, body := fetchURL(t, fmt.Sprintf("%s/v1/streams/%s/segments/%d", entryURL, stream, saved.Number)); body != section+fragment {
-					t.Errorf("stream %s: segment %d is %q, expected %q", stream, saved.Number, body, section+fragment)
+					t.Errorf("stream %s: segment %d is %.40q, expected its section and %q", stream, saved.Number, body, fragment)
 				}
 			}
 		})
