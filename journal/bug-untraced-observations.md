@@ -41,6 +41,12 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Writes to etcd resumed after 4.4 to 6.6 s when one member paused while another started | 3 of 8 trials at 0ee05e0, without a control |
 | Paused nodes caused chains of 6 to 8 redirects | Random operator actions at 0ee05e0 and 6c5f43a. The nine that were traced ended in 503 |
 | A rewound watch page stayed at "Buffering" after the end; another stood still for 15 s after its network returned | Once in 84 pages; in both runs of one test |
+| An unnamed fast ffmpeg run was saved before the named one that preceded it | Once in 983 files, at c0ef4fe |
+| After an upgrade of a stopped cluster that had also lost etcd, the next broadcast got 12 times 409 `stream-busy` | 1 of 2 runs at c0ef4fe. Probably 074a7c2 had not stored an acknowledged end |
+| A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
+| A damaged copy counts as a copy until it is read | By reading, at c0ef4fe |
+| A holder's incomplete listing during a repair could lower a target duration (`addListing`) | By reading, at c0ef4fe |
+| A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -87,13 +93,15 @@ The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revok
 | 0ee05e0 | 3001 to 3007 and 3011 to 3013, 200 to 400 s each | 802,592 exchanges | 142, with 11 restores |
 | 8cc9ea1 | 3501 to 3505, 400 s each | 567,235 exchanges | 96, with restarts of the whole cluster, one-way cuts and the loss of etcd's majority |
 | 9d7e35a | 3511 and 3512, 300 s each | 161,391 exchanges | 24, and two upgrades from 074a7c2 |
+| c0ef4fe | 3701 to 3703, 3711 to 3714, and three each from 3721, 3741, 3751 and 3761, 400 to 480 s each | 1,549,986 exchanges | 430, with power losses, slow and full disks, and two upgrades from 074a7c2. From 3711 on with HTTPS, private streams and ffmpeg |
 
-No record had a conflict, a second number, disorder or a missing marker. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
-Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled, and the cores were saturated during parts of seeds 3001 to 3003 and 3501 to 3503. The checker has no check for about half of the promises, among them most of those of the operator's tools.
+No record had a conflict or a second number. Only ffmpeg's unnamed runs had disorder or a missing marker, in seeds 3723 and 3741; both causes are fixed. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
+Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled, and the cores were saturated during parts of seeds 3001 to 3003, 3501 to 3503 and 3711 to 3714.
+The checker of the last row covers about four fifths of the promises, many only in part; the earlier ones about half. It omits scale, most of placement, several rules of admission, the browser players and the three-host deployment.
 
 ## The reproductions
 
-All 146 cases of the bugs that were known at 074a7c2 pass at fccf20a, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
+All 146 cases of the bugs that were known at 074a7c2 pass at c0ef4fe, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
 
 | Case | Change | Why |
 |---|---|---|
