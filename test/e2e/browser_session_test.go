@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func encodeBrowserSegments(t *testing.T, seconds int, size string, outputArgumen
 }
 
 // startSegmentBroadcast publishes historyCount of segments before it returns, and the others in real
-// time. It does not end the broadcast. continueBroadcast publishes more segments in the same way.
+// time. It does not end the broadcast. continueBroadcast publishes more segments in the same way, after the earlier ones.
 func startSegmentBroadcast(t *testing.T, c *testcluster.Cluster, stream string, segments []media.Segment, historyCount int) (continueBroadcast func([]media.Segment, int)) {
 	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: c.DirectoryURLs, Stream: stream, Key: c.CreateKey(stream)})
 	if err != nil {
@@ -58,11 +59,16 @@ func startSegmentBroadcast(t *testing.T, c *testcluster.Cluster, stream string, 
 		}
 		return nil
 	}
+	var publishing sync.Mutex // A Publisher is not safe for concurrent use.
 	continueBroadcast = func(segments []media.Segment, historyCount int) {
+		publishing.Lock()
 		if err := publishSegments(t.Context(), segments[:historyCount], time.Time{}); err != nil {
 			t.Fatal(err)
 		}
-		peertest.StartService(t, func(ctx context.Context) error { return publishSegments(ctx, segments[historyCount:], time.Now()) })
+		peertest.StartService(t, func(ctx context.Context) error {
+			defer publishing.Unlock()
+			return publishSegments(ctx, segments[historyCount:], time.Now())
+		})
 	}
 	continueBroadcast(segments, historyCount)
 	return continueBroadcast
