@@ -9,6 +9,9 @@
 **Fix.** Each stream's figures have `incomplete` if a region or a live node has not answered, and `bitlark streams` warns of it. The same real case shows both.
 A 503 was rejected: one failed region would hide the health of every stream, when operators need it most.
 
+A second independent, model-run test found the same for an owner that saves without its lease, because such nodes are not polled. Its stream is now `incomplete` too.
+Polling them was rejected: each dead host would delay every list by 700 ms. So the rejections that only another node without a lease has counted are still omitted without the mark.
+
 **Cost.** One field, which 074a7c2 ignores. A directory node of that version does not report the silent nodes of its region.
 
-**Test.** `TestHealthStatesThatANodeHasNotAnswered`.
+**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`.

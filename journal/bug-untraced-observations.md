@@ -44,6 +44,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | An unnamed fast ffmpeg run was saved before the named one that preceded it | Once in 983 files, at c0ef4fe |
 | After an upgrade of a stopped cluster that had also lost etcd, the next broadcast got 12 times 409 `stream-busy` | 1 of 2 runs at c0ef4fe. Probably 074a7c2 had not stored an acknowledged end |
 | A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
+| 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms |
 | A damaged copy counts as a copy until it is read | By reading, at c0ef4fe |
 | A holder's incomplete listing during a repair could lower a target duration (`addListing`) | By reading, at c0ef4fe |
 | A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe |

@@ -68,7 +68,7 @@ func (fakeNode) CountReplicas() int                                 { return 0 }
 func (fakeNode) GetLookupCounts() map[string]uint64                 { return nil }
 func (fakeNode) RequireAdmin(next http.Handler) http.Handler        { return next }
 func (fakeNode) GetLocation(string) cluster.StreamLocation {
-	return cluster.StreamLocation{Live: true, Owner: "owner"}
+	return cluster.StreamLocation{Live: true, Owner: "node-14"}
 }
 func (n fakeNode) ListLiveStreams() []string { return slices.Clone(n.fleet.names) }
 
@@ -166,6 +166,23 @@ func TestHealthStatesThatANodeHasNotAnswered(t *testing.T) {
 		streams, listErr := f.admin.ListStreams(t.Context())
 		if expected := silentNode != ""; err != nil || listErr != nil || summary.Incomplete != expected || streams[0].Incomplete != expected {
 			t.Errorf("without node %q: health %+v (%v) and list %+v (%v), expected Incomplete = %v", silentNode, summary, err, streams, listErr, expected)
+		}
+	}
+}
+
+func TestHealthStatesThatTheOwnerHasNoLease(t *testing.T) {
+	for expiredID, expected := range map[cluster.NodeID]bool{"node-14": true, "node-15": false} {
+		f := newFakeFleet(t, fleetRegionCount, 1)
+		var members []cluster.Member
+		for id := range f.handlers {
+			if member, isMember := f.roster.GetMember(cluster.NodeID(id)); isMember {
+				member.Live = member.ID != expiredID
+				members = append(members, member)
+			}
+		}
+		f.roster = cluster.NewRoster(members)
+		if summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0]); err != nil || summary.Incomplete != expected {
+			t.Errorf("without the lease of %s: health %+v (%v), expected Incomplete = %v", expiredID, summary, err, expected)
 		}
 	}
 }
