@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -99,6 +101,21 @@ func TestRunsAreSavedWholeFarFromEtcd(t *testing.T) {
 func TestRunKeepsItsFirstFilesAtAnyDistanceFromEtcd(t *testing.T) {
 	encodings := []encodedRun{encodeRun(t, 'a', true)}
 	drawDistantRuns(encodings, 900*time.Millisecond, true).checkSaved(t, encodings)
+}
+
+// distantCluster omits calls, so it needs a longer round trip than a real cluster to exceed saveTimeout.
+func TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	cluster, responses := drawDistantRuns(encodings, 1100*time.Millisecond, true).sendRequests(t)
+	saved := labelSaved(cluster, encodings)
+	if !slices.Contains(saved, "a11") {
+		t.Fatalf("saved %v, expected the last file of the first run\n%s", saved, responses)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if !slices.Contains(saved, "b0") {
+			t.Errorf("saved %v, expected the first file of the second run too", saved)
+		}
+	})
 }
 
 // The first run needs a read, a swap and an upload. The successor of a killed run needs two more reads, around the end of its broadcast.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 func getRealTimeOffset(index int) time.Duration { return time.Duration(index) * fileDuration }
@@ -60,21 +62,68 @@ func TestSecondEncoderThatIsKilledAfterItsFirstFileDoesNotPassForARestart(t *tes
 	}
 }
 
+// drawRestartAfterLostStart returns a run that loses its section and lostCount files, and is killed after waitingCount more.
+// The startAt of next counts from the killed run's last request.
+func drawRestartAfterLostStart(killed encodedRun, lostCount, waitingCount int, next process) (drawn backlogCase) {
+	random := rand.New(rand.NewPCG(0, 0))
+	drawn.description = fmt.Sprintf("%d lost and %d waiting files, next first file after %v", lostCount, waitingCount, next.startAt)
+	next.startAt += drawn.addPacedRun(random, process{encodedRun: killed, fileCount: lostCount + waitingCount}, getRealTimeOffset)
+	drawn.requests, drawn.expected = drawn.requests[1+2*lostCount:], nil // The section, and each file with its playlist.
+	drawn.addPacedRun(random, next, getRealTimeOffset)
+	return drawn
+}
+
 // The fragments of the killed run still wait for their section when the next run has saved its first files.
 func TestWaitingFragmentsOfAKilledRunDoNotContinueTheNextRun(t *testing.T) {
 	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
 	for _, lostCount := range []int{1, 2, 3} {
 		for _, waitingCount := range []int{1, 2, 3} {
 			for gap := 100 * time.Millisecond; gap < 6*time.Second; gap += 700 * time.Millisecond {
-				var drawn backlogCase
-				random := rand.New(rand.NewPCG(0, 0))
-				endAt := drawn.addPacedRun(random, process{encodedRun: encodings[0], fileCount: lostCount + waitingCount}, getRealTimeOffset)
-				drawn.requests, drawn.expected = drawn.requests[1+2*lostCount:], nil // The section, and each file with its playlist.
-				drawn.description = fmt.Sprintf("%d lost and %d waiting files, restart after %v", lostCount, waitingCount, gap)
-				next := process{encodedRun: encodings[1], fileCount: 10, startAt: endAt + gap + fileDuration, sectionOpenDuration: fileDuration}
-				drawn.addPacedRun(random, next, getRealTimeOffset)
-				drawn.checkSaved(t, encodings)
+				next := process{encodedRun: encodings[1], fileCount: 10, startAt: gap + fileDuration, sectionOpenDuration: fileDuration}
+				drawRestartAfterLostStart(encodings[0], lostCount, waitingCount, next).checkSaved(t, encodings)
 			}
 		}
+	}
+}
+
+// The next run has a buffered input, so its first file follows the killed run's last fragment within paceTolerance.
+func TestFragmentOfAKilledRunDoesNotContinueARunThatHasOutlastedIt(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	for _, lostCount := range []int{2, 3} {
+		for _, waitingCount := range []int{1, 2, 3} {
+			for _, gap := range []time.Duration{100 * time.Millisecond, 800 * time.Millisecond} {
+				next := process{encodedRun: encodings[1], fileCount: 10, startAt: gap, sectionOpenDuration: 50 * time.Millisecond}
+				drawRestartAfterLostStart(encodings[0], lostCount, waitingCount, next).checkSaved(t, encodings)
+			}
+		}
+	}
+}
+
+// The killed run's fragment has its turn before the next run's second file arrives.
+func TestFragmentOfAKilledRunDoesNotContinueARunThatStartsWithinASecond(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true), encodeRun(t, 'b', true)}
+	next := process{encodedRun: encodings[1], fileCount: 10, startAt: 800 * time.Millisecond, sectionOpenDuration: 50 * time.Millisecond}
+	cluster, responses := drawRestartAfterLostStart(encodings[0], 1, 1, next).sendRequests(t)
+	saved := strings.Join(labelSaved(cluster, encodings), " ")
+	if !strings.HasPrefix(saved, "b0") {
+		t.Fatalf("saved %q, expected the next run's first file\n%s", saved, responses)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := "b0 b1 b2 b3 b4 b5 b6 b7 b8 b9"; saved != expected {
+			t.Errorf("saved %q, expected %q", saved, expected)
+		}
+	})
+}
+
+// A proxy without a fixed order forwards one fragment before the section and the earlier files of its own run.
+func TestFragmentThatOvertakesTheStartOfItsRunIsSaved(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', true)}
+	for overtakingIndex := 1; overtakingIndex < 4; overtakingIndex++ {
+		drawn := backlogCase{description: fmt.Sprint("overtaking file ", overtakingIndex)}
+		drawn.addPacedRun(rand.New(rand.NewPCG(0, 0)), process{encodedRun: encodings[0], fileCount: 10, startAt: 100 * time.Millisecond}, func(index int) time.Duration {
+			return getRealTimeOffset(max(index-3, 0))
+		})
+		drawn.requests[1+2*overtakingIndex].sentAt = 0
+		drawn.checkSaved(t, encodings)
 	}
 }

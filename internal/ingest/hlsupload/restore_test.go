@@ -1,8 +1,10 @@
 package hlsupload
 
 import (
+	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +46,38 @@ func TestRestoredRecordGivesItsSectionOnlyToItsOwnRun(t *testing.T) {
 		})
 		if actual := strings.Join(labelSaved(cluster, []encodedRun{a, b}), " "); actual != expected {
 			t.Errorf("saved %q, expected %q", actual, expected)
+		}
+	}
+}
+
+// The run starts while etcd is fenced. A restore excuses the loss of its waiting files, like any restart of their server.
+func TestRunThatStartsDuringAFenceLosesOnlyTheFilesBeforeTheRestore(t *testing.T) {
+	const restoreAt = 7 * time.Second
+	for _, isMP4 := range []bool{false, true} {
+		for _, runName := range []int{0, 1} {
+			cluster, source := &fakeCluster{}, process{encodedRun: encodeRun(t, 'a', isMP4), fileCount: 8, runName: runName}
+			synctest.Test(t, func(t *testing.T) {
+				var latest atomic.Pointer[Service]
+				before, after := newTestServer(cluster), newTestServer(cluster)
+				before.options.Latest, before.options.Metadata = &latest, fencedCluster{fakeCluster: cluster}
+				var requests sync.WaitGroup
+				for _, request := range source.listRequests() {
+					requests.Go(func() {
+						time.Sleep(request.sentAt)
+						if request.sentAt > restoreAt {
+							after.putRequest(request)
+						} else if status := before.putRequest(request); strings.HasSuffix(request.name, source.extension) && status < http.StatusBadRequest {
+							t.Errorf("status of %s = %d, expected a rejection", request.name, status)
+						}
+					})
+				}
+				time.Sleep(restoreAt)
+				latest.Store(after.Service)
+				requests.Wait()
+			})
+			if actual, expected := strings.Join(labelSaved(cluster, []encodedRun{source.encodedRun}), " "), "a3 a4 a5 a6 a7"; actual != expected {
+				t.Errorf("%s, run name %d: saved %q, expected %q", source.extension, runName, actual, expected)
+			}
 		}
 	}
 }

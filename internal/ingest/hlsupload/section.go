@@ -185,11 +185,11 @@ func (d *decision) hasSectionOfNextRun(f *file) bool {
 }
 
 // predatesCurrentRun reports whether the request of the unnamed fragment f has started before that of the latest claimed
-// section, and clearly before the current run's first file. It would be of that run only if a proxy had delayed both.
+// section, and clearly before a file of the current run. It would be of that run only if a proxy had delayed both.
 func (h *history) predatesCurrentRun(f *file) bool {
 	claimedIDs := h.record.SectionRequestIDs
 	return f.needsSection() && f.RunName == 0 && len(claimedIDs) > 0 && f.StartedAt.Before(decodeStartTime(claimedIDs[len(claimedIDs)-1])) &&
-		h.current.First.StartedAt.Sub(f.StartedAt) > paceTolerance
+		(h.current.First.StartedAt.Sub(f.StartedAt) > paceTolerance || h.current.hasSentSince(f.StartedAt))
 }
 
 // mayNeedLostSection reports whether the continuation f can come from an unknown run instead, whose section and
