@@ -100,11 +100,30 @@ func (u *Upload) fillBuffer(request *http.Request, maxBytes int) ([]byte, error)
 			return nil, api.NewTooLargeProblem(maxBytes)
 		case errors.Is(err, io.EOF):
 			return body, nil
-		case errors.Is(err, os.ErrDeadlineExceeded): // A pause of this node or of the link must not reject the upload permanently.
-			return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"only %d bytes of the body have arrived within %v", len(body), getReadTimeout(request))
 		case err != nil:
-			return nil, api.NewInvalidRequest("the body is truncated after %d bytes: %v", len(body), err)
+			return nil, newReadProblem(request, len(body), err)
 		}
 	}
+}
+
+func newReadProblem(request *http.Request, byteCount int, err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) { // A pause of this node or of the link must not reject the upload permanently.
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"only %d bytes of the body have arrived within %v", byteCount, getReadTimeout(request))
+	}
+	return api.NewInvalidRequest("the body is truncated after %d bytes: %v", byteCount, err)
+}
+
+// ReadPrefix reads the first maxBytes of a request body, or all of a shorter one, within getReadTimeout.
+// No Budget counts them, so the caller must limit its calls. The error is an *api.Problem.
+func ReadPrefix(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	controller := http.NewResponseController(writer) // See ReadBody for its errors.
+	_ = controller.SetReadDeadline(time.Now().Add(getReadTimeout(request)))
+	prefix, err := io.ReadAll(io.LimitReader(request.Body, maxBytes))
+	if err != nil {
+		writer.Header().Set("Connection", "close")
+		return nil, newReadProblem(request, len(prefix), err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return prefix, nil
 }

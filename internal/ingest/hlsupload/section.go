@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -185,11 +186,13 @@ func (d *decision) hasSectionOfNextRun(f *file) bool {
 }
 
 // predatesCurrentRun reports whether the request of the unnamed fragment f has started before that of the latest claimed
-// section, and clearly before a file of the current run. It would be of that run only if a proxy had delayed both.
+// section, and the current run has clearly sent a file while f was waiting. It would be of that run only if a proxy had delayed both.
+// The wait is that at this server, because a clock step or a stall in transit can date the run's own fragments before its start.
 func (h *history) predatesCurrentRun(f *file) bool {
 	claimedIDs := h.record.SectionRequestIDs
+	sentAt := timing.GetLater(h.current.First.StartedAt, h.current.dueAt)
 	return f.needsSection() && f.RunName == 0 && len(claimedIDs) > 0 && f.StartedAt.Before(decodeStartTime(claimedIDs[len(claimedIDs)-1])) &&
-		(h.current.First.StartedAt.Sub(f.StartedAt) > paceTolerance || h.current.hasSentSince(f.StartedAt))
+		sentAt.Sub(timing.GetLater(f.StartedAt, f.receivedAt)) > paceTolerance && time.Until(sentAt) <= paceTolerance/2
 }
 
 // mayNeedLostSection reports whether the continuation f can come from an unknown run instead, whose section and

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/requestbody"
 )
 
 // getLatestService returns s, or the Service that has replaced it after a restore of etcd.
@@ -24,14 +26,19 @@ type bufferedBody struct {
 	completedAt time.Time
 }
 
-// bufferUnverifiedBody replaces the body of request with a bufferedBody. The caller must call release, also after an error.
-func (s *Service) bufferUnverifiedBody(writer http.ResponseWriter, request *http.Request, stream string) (release func(), err error) {
-	upload := s.options.UploadBudget.BeginUnverifiedUpload(stream, request.PathValue("key"))
-	body, err := upload.ReadBody(writer, request, s.options.MaxSegmentBytes)
-	if err == nil {
-		request.Body = bufferedBody{io.NopCloser(bytes.NewReader(body)), httpserver.GetRequestEnd(request)}
+// bufferSectionBody replaces the body of request with a bufferedBody, unless it is too large for a section.
+// maxKeyWaiterCount bounds the memory, so the size of other requests cannot displace a section.
+func bufferSectionBody(writer http.ResponseWriter, request *http.Request) error {
+	prefix, err := requestbody.ReadPrefix(writer, request, media.MaxInitializationBytes+1)
+	if err != nil {
+		return err
 	}
-	return upload.Close, err
+	if len(prefix) > media.MaxInitializationBytes {
+		request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(prefix), request.Body))
+	} else {
+		request.Body = bufferedBody{io.NopCloser(bytes.NewReader(prefix)), httpserver.GetRequestEnd(request)}
+	}
+	return nil
 }
 
 // getBodyEnd returns the time at which the body of request, which has been read, was complete.

@@ -249,7 +249,7 @@ func getHoldTimeout(request *http.Request) time.Duration {
 	return saveTimeout
 }
 
-// authorizeRequest waits for etcd if this server does not know the key. If buffersBody, it reads the body before that wait.
+// authorizeRequest waits for etcd if this server does not know the key. If buffersBody, it reads a body that can be a section before that wait.
 func (s *Service) authorizeRequest(writer http.ResponseWriter, request *http.Request, buffersBody bool) (string, error) {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
@@ -263,9 +263,7 @@ func (s *Service) authorizeRequest(writer http.ResponseWriter, request *http.Req
 	}
 	defer s.keyWaiters.Release(1)
 	if buffersBody {
-		release, err := s.bufferUnverifiedBody(writer, request, stream)
-		defer release()
-		if err != nil {
+		if err := bufferSectionBody(writer, request); err != nil {
 			return stream, err
 		}
 	}

@@ -1,0 +1,95 @@
+package hlsupload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/media"
+)
+
+const unverifiedOutageDuration = 10 * time.Second
+
+// uncachedKeyCluster cannot reject a wrong key before etcdReturnsAt.
+type uncachedKeyCluster struct{ *fakeCluster }
+
+func (u uncachedKeyCluster) VerifyKey(ctx context.Context, stream, key string) error {
+	if time.Now().Before(u.etcdReturnsAt) {
+		return errOutage
+	}
+	return u.fakeCluster.VerifyKey(ctx, stream, key)
+}
+
+// sendSectionAfterUploads returns the status of a section that follows .mp4 uploads of bodySizes to other streams,
+// while no key can be checked.
+func sendSectionAfterUploads(t *testing.T, bodySizes []int) (status int) {
+	content := make([]byte, 1<<20)
+	synctest.Test(t, func(*testing.T) {
+		cluster := &fakeCluster{etcdReturnsAt: time.Now().Add(unverifiedOutageDuration)}
+		server := newTestServer(cluster)
+		server.options.Metadata, server.options.MaxSegmentBytes = uncachedKeyCluster{cluster}, 16<<20
+		var requests sync.WaitGroup
+		for index, size := range bodySizes {
+			parts := []io.Reader{bytes.NewReader(content[:size%len(content)])}
+			for range size / len(content) {
+				parts = append(parts, bytes.NewReader(content))
+			}
+			request := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/ingest/other%d/wrong/part0.mp4", index), io.MultiReader(parts...))
+			request.ContentLength = int64(size)
+			requests.Go(func() { server.mux.ServeHTTP(httptest.NewRecorder(), request) })
+			synctest.Wait()
+		}
+		status = server.putFile("init.mp4", formatBox("moov", "new"))
+		requests.Wait()
+	})
+	return status
+}
+
+func TestLargeUnverifiedUploadsDoNotDisplaceASection(t *testing.T) {
+	bodySizes := slices.Concat(slices.Repeat([]int{16 << 20}, 16), slices.Repeat([]int{500_000}, 4), slices.Repeat([]int{1000}, 20))
+	if status := sendSectionAfterUploads(t, bodySizes); status != http.StatusNoContent {
+		t.Errorf("status of init.mp4 = %d, expected 204", status)
+	}
+}
+
+func TestAnyNumberOfUnverifiedUploadsDoesNotDisplaceASection(t *testing.T) {
+	bodySizes := slices.Repeat([]int{1}, maxKeyWaiterCount)
+	if status := sendSectionAfterUploads(t, bodySizes[1:]); status != http.StatusNoContent {
+		t.Fatalf("status of init.mp4 = %d below maxKeyWaiterCount, expected 204", status)
+	}
+	status := sendSectionAfterUploads(t, bodySizes)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if status != http.StatusNoContent {
+			t.Errorf("status of init.mp4 = %d, expected 204", status)
+		}
+	})
+}
+
+// Only the start of the body is read before the key is checked.
+func TestLargeUnverifiedFileIsSavedWholeOrRejected(t *testing.T) {
+	body := formatBox("moov", "new") + formatBox("moof", "") + "\x00\x02\x00\x08mdat" + strings.Repeat("m", 2*media.MaxInitializationBytes)
+	for _, sentBytes := range []int{20, len(body) - 1, len(body)} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &fakeCluster{etcdReturnsAt: time.Now().Add(unverifiedOutageDuration)}
+			expectedStatus, expectedBody, end := http.StatusCreated, body, io.EOF
+			if sentBytes < len(body) {
+				expectedStatus, expectedBody, end = http.StatusBadRequest, "", io.ErrUnexpectedEOF
+			}
+			status := newTestServer(cluster).sendRequest(http.MethodPut, "/ingest/show/key/index0.mp4", io.MultiReader(strings.NewReader(body[:sentBytes]), iotest.ErrReader(end)))
+			if saved := cluster.describeSaved(); status != expectedStatus || saved != expectedBody {
+				t.Errorf("with %d bytes, got status %d and saved %d bytes, expected %d and %d", sentBytes, status, len(saved), expectedStatus, len(expectedBody))
+			}
+		})
+	}
+}
