@@ -60,6 +60,11 @@ Of 2,000 seeds with fast runs at several servers, 2 lost a run before, and 3 aft
 **Tests.** `TestRunKeepsItsFirstFilesAtAnyDistanceFromEtcd`, `TestStartOfARunNeedsFewRoundTrips` (it fails without any one of the four changes), `TestWindowIsCompleteOnlyIfTheRecordExcludesLaterSegments` and `TestArrivalsDoNotPostponeTheRecordOfAWaitingFile`.
 The tests of a blocked server now begin with a stream that has a record, because one without holders no longer waits for a listing.
 
+## Open: from about 400 ms
+
+The first files can still get 503, as in that one real run. The simulation omits calls, and saves two runs of 12 files whole up to 700 ms. At 800 ms it can lose all of the second run, and at 1.3 s it saves nothing.
+No further fix was tried. `TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd` is the expected failure, at 1.1 s.
+
 ## Effect on restarts during a fault
 
 After the first fix, the real test of named restarts at 80 ms lost 0 of 1,080 files in two runs with cuts and one with pauses. A fourth run, with cuts, shared its four cores with other clusters and lost 797. Its saves took over 15 s before the first fault.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
 
@@ -29,5 +31,21 @@ func TestReloadOfAnEndedPlaylistDoesNotBlock(t *testing.T) {
 			}
 			time.Sleep(endListDelay * 2 / 3)
 		}
+	})
+}
+
+// A holder that has restarted takes each stored segment for one of the window's age.
+func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveSegments(3, nil)
+		f.changeState(func() { f.hasEnded, f.ageError = true, segment.WindowDuration })
+		time.Sleep(time.Second)
+		listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if listed.Endlist {
+				t.Errorf("the playlist has EXT-X-ENDLIST 1 s after the last segment, expected it after %v", endListDelay)
+			}
+		})
 	})
 }
