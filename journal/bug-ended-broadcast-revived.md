@@ -23,6 +23,9 @@ Now the owner stores the record before it answers 204 or 409 `broadcast-ended`, 
 all 38 ended broadcasts got 409. A further test also lost the owner's disk, and the backup wrote its live record back. So the owner has the backup store the record too.
 The cost is one sync on each holder and a round trip between them for each end, and 503 for a `DELETE` while no two servers can write. A backup of 074a7c2 answers without the sync.
 
+Another such test crashed the backup during that sync. Its new process has no role, and answered with the record from etcd without storing it. `DELETE` got 204, and after the loss of the other disks and a restore
+the broadcast saved again, in 3 of 4 runs. Now every server that the record names stores it first, which is the condition that the owner checks (`TestRestartedBackupStoresTheEndBeforeItConfirmsIt`). Then 4 of 4 runs got 409.
+
 **Remaining limit.** A state of bounded size cannot refuse every ID for ever: see below. The expected failure is `TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes`.
 
 ## The limit of 256

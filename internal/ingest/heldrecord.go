@@ -28,7 +28,7 @@ func (s *Service) saveReportedEnd(ctx context.Context, isEndRequest bool, outcom
 	var calls errgroup.Group
 	saveAt := func(ctx context.Context, id string) error {
 		response, err := callHolder(ctx, s.holders, id, holder.DescribeStream, &ingestpb.DescribeRequest{Stream: record.Stream, SaveRecord: true})
-		if route := response.GetRoute(); err == nil && (route.GetEpoch() < record.Epoch || (route.Owner != id && route.Backup != id)) {
+		if route := response.GetRoute(); err == nil && (route.GetEpoch() < record.Epoch || !isNamedInRoute(route, id)) {
 			return fmt.Errorf("server %q is no holder of epoch %d of stream %q or a later one", id, record.Epoch, record.Stream)
 		}
 		return err
@@ -40,6 +40,11 @@ func (s *Service) saveReportedEnd(ctx context.Context, isEndRequest bool, outcom
 		return saveAt(ctx, string(record.Backup.ID))
 	})
 	return calls.Wait()
+}
+
+// isNamedInRoute reports whether server id stores the record of route. A restarted process does so although it has no role.
+func isNamedInRoute(route *ingestpb.Route, id string) bool {
+	return route.GetOwner() == id || route.GetBackup() == id
 }
 
 // saveRecord returns once epoch of stream is durable, if this server is still its holder. A write that fails or takes

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
 )
 
 func TestNothingIsSavedWhileTheRecordCannotBeStored(t *testing.T) {
@@ -91,4 +92,29 @@ func TestEndOfABroadcastIsOnADiskBeforeAClientLearnsOfIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The record names the restarted process, which has no role until the next epoch. saveReportedEnd accepts its answer.
+func TestRestartedBackupStoresTheEndBeforeItConfirmsIt(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 0)
+		c.servers[0].endBroadcast(t, "a")
+		_, backup := c.getHolders()
+		for _, server := range c.servers {
+			server.stop()
+		}
+		var disk recordDisk
+		c.changeOptions = func(options *Options) { options.SaveRecord = disk.saveRecord }
+		backup = c.startServer(backup.index, backup.disk.SimulateRestart())
+		time.Sleep(time.Second)
+		response, err := localHolder{backup.Service}.DescribeStream(t.Context(), &ingestpb.DescribeRequest{Stream: testStream, SaveRecord: true})
+		record := c.metadata.getRecord(testStream)
+		if err != nil || record.Live || response.IsHolder || response.Route.GetEpoch() != record.Epoch {
+			t.Fatalf("response = %v, %v, expected no role and the route of the ended record %+v", response, err, record)
+		}
+		if actual := disk.epoch.Load(); actual != record.Epoch {
+			t.Errorf("epoch on the disk = %d, expected %d", actual, record.Epoch)
+		}
+	})
 }

@@ -108,7 +108,7 @@ func (h localHolder) DescribeStream(ctx context.Context, request *ingestpb.Descr
 		}
 		response = node.DescribeStream(now, request.Stream, request.ListSegments)
 	})
-	if request.SaveRecord && response.IsHolder && h.service.options.SaveRecord != nil {
+	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {
 		if err := h.service.saveRecord(ctx, request.Stream, response.Route.Epoch); err != nil {
 			return nil, fmt.Errorf("store the record of stream %q: %w", request.Stream, err)
 		}
