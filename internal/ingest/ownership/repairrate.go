@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -110,30 +111,67 @@ func (n *Node) GetRequiredRepairBps(now time.Time) (requiredBps int64) {
 	return requiredBps
 }
 
-// GetExpiringRepairBps returns the part of GetRequiredRepairBps for segments that expire before their repairDeadline.
-// A requester counts them, because it does not know their age, but fetches them last.
+// GetExpiringRepairBps returns the part of GetRequiredRepairBps for segments that expire before their fetch. A requester
+// counts them, because it does not know their age.
 func (n *Node) GetExpiringRepairBps(now time.Time) (expiringBps int64) {
-	ratesByPartner := make(map[*peer]int64)
+	backlogsByPartner := make(map[*peer][]repairBacklog)
 	for _, s := range n.streams {
 		if s.role != roleNone && !s.repair.loss.partnerLacksSince.IsZero() && !s.hasSpareCopy() {
-			ratesByPartner[n.openPeer(s.getPartner().ID)] += s.computeExpiringRepairBps(now)
+			p := n.openPeer(s.getPartner().ID)
+			backlogsByPartner[p] = append(backlogsByPartner[p], s.getRepairBacklog())
 		}
 	}
-	for p, rateBps := range ratesByPartner {
-		expiringBps += min(rateBps, p.repairRates.demanded.getBps(now))
+	for p, backlogs := range backlogsByPartner {
+		expiringBps += min(computeExpiringRepairBps(now, backlogs), p.repairRates.demanded.getBps(now))
 	}
 	return expiringBps
 }
 
-func (s *stream) computeExpiringRepairBps(now time.Time) int64 {
-	loss, byteCount := &s.repair.loss, 0.0
-	deadline := loss.partnerLacksSince.Add(repairDeadline)
+// repairBacklog describes the segments of one stream that the partner lacks.
+type repairBacklog struct {
+	deadline     time.Time
+	segmentCount int
+	// expiring has those that expire before deadline, ascending. The partner fetches them in reverse order, after the others.
+	expiring []*entry
+}
+
+func (s *stream) getRepairBacklog() repairBacklog {
+	loss := &s.repair.loss
+	backlog := repairBacklog{deadline: loss.partnerLacksSince.Add(repairDeadline)}
 	for number, stored := range s.window.byNumber {
-		if stored.expiresAt.Before(deadline) && (loss.uncopiedRanges == nil || loss.uncopiedRanges.containsNumber(number)) {
-			byteCount += float64(stored.Size)
+		if loss.uncopiedRanges == nil || loss.uncopiedRanges.containsNumber(number) {
+			if backlog.segmentCount++; stored.expiresAt.Before(backlog.deadline) {
+				backlog.expiring = append(backlog.expiring, stored)
+			}
 		}
 	}
-	return int64(8 * byteCount / max(deadline.Sub(now), minRepairTimeLeft).Seconds())
+	slices.SortFunc(backlog.expiring, func(a, b *entry) int { return cmp.Compare(a.Number, b.Number) })
+	return backlog
+}
+
+// computeExpiringRepairBps counts a segment only if it expires before its earliest fetch in a repair that ends at the deadline.
+// A stream with a short backlog ends long before that. The fastest streams are those that have maxFetchesPerStream in flight,
+// and they advance by equal counts of segments.
+func computeExpiringRepairBps(now time.Time, backlogs []repairBacklog) int64 {
+	slices.SortFunc(backlogs, func(a, b repairBacklog) int { return cmp.Compare(b.segmentCount, a.segmentCount) })
+	concurrentBacklogs := backlogs[:min(len(backlogs), maxFetchesPerNode/maxFetchesPerStream)]
+	totalCount, rateBps := 0, 0.0
+	for _, backlog := range backlogs {
+		totalCount += backlog.segmentCount
+	}
+	for _, backlog := range backlogs {
+		timeLeft := backlog.deadline.Sub(now)
+		for index, stored := range backlog.expiring {
+			earlierFetchCount := 0
+			for _, concurrent := range concurrentBacklogs {
+				earlierFetchCount += min(concurrent.segmentCount, backlog.segmentCount-1-index)
+			}
+			if stored.expiresAt.Sub(now) < timeLeft/time.Duration(totalCount)*time.Duration(earlierFetchCount) {
+				rateBps += 8 * float64(stored.Size) / max(timeLeft, minRepairTimeLeft).Seconds()
+			}
+		}
+	}
+	return int64(rateBps)
 }
 
 // GetRepairBps returns the rate to keep free for repair. It always covers the loss of any one partner,
