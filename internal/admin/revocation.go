@@ -40,30 +40,42 @@ type receipt struct {
 // errRouteMissing is how a server of 074a7c2 answers a revocation. It learns of them only from etcd.
 var errRouteMissing = errors.New("the internal route does not exist")
 
+var errOwnerUnconfirmed = errors.New("the earlier key is revoked, but its owner may not know that; repeat the request")
+
 // Recipient is the part of a server that applies revocations.
 type Recipient interface {
 	ApplyRevocation(revocation metadata.Revocation) error
+	// SaveRevocation follows ApplyRevocation, and returns nil once revocation or a later one is synced to disk.
+	SaveRevocation(ctx context.Context, revocation metadata.Revocation) error
 	HoldsStream(stream string) bool
 }
 
-// NewRevocationHandler adds the route of a Revoker to next, which has the internal routes of the server self.
+// NewRevocationHandler adds the routes of a Revoker to next, which has the internal routes of the server self.
 func NewRevocationHandler(next http.Handler, self cluster.Member, recipient Recipient, transport http.RoundTripper) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
+	mux.Handle("POST "+pathSaveRevocation, newSaveHandler(recipient))
 	mux.Handle("POST "+pathRevocation, api.NewJSONHandler(func(request *http.Request) (receipt, error) {
-		var revocation metadata.Revocation
-		if err := json.NewDecoder(request.Body).Decode(&revocation); err != nil {
-			return receipt{}, api.NewInvalidRequest("decode revocation: %v", err)
+		revocation, err := decodeRevocation(request)
+		if err != nil {
+			return receipt{}, err
 		}
 		if to := cluster.NodeID(request.URL.Query().Get(queryRecipient)); to != self.ID {
 			ctx, cancel := context.WithTimeout(request.Context(), deliveryTimeout)
 			defer cancel()
 			return sendRevocation(ctx, transport, revocation, to, to)
 		}
-		err := recipient.ApplyRevocation(revocation)
+		err = recipient.ApplyRevocation(revocation)
 		return receipt{BootID: self.BootID, HoldsStream: recipient.HoldsStream(revocation.Stream)}, err
 	}))
 	return mux
+}
+
+func decodeRevocation(request *http.Request) (revocation metadata.Revocation, err error) {
+	if err := json.NewDecoder(request.Body).Decode(&revocation); err != nil {
+		return revocation, api.NewInvalidRequest("decode revocation: %v", err)
+	}
+	return revocation, nil
 }
 
 // sendRevocation sends revocation to the server to, by way of the server via.
@@ -73,7 +85,7 @@ func sendRevocation(ctx context.Context, transport http.RoundTripper, revocation
 }
 
 // Revoker is a metadata.Client whose rotations and takedowns return only once the holders of the stream cannot save
-// with the earlier key. They may lack etcd, and keep saving with the key that they have cached.
+// with the earlier key, and a server has the change on disk. The holders may lack etcd, and keep saving with the key that they have cached.
 type Revoker struct {
 	*metadata.Client
 	// Transport reaches the listener of Protocol on other nodes.
@@ -90,7 +102,7 @@ func (r Revoker) RotateKey(ctx context.Context, stream string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return key, r.waitForHolders(ctx, stream, false)
+	return key, r.confirmRevocation(ctx, stream, false)
 }
 
 // TakeDownStream overrides that of metadata.Client.
@@ -110,7 +122,7 @@ func (r Revoker) TakeDownStream(ctx context.Context, stream string, retireRecord
 	for _, id := range formerHolders {
 		deliveries.Go(func() { r.informFormerHolder(ctx, stream, id) })
 	}
-	return r.waitForHolders(ctx, stream, true)
+	return r.confirmRevocation(ctx, stream, true)
 }
 
 // informFormerHolder needs no receipt: the server saves nothing, and may have been gone for long. It may still store segments.
@@ -122,13 +134,26 @@ func (r Revoker) informFormerHolder(ctx context.Context, stream string, id clust
 	}
 }
 
-func (r Revoker) waitForHolders(ctx context.Context, stream string, isTakedown bool) error {
-	var cause error
-	for ok := true; ok; ok = timing.SleepFor(ctx, deliveryRetryDelay) {
-		revocation, err := r.ReadRevocation(ctx, stream)
-		if err != nil {
-			return fmt.Errorf("the earlier key is revoked, but its owner may not know that; repeat the request: %w", cmp.Or(cause, err))
-		}
+// confirmRevocation waits for the holders and for a disk concurrently. The holders' disks therefore delay nothing.
+func (r Revoker) confirmRevocation(ctx context.Context, stream string, isTakedown bool) error {
+	revocation, err := r.ReadRevocation(ctx, stream)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errOwnerUnconfirmed, err)
+	}
+	var save sync.WaitGroup
+	var saveErr error
+	if isTakedown || !revocation.IsFirstKey {
+		save.Go(func() { saveErr = r.saveRevocation(ctx, revocation) })
+	}
+	err = r.waitForHolders(ctx, revocation, isTakedown)
+	save.Wait()
+	return cmp.Or(err, saveErr)
+}
+
+func (r Revoker) waitForHolders(ctx context.Context, revocation metadata.Revocation, isTakedown bool) error {
+	stream := revocation.Stream
+	for {
+		var cause, err error
 		var owner, backup metadata.Holder
 		if isTakedown {
 			owner, backup = revocation.Takedown.Owner, revocation.Takedown.Backup
@@ -143,8 +168,13 @@ func (r Revoker) waitForHolders(ctx context.Context, stream string, isTakedown b
 		default:
 			cause = fmt.Errorf("the owner %q of stream %q has not confirmed that; remove that server if it is gone", owner.ID, stream)
 		}
+		if err = timing.WaitForChange(ctx, nil, deliveryRetryDelay); err == nil {
+			revocation, err = r.ReadRevocation(ctx, stream)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errOwnerUnconfirmed, cause)
+		}
 	}
-	return fmt.Errorf("the earlier key is revoked, but its owner may not know that; repeat the request: %w", cause)
 }
 
 // isLiveProcess reports whether holder is in contact with etcd. After a restore, it is then no holder of an earlier generation.

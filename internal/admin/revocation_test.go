@@ -24,7 +24,8 @@ func (r *fakeRecipient) ApplyRevocation(metadata.Revocation) error {
 	r.isInformed.Store(true)
 	return nil
 }
-func (r *fakeRecipient) HoldsStream(string) bool { return r.holdsStream }
+func (r *fakeRecipient) SaveRevocation(context.Context, metadata.Revocation) error { return nil }
+func (r *fakeRecipient) HoldsStream(string) bool                                   { return r.holdsStream }
 
 // partitionedLinks are the links of the node from. cutLinks has elements such as "directory-owner".
 type partitionedLinks struct {

@@ -22,6 +22,14 @@ var errKeyNotNewer = errors.New("etcd has the same or a later key")
 // ListRetainedKeys returns the value of Options.RetainedKeys for the next process. The map must not be modified.
 func (c *Client) ListRetainedKeys() *map[string]StreamKey { return c.keys.listRetained() }
 
+// RetainKey adds key to ListRetainedKeys, unless that has a later key of stream. The rank of this server does not matter.
+func (c *Client) RetainKey(stream string, key StreamKey) {
+	c.keys.mu.Lock()
+	defer c.keys.mu.Unlock()
+	c.keys.retainKey(stream, key)
+	c.keys.retainKey(stream, c.keys.entries[stream].StreamKey)
+}
+
 func (c *Client) isKeyRetained(stream string) bool {
 	self := c.self.Load()
 	ownScore, higherCount := cluster.ComputeRendezvousScore(stream, self.ID), 0

@@ -32,6 +32,8 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 	uploads  *health.Tracker
+	// retainedKeysFile is nil on a directory node.
+	retainedKeysFile *stateFile[*map[string]metadata.StreamKey]
 	// dialMember also reaches a node that the roster lacks.
 	dialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
 
@@ -128,9 +130,8 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 		if retainedHistory, err = readState[metadata.RetainedHistory](historyPath); err != nil {
 			return err
 		}
-		m.addServices(func(ctx context.Context) error {
-			return newStateFile(keysPath, m.metadata.ListRetainedKeys, m.Logger).saveChanges(ctx)
-		}, func(ctx context.Context) error {
+		m.retainedKeysFile = newStateFile(keysPath, func() *map[string]metadata.StreamKey { return m.metadata.ListRetainedKeys() }, m.Logger)
+		m.addServices(m.retainedKeysFile.saveChanges, func(ctx context.Context) error {
 			return newStateFile(historyPath, m.metadata.GetRetainedHistory, m.Logger).saveChanges(ctx)
 		})
 	}

@@ -50,10 +50,14 @@ type stateFile[State any] struct {
 
 	mu    sync.Mutex // Serializes the writes.
 	saved atomic.Pointer[State]
+	// nextWrite is closed and replaced after each change of saved.
+	nextWrite atomic.Pointer[chan struct{}]
 }
 
 func newStateFile[State any](path string, getState func() State, logger *slog.Logger) *stateFile[State] {
-	return &stateFile[State]{path: path, getState: getState, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}}
+	file := &stateFile[State]{path: path, getState: getState, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}}
+	file.nextWrite.Store(new(make(chan struct{})))
+	return file
 }
 
 // saveChanges writes the state whenever it has changed, and a last time when ctx ends.
@@ -83,7 +87,24 @@ func (f *stateFile[State]) saveUnless(isSufficient func(saved State) bool) error
 		return fmt.Errorf("save %s: %w", f.path, err)
 	}
 	f.saved.Store(&current)
+	close(*f.nextWrite.Swap(new(make(chan struct{}))))
 	return nil
+}
+
+// waitUntilSaved returns nil once isSufficient accepts the state on disk. It leaves the write to saveChanges, so
+// a stalled disk does not block it beyond the end of ctx.
+func (f *stateFile[State]) waitUntilSaved(ctx context.Context, isSufficient func(saved State) bool) error {
+	for {
+		nextWrite := *f.nextWrite.Load()
+		if saved := f.saved.Load(); saved != nil && isSufficient(*saved) {
+			return nil
+		}
+		select {
+		case <-nextWrite:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for a write of %s: %w", f.path, ctx.Err())
+		}
+	}
 }
 
 // saveRecord implements ingest.Options.SaveRecord.

@@ -25,6 +25,7 @@ type takedownTable struct {
 	appliedEpochs map[string]uint64
 	// known is replaced and never modified.
 	known atomic.Pointer[knownTakedowns]
+	file  *stateFile[*knownTakedowns]
 }
 
 // ApplyTakedowns applies the newest takedown of each stream in t.known and added. A later one may have the same LastNumber.
@@ -61,6 +62,19 @@ func (t *takedownTable) ApplyRevocation(revocation metadata.Revocation) error {
 	return err
 }
 
+// SaveRevocation implements admin.Recipient.
+func (t *takedownTable) SaveRevocation(ctx context.Context, revocation metadata.Revocation) error {
+	stream := revocation.Stream
+	t.server.metadata.RetainKey(stream, revocation.Key)
+	err := t.server.retainedKeysFile.waitUntilSaved(ctx, func(saved *map[string]metadata.StreamKey) bool {
+		return (*saved)[stream].Order >= revocation.Key.Order
+	})
+	if err != nil || revocation.Takedown.Epoch == 0 {
+		return err
+	}
+	return t.file.waitUntilSaved(ctx, func(saved *knownTakedowns) bool { return (*saved)[stream].Epoch >= revocation.Takedown.Epoch })
+}
+
 // HoldsStream implements admin.Recipient.
 func (t *takedownTable) HoldsStream(stream string) bool {
 	return slices.ContainsFunc(t.server.ingest.ListHeldStreams(), func(held ownership.HeldStream) bool { return held.Record.Stream == stream })
@@ -72,7 +86,8 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 	table, loaded := &takedownTable{server: s, appliedEpochs: make(map[string]uint64)}, make(chan struct{})
 	table.known.Store(&stored)
 	closeLoaded := sync.OnceFunc(func() { close(loaded) })
-	s.addServices(newStateFile(path, table.known.Load, s.Logger).saveChanges, func(ctx context.Context) error {
+	table.file = newStateFile(path, table.known.Load, s.Logger)
+	s.addServices(table.file.saveChanges, func(ctx context.Context) error {
 		s.metadata.WatchTakedowns(ctx, func(listed knownTakedowns) { table.ApplyTakedowns(listed); closeLoaded() })
 		return nil
 	})

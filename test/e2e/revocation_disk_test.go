@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+func TestRevocationIsAcknowledgedOnceOneServerHasItOnDisk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		method, path, fileName string
+		successStatus          int
+	}{
+		"replacement":     {http.MethodPost, "/key", "replaced-keys.json", http.StatusOK},
+		"takedown":        {http.MethodDelete, "", "takedowns.json", http.StatusNoContent},
+		"key of takedown": {http.MethodDelete, "", "replaced-keys.json", http.StatusNoContent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Regions: 1})
+			var paths []string
+			for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
+				path := filepath.Join(server.DataDir, test.fileName)
+				// A directory with the name of the temporary file fails each write.
+				testwait.WaitUntil(t, progressTimeout, func() error { return os.Mkdir(path+".tmp", 0o700) })
+				paths = append(paths, path)
+			}
+			checkCall := func(expected int) {
+				t.Helper()
+				status, body, err := requestStatus(t.Context(), test.method, c.DirectoryURLs[0]+"/v1/admin/streams/show"+test.path, c.AdminToken, nil)
+				if status != expected {
+					t.Fatalf("status = %d %s, %v, expected %d", status, body, err, expected)
+				}
+			}
+			firstKey := c.CreateKey("show") // It needs no disk.
+			waitForUploadStatus(t, c, http.StatusCreated, "show", firstKey, "run", 0)
+			checkCall(http.StatusServiceUnavailable)
+			waitForUploadStatus(t, c, http.StatusUnauthorized, "show", firstKey, "run", 1)
+
+			requireNoError(t, os.Remove(paths[0]+".tmp"))
+			checkCall(test.successStatus)
+			if content, err := os.ReadFile(paths[0]); !strings.Contains(string(content), `"show"`) {
+				t.Errorf("%s = %q, %v, expected an entry of the stream", paths[0], content, err)
+			}
+		})
+	}
+}
