@@ -7,7 +7,9 @@
 
 **Cause.** `isPastRestart` takes `SavedAt` for the time of the save. That is only a lower bound, and a restarted holder sets it to the window's duration ago. A server that first sees a broadcast when it is over has no time of the end either.
 
-**Not fixed.** No fix was tried. Counting from a server's first sight of the segment would delay the [finished playlist of a rewind session](bug-endlist-at-restart.md) by 15 s at each new server.
-An exact fix needs an upper bound of the save's time in the replication protocol.
+**Fix.** A last segment that already has the window's age when a server first lists it has an unknown age. The 15 s then count from that first playlist.
+Doing so for every segment was rejected: it would delay the [finished playlist of a rewind session](bug-endlist-at-restart.md) by 15 s at each new server.
 
-**Test.** `TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder` is the expected failure.
+**Cost.** That delay remains after the restart of a holder.
+
+**Test.** `TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder`.

@@ -75,6 +75,9 @@ type streamIndex struct {
 	// isLive is true if the latest snapshot has not ended. endedAt is when that was last seen to change.
 	isLive  bool
 	endedAt time.Time
+	// newestSavedAt is newest.SavedAt, or the time of its first snapshot if it had the window's age then.
+	// A restarted holder gives that age to a segment of any age.
+	newestSavedAt time.Time
 }
 
 // description is what a playlist needs of a segment.
@@ -109,7 +112,10 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 	}
 	newest := snapshot.GetNewest()
 	if i.newest == nil || newest.Number > i.newest.Number {
-		i.newest, i.seenBy = newest, make(map[uint64]bool)
+		i.newest, i.seenBy, i.newestSavedAt = newest, make(map[uint64]bool), newest.SavedAt
+		if time.Since(newest.SavedAt) >= segment.WindowDuration {
+			i.newestSavedAt = time.Now()
+		}
 	}
 	if newest.Number == i.newest.Number {
 		if i.isLive && snapshot.Ended {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -41,11 +40,11 @@ func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T
 		f.saveSegments(3, nil)
 		f.changeState(func() { f.hasEnded, f.ageError = true, segment.WindowDuration })
 		time.Sleep(time.Second)
-		listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if listed.Endlist {
-				t.Errorf("the playlist has EXT-X-ENDLIST 1 s after the last segment, expected it after %v", endListDelay)
+		for reloadIndex, expected := range []bool{false, false, true} {
+			if listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3); listed.Endlist != expected {
+				t.Errorf("playlist %d has EXT-X-ENDLIST = %v, expected %v", reloadIndex, listed.Endlist, expected)
 			}
-		})
+			time.Sleep(endListDelay * 2 / 3)
+		}
 	})
 }
