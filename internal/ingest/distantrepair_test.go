@@ -62,6 +62,26 @@ type windowShape struct {
 	duration                                time.Duration
 }
 
+// publishWindows saves the segments of shapes at the first server, and returns their count.
+func (c *testCluster) publishWindows(shapes ...windowShape) (segmentCount int) {
+	for shapeIndex, shape := range shapes {
+		for index := range shape.segmentCount {
+			for streamIndex := range shape.streamCount {
+				upload := Upload{
+					Stream: fmt.Sprintf("stream-%d-%d", shapeIndex, streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
+					Duration: shape.duration, Body: make([]byte, shape.segmentBytes),
+				}
+				if _, err := c.servers[0].UploadSegment(c.t.Context(), upload); err != nil {
+					c.t.Fatal(err)
+				}
+				segmentCount++
+			}
+			time.Sleep(shape.duration)
+		}
+	}
+	return segmentCount
+}
+
 // expectDistantRepair requires that a backup with an empty disk has the windows of shapes after 60 s.
 func expectDistantRepair(t *testing.T, roundTrip time.Duration, shapes ...windowShape) {
 	if missingCount := countMissingAfterRepairTime(t, roundTrip, shapes...); missingCount != 0 {
@@ -77,23 +97,9 @@ func countMissingAfterRepairTime(t *testing.T, roundTrip time.Duration, shapes .
 // countMissingAfterRepairOnPath is countMissingAfterRepairTime with wrapConnection in place of addLatency.
 func countMissingAfterRepairOnPath(t *testing.T, roundTrip time.Duration, wrapConnection func(net.Conn, *atomic.Int64) net.Conn, shapes ...windowShape) int {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
-	c, latency, expectedCount := startCluster(t, 2, 1), new(atomic.Int64), 0
+	c, latency := startCluster(t, 2, 1), new(atomic.Int64)
 	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return wrapConnection(connection, latency) }
-	for shapeIndex, shape := range shapes {
-		for index := range shape.segmentCount {
-			for streamIndex := range shape.streamCount {
-				upload := Upload{
-					Stream: fmt.Sprintf("stream-%d-%d", shapeIndex, streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
-					Duration: shape.duration, Body: make([]byte, shape.segmentBytes),
-				}
-				if _, err := c.servers[0].UploadSegment(t.Context(), upload); err != nil {
-					t.Fatal(err)
-				}
-				expectedCount++
-			}
-			time.Sleep(shape.duration)
-		}
-	}
+	expectedCount := c.publishWindows(shapes...)
 	latency.Store(int64(roundTrip / 2))
 	c.servers[1].stop()
 	successor := c.startServer(1, memfs.New())
@@ -179,6 +185,39 @@ func TestRepairThatNeedsMostOfTheLinkEndsInTimeOnAnyPath(t *testing.T) {
 		missingCount := countMissingAfterRepairTime(t, 2500*time.Millisecond, fullLinkShape)
 		if segmentCount := fullLinkShape.streamCount * fullLinkShape.segmentCount; missingCount > segmentCount/4 {
 			t.Fatalf("%d of %d segments are missing, expected a repair that is only a few seconds late", missingCount, segmentCount)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if missingCount != 0 {
+				t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
+			}
+		})
+	})
+}
+
+// Of the streams, 30 continue. Their copies take 14% of the link, and precede the repair.
+func TestRepairThatNeedsMostOfTheLinkEndsInTimeBesideNewSaves(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 1)
+		segmentCount := c.publishWindows(fullLinkShape)
+		c.servers[1].stop()
+		successor, deadline := c.startServer(1, memfs.New()), time.Now().Add(60*time.Second)
+		for index := uint64(fullLinkShape.segmentCount); time.Until(deadline) > fullLinkShape.duration; index++ {
+			time.Sleep(fullLinkShape.duration)
+			for streamIndex := range 30 {
+				upload := Upload{
+					Stream: fmt.Sprint("stream-0-", streamIndex), Key: testKey, BroadcastID: "a", Index: index,
+					Duration: fullLinkShape.duration, Body: make([]byte, fullLinkShape.segmentBytes),
+				}
+				if _, err := c.servers[0].UploadSegment(t.Context(), upload); err != nil {
+					t.Fatal(err)
+				}
+				segmentCount++
+			}
+		}
+		time.Sleep(time.Until(deadline))
+		missingCount := segmentCount - successor.getSummary().EntryCount
+		if time.Sleep(10 * time.Second); successor.getSummary().EntryCount != segmentCount {
+			t.Fatalf("the backup has %d of %d segments after 70 s, expected all", successor.getSummary().EntryCount, segmentCount)
 		}
 		knownissue.ExpectFailure(t, func(t testing.TB) {
 			if missingCount != 0 {
