@@ -13,7 +13,7 @@ Of 41 fetches, 6 or 7 got eight 503s and then 410, although the repair had 11 s 
 
 **Fix.**
 
-1. The source knows the ages, and subtracts the segments that expire before the deadline. Evictions of viewers still use the whole rate.
+1. The source knows the ages, and subtracts the segments that expire before the deadline. Evictions of viewers still use the whole rate. A [later fix](bug-fetches-delay-repair-of-ended-streams.md) subtracts fewer.
 2. The share may rise by 1% of the link in a second. That still covers the last 5 s of a late repair, in which the required rate falls. The debt of earlier fetches is repaid at the new share.
 3. Copies count with their measured rate, averaged over 10 s.
 
