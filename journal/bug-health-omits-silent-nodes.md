@@ -14,4 +14,4 @@ Polling them was rejected: each dead host would delay every list by 700 ms. So t
 
 **Cost.** One field, which 074a7c2 ignores. A directory node of that version does not report the silent nodes of its region.
 
-**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`.
+**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`. `TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease` is an expected failure.

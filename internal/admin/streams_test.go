@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -170,21 +171,48 @@ func TestHealthStatesThatANodeHasNotAnswered(t *testing.T) {
 	}
 }
 
+func (f *fakeFleet) expireLease(expiredID cluster.NodeID) {
+	var members []cluster.Member
+	for id := range f.handlers {
+		if member, isMember := f.roster.GetMember(cluster.NodeID(id)); isMember {
+			member.Live = member.ID != expiredID
+			members = append(members, member)
+		}
+	}
+	f.roster = cluster.NewRoster(members)
+}
+
 func TestHealthStatesThatTheOwnerHasNoLease(t *testing.T) {
 	for expiredID, expected := range map[cluster.NodeID]bool{"node-14": true, "node-15": false} {
 		f := newFakeFleet(t, fleetRegionCount, 1)
-		var members []cluster.Member
-		for id := range f.handlers {
-			if member, isMember := f.roster.GetMember(cluster.NodeID(id)); isMember {
-				member.Live = member.ID != expiredID
-				members = append(members, member)
-			}
-		}
-		f.roster = cluster.NewRoster(members)
+		f.expireLease(expiredID)
 		if summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0]); err != nil || summary.Incomplete != expected {
 			t.Errorf("without the lease of %s: health %+v (%v), expected Incomplete = %v", expiredID, summary, err, expected)
 		}
 	}
+}
+
+func TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease(t *testing.T) {
+	f := newFakeFleet(t, fleetRegionCount, 1)
+	entry, _ := f.roster.GetMember("node-15") // Node-14 owns the stream.
+	uploads := health.NewTracker(entry.ID, slog.New(slog.DiscardHandler))
+	f.handlers[string(entry.ID)] = NewServerHandler(entry, fakeNode{}, uploads, prometheus.NewRegistry())
+	upload := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil)
+	upload.SetPathValue("stream", f.names[0])
+	uploads.RecordRejection(upload, context.DeadlineExceeded)
+	if summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0]); err != nil || summary.RejectedUploadCount != 1 {
+		t.Fatalf("with the lease: health %+v (%v), expected 1 rejected upload", summary, err)
+	}
+	f.expireLease(entry.ID)
+	summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if summary.RejectedUploadCount != 1 && !summary.Incomplete {
+			t.Errorf("without the lease: health %+v, expected 1 rejected upload or Incomplete", summary)
+		}
+	})
 }
 
 // BenchmarkFullScale includes the work of all 1,214 nodes, without a network and without caches.
