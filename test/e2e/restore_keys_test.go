@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+func TestStoredTakedownRevokesItsKeyAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	key, backupPath := c.CreateKey("show"), filepath.Join(t.TempDir(), "backup.json")
+	c.RunCommand("etcd", "backup", backupPath)
+	c.RunCommand("takedown", "show")
+	for _, id := range c.ListIDs(cluster.RoleServer) {
+		waitForStateFile(t, c, id, "takedowns.json", "show", true)
+	}
+	ids := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	servers := c.ListNodes(cluster.RoleServer, cluster.AllRegions)
+	for _, id := range append([]string{etcdID}, ids...) {
+		c.KillNode(id)
+	}
+	for _, server := range servers { // A server that joins after the takedown has no entry in this file.
+		if err := os.Remove(filepath.Join(server.DataDir, "replaced-keys.json")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.ReplaceDisk(etcdID, t.TempDir())
+	c.RestartNodes(etcdID)
+	c.RunCommand("etcd", "restore", backupPath)
+	c.RestartNodes(ids...)
+
+	var status int
+	testwait.WaitUntil(t, progressTimeout, func() (err error) {
+		status, _, err = requestStatus(t.Context(), http.MethodPut, c.DirectoryURLs[0]+"/v1/streams/show/broadcasts/revoked/segments/0", key, []byte("x"))
+		if status == http.StatusServiceUnavailable {
+			return fmt.Errorf("upload = %d, expected a final status", status)
+		}
+		return err
+	})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if status != http.StatusUnauthorized {
+			t.Errorf("upload with the revoked key = %d, expected 401", status)
+		}
+	})
+	waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "next", 0)
+}
