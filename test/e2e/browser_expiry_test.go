@@ -57,3 +57,38 @@ func TestWatchPageContinuesWithTheOldestVideoAfterItsPositionExpires(t *testing.
 	}
 	waitForPlayback(t, "oldest video", map[string]videoPlayer{"watch page": pages["play"]}, 4*time.Second)
 }
+
+// The last frames of a segment can lie after the end that hls.js assumes for it. Here that end is 0.5 s early.
+func TestWatchPageDoesNotSeekBackFromTheEndOfThePlaylist(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	startSegmentBroadcast(t, c, "show", encodeBrowserSegments(t, 20, "64x36", "-c:a", "aac")[:8], 8)
+	for _, name := range []string{"live", "paused once"} {
+		page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
+		page.waitForText("#status", "Waiting for the broadcaster")
+		if name != "live" {
+			page.runScript(`document.querySelector("video").pause()`)
+			page.waitForText("#status", "Paused")
+			page.runScript(`void document.querySelector("video").play()`)
+			page.waitForText("#status", "Waiting for the broadcaster")
+		}
+		page.runScript(`{
+			const video = document.querySelector("video"), trigger = Hls.prototype.trigger;
+			window.seekDistances = [];
+			Hls.prototype.trigger = function (event, data) {
+				const result = trigger.call(this, event, data);
+				if (event === Hls.Events.LEVEL_UPDATED) {
+					const last = data.details.fragments.at(-1), position = video.currentTime;
+					last.duration = position - 0.5 - last.start;
+					queueMicrotask(() => seekDistances.push(video.currentTime - position));
+				}
+				return result;
+			};
+		}`)
+		runInWindow(page.browserWindow, chromedp.Poll[bool](`seekDistances.length > 0`))
+		if distance := runInWindow(page.browserWindow, chromedp.Evaluate[float64](`Math.min(...seekDistances)`)); distance < 0 {
+			t.Errorf("%s: a reload has moved the position by %.1f s, expected no backward seek", name, distance)
+		}
+	}
+}

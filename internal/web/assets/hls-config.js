@@ -18,6 +18,16 @@ if (/^((.+\.)?localhost|127(\.\d+){3}|\[::1\])$/.test(location.hostname)) {
 }
 
 /**
+ * hls.js seeks to liveSyncPosition from any position outside the playlist. The last frames of the newest segment
+ * can lie after the playlist's end, and that seek would replay video.
+ */
+export class ForwardSyncHls extends Hls {
+  get liveSyncPosition() {
+    return (this.media?.currentTime ?? 0) > (this.latestLevelDetails?.edge ?? Infinity) ? null : super.liveSyncPosition;
+  }
+}
+
+/**
  * @param {number} firstByteTimeoutMs
  * @param {number} errorRetryCount
  * @returns {LoadPolicy}

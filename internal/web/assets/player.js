@@ -1,6 +1,6 @@
 // Plays a stream with hls.js. It keeps the viewer's slot, position and pause across joins.
 
-import { buildConfig, buildLatencyConfig } from "./hls-config.js";
+import { buildConfig, buildLatencyConfig, ForwardSyncHls } from "./hls-config.js";
 import { RaidCountdown } from "./raid.js";
 import { openSession, PLAYLIST_TIMEOUT_MS } from "./session.js";
 
@@ -230,7 +230,7 @@ export class Player {
   /** @param {Session} session */
   #playSession(session) {
     this.hasExpiredPosition = session.hasExpiredPosition && !this.isLive;
-    const hls = new Hls(buildConfig(session, this.isLive));
+    const hls = new ForwardSyncHls(buildConfig(session, this.isLive));
     this.#hls = hls;
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
