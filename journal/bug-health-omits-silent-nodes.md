@@ -11,7 +11,8 @@ A 503 was rejected: one failed region would hide the health of every stream, whe
 
 A second independent, model-run test found the same for an owner that saves without its lease, because such nodes are not polled. Its stream is now `incomplete` too.
 Polling them was rejected: each dead host would delay every list by 700 ms. So the rejections that only another node without a lease has counted are still omitted without the mark.
+A third test found that a later page of the list lost the mark when the lease returned, although it had the first page's figures. The mark now follows the leases at the time of the poll. `bitlark status` did not print it either.
 
 **Cost.** One field, which 074a7c2 ignores. A directory node of that version does not report the silent nodes of its region.
 
-**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`. `TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease` is an expected failure.
+**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`, `TestLaterPageStatesThatTheOwnerHadNoLeaseAtTheFirstPage`, `TestStatusWarnsOfIncompleteFigures`. `TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease` is an expected failure.

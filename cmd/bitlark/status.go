@@ -75,7 +75,7 @@ func printStatusTables(status client.ClusterStatus) error {
 	return table.Flush()
 }
 
-// printWarnings prints each distinct warning once, with its nodes.
+// printWarnings prints each distinct warning once, with its nodes or streams.
 func printWarnings(output io.Writer, status client.ClusterStatus) {
 	idsByWarning := make(map[string][]string)
 	addWarnings := func(id string, warnings []string) {
@@ -89,6 +89,18 @@ func printWarnings(output io.Writer, status client.ClusterStatus) {
 		}
 		for _, node := range region.Directories {
 			addWarnings(node.ID, node.Warnings)
+		}
+	}
+	incompleteStreams := make(map[string]bool)
+	for _, stream := range status.TopStreams {
+		incompleteStreams[stream.Stream] = stream.Incomplete
+	}
+	for _, stream := range status.TroubledStreams {
+		incompleteStreams[stream.Name] = stream.Incomplete
+	}
+	for _, stream := range slices.Sorted(maps.Keys(incompleteStreams)) {
+		if incompleteStreams[stream] {
+			addWarnings(stream, []string{incompleteFiguresWarning})
 		}
 	}
 	for _, warning := range slices.Sorted(maps.Keys(idsByWarning)) {

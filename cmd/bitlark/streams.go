@@ -15,6 +15,8 @@ import (
 // healthColumns are the headings of formatHealth.
 const healthColumns = "STATE\tMBIT/S\tDECLARED\tLAST SAVE\tDROPPED\tREJECTED\tLAST REJECTION"
 
+const incompleteFiguresWarning = "some nodes have not answered, so the figures are incomplete"
+
 // StreamsCommand lists streams.
 type StreamsCommand struct {
 	Stream string `arg:"" optional:"" help:"Show only this stream, also if it is offline."`
@@ -38,7 +40,7 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Incomplete }) {
-		fmt.Fprintln(os.Stderr, "Warning: some nodes have not answered, so the figures are incomplete. bitlark status names them.")
+		fmt.Fprintf(os.Stderr, "Warning: %s. bitlark status names them.\n", incompleteFiguresWarning)
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(streams)

@@ -28,6 +28,8 @@ type streamReport struct {
 	UnreachableRegions []string `json:"-"`
 	// IsIncomplete is true if a region or a live node has not answered.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// roster has the leases at the time of collectStreams, which polls only nodes with a lease.
+	roster *cluster.Roster
 }
 
 func formatSelection(selection health.Selection) string {
@@ -48,7 +50,7 @@ func parseSelection(request *http.Request) health.Selection {
 // collectStreams asks one directory node of each region, which asks the nodes there.
 func (s *Service) collectStreams(ctx context.Context, selection health.Selection) streamReport {
 	roster := s.options.Metadata.GetRoster()
-	total := streamReport{Uploads: make(health.Reports), ViewerCounts: make(map[string]int)}
+	total := streamReport{Uploads: make(health.Reports), ViewerCounts: make(map[string]int), roster: roster}
 	for _, report := range mapConcurrently(roster.ListRegions(), func(region string) streamReport {
 		if region == s.options.Self.Region {
 			return s.collectOwnStreams(ctx, selection)

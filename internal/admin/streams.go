@@ -78,7 +78,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
 	location := s.options.Directory.GetLocation(stream)
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
-	owner, _ := s.options.Metadata.GetRoster().GetMember(location.Owner) // An owner without a lease can save, but is not polled.
+	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save, but is not polled.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
 	return api.StreamSummary{StreamCondition: condition, ViewerCount: report.ViewerCounts[stream]}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -190,6 +191,21 @@ func TestHealthStatesThatTheOwnerHasNoLease(t *testing.T) {
 			t.Errorf("without the lease of %s: health %+v (%v), expected Incomplete = %v", expiredID, summary, err, expected)
 		}
 	}
+}
+
+func TestLaterPageStatesThatTheOwnerHadNoLeaseAtTheFirstPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFleet(t, fleetRegionCount, 1)
+		leasedRoster := f.roster
+		f.expireLease("node-14")
+		for _, target := range []string{"/", "/?after=a"} {
+			page, err := f.entry.listStreams(httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil))
+			if err != nil || len(page.Streams) != 1 || !page.Streams[0].Incomplete {
+				t.Errorf("page %s = %+v (%v), expected one incomplete stream", target, page, err)
+			}
+			f.roster = leasedRoster
+		}
+	})
 }
 
 func TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 )
 
 func TestSilentStreamStaysTroubledAtANewOwner(t *testing.T) {
-	service := New(Options{Directory: fakeNode{}, Metadata: newFakeFleet(t, 1, 0)})
-	troubled := service.listTroubledStreams(streamReport{Uploads: health.Reports{"silent": {OverdueOwner: "former-owner"}, "saving": {}}})
+	service := New(Options{Directory: fakeNode{}})
+	troubled := service.listTroubledStreams(streamReport{roster: newFakeFleet(t, 1, 0).roster, Uploads: health.Reports{"silent": {OverdueOwner: "former-owner"}, "saving": {}}})
 	if len(troubled) != 1 || troubled[0].Name != "silent" {
 		t.Errorf("troubled streams = %+v, expected only the stream silent", troubled)
 	}
