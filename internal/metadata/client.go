@@ -54,6 +54,8 @@ type Options struct {
 	Position Position
 	// RetainedKeys is the last result of ListRetainedKeys in an earlier process of this node, or nil.
 	RetainedKeys map[string]StreamKey
+	// RetainedTakedowns are those that an earlier process of this node has applied, by stream. The map must not be modified.
+	RetainedTakedowns map[string]Takedown
 	// RetainedHistory is the last result of GetRetainedHistory in an earlier process of this node, or zero.
 	RetainedHistory RetainedHistory
 	// IsRunning reports whether the process that registered member still answers. A BootID of 0 matches
@@ -98,6 +100,8 @@ type Client struct {
 	keys     *keyCache
 	keyReads *semaphore.Weighted // See readUnverifiedKey.
 	barrier  *watchBarrier
+
+	keyWriteBack *keyWriteBack
 }
 
 // NewClient returns a Client without connecting. The caller must call Run.
@@ -123,6 +127,7 @@ func NewClient(options Options) (*Client, error) {
 		registered:    make(chan struct{}),
 		keyReads:      semaphore.NewWeighted(maxKeyReads),
 		retained:      newHistoryKeeper(options.RetainedHistory, options.Position.Generation),
+		keyWriteBack:  newKeyWriteBack(options.RetainedTakedowns),
 		barrier:       newWatchBarrier(),
 	}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timing"
@@ -17,7 +21,13 @@ import (
 // of etcd's data would cause a write for every server and stream.
 const retainingServerCount = 8
 
-var errKeyNotNewer = errors.New("etcd has the same or a later key")
+const (
+	// minTakedownOrder is the order of a takedown of 074a7c2 that etcd lacks. It exceeds the order 1 that the keys of that
+	// release get from RunKeyMigration, which may run first, and is below that of every key from RotateKey.
+	minTakedownOrder = 2
+	// maxConcurrentKeyBatchCount lets a server check 576 keys in one round trip to etcd.
+	maxConcurrentKeyBatchCount = 32
+)
 
 // ListRetainedKeys returns the value of Options.RetainedKeys for the next process. The map must not be modified.
 func (c *Client) ListRetainedKeys() *map[string]StreamKey { return c.keys.listRetained() }
@@ -97,33 +107,112 @@ func (c *Client) recoverKeys(ctx context.Context) {
 				republishedFenceID = current.ID
 			}
 		case current.ID == "" && !areRestored:
-			areRestored = c.restoreRetainedKeys(ctx)
+			areRestored = c.restoreRetainedKeys(ctx) == nil
 		}
 	}
 }
 
-// restoreRetainedKeys writes the retained keys that the last restore lacks, because no server that has them was
-// running. It reports whether none remains.
-func (c *Client) restoreRetainedKeys(ctx context.Context) bool {
-	floor := c.GetPosition().Generation.NumberFloor
+// keyWriteBack is the state of restoreRetainedKeys.
+type keyWriteBack struct {
+	// takedowns is Options.RetainedTakedowns.
+	takedowns map[string]Takedown
+
+	lock *semaphore.Weighted // Serializes the calls, and guards the fields below.
+	// storedOrders has an order that etcd is known to have reached, by stream.
+	storedOrders map[string]uint64
+	isComplete   bool
+}
+
+func newKeyWriteBack(takedowns map[string]Takedown) *keyWriteBack {
+	return &keyWriteBack{takedowns: takedowns, lock: semaphore.NewWeighted(1), storedOrders: make(map[string]uint64)}
+}
+
+// restoreRetainedKeys writes the keys and deletions that the last restore lacks, because no server that has them was
+// running. After an error, the next call continues with what is missing.
+func (c *Client) restoreRetainedKeys(ctx context.Context) error {
+	state := c.keyWriteBack
+	if err := state.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer state.lock.Release(1)
+	if state.isComplete {
+		return nil
+	}
+	keys, err := c.listKeysBeforeRestore(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(keys, func(stream string, key StreamKey) bool { return key.Order <= state.storedOrders[stream] })
+	var storedOrdersMutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(maxBatchSize)
-	for stream, key := range *c.keys.listRetained() {
-		if key.Order >= floor {
-			continue
-		}
+	group.SetLimit(maxConcurrentKeyBatchCount)
+	// Servers with the same keys form the same batches, so a conflict means that the whole batch is stored.
+	for streams := range slices.Chunk(slices.Sorted(maps.Keys(keys)), maxReplacementCount) {
 		group.Go(func() error {
-			err := c.commitCommand(ctx, stream, commandRotateKey, func(current StreamKey) (streamChange, error) {
-				if current.Order >= key.Order {
-					return streamChange{}, errKeyNotNewer
-				}
-				return streamChange{key: &key, revokesKey: true}, nil
-			})
-			if errors.Is(err, errKeyNotNewer) {
-				return nil
+			if err := c.replaceOlderKeys(ctx, streams, keys); err != nil {
+				return err
 			}
-			return err
+			storedOrdersMutex.Lock()
+			defer storedOrdersMutex.Unlock()
+			for _, stream := range streams {
+				state.storedOrders[stream] = keys[stream].Order
+			}
+			return nil
 		})
 	}
-	return group.Wait() == nil
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("write back %d stream keys: %w", len(keys), err)
+	}
+	state.isComplete, state.storedOrders = true, nil
+	return nil
+}
+
+// listKeysBeforeRestore returns the latest key or deletion of each stream that has a retained key, or a retained takedown
+// that etcd lacks. It omits those from after the last restore.
+func (c *Client) listKeysBeforeRestore(ctx context.Context) (map[string]StreamKey, error) {
+	floor, keys := c.GetPosition().Generation.NumberFloor, maps.Clone(*c.keys.listRetained())
+	if takedowns := c.keyWriteBack.takedowns; floor > 0 && len(takedowns) > 0 {
+		stored, _, err := listValues[Takedown](ctx, c, takedownPrefix)
+		if err != nil {
+			return nil, err
+		}
+		for stream, takedown := range takedowns {
+			if order := max(takedown.KeyOrder, minTakedownOrder); takedown.Epoch > stored[stream].Epoch && order > keys[stream].Order {
+				keys[stream] = StreamKey{Order: order}
+			}
+		}
+	}
+	maps.DeleteFunc(keys, func(_ string, key StreamKey) bool { return key.Order >= floor })
+	return keys, nil
+}
+
+// replaceOlderKeys gives each of up to maxReplacementCount streams its element of keys, unless etcd has the same or a later Order.
+func (c *Client) replaceOlderKeys(ctx context.Context, streams []string, keys map[string]StreamKey) error {
+	var reads []clientv3.Op
+	for _, stream := range streams {
+		reads = append(reads, clientv3.OpGet(orderPrefix+stream))
+	}
+	for {
+		current, err := c.commitVerified(ctx, readAccess, reads...)
+		if err != nil {
+			return err
+		}
+		var writes []streamWrite
+		for index, stream := range streams {
+			order, err := decodeRead[keyOrder](current.responses[index])
+			if err != nil {
+				return err
+			}
+			if key := keys[stream]; key.Order > uint64(order) {
+				conditions := []clientv3.Cmp{compareRevision(orderPrefix+stream, getModRevision(current.responses[index]))}
+				writes = append(writes, streamWrite{stream, streamChange{conditions: conditions, writes: buildKeyWrites(stream, key), key: &key}})
+			}
+		}
+		if len(writes) == 0 {
+			return nil
+		}
+		if revisions, err := c.commitReplacements(ctx, writes); err != nil || revisions[0] != 0 {
+			return err
+		}
+	}
 }

@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
@@ -51,9 +51,42 @@ func TestServerIsAwaitedUntilEtcdHasItsRevocations(t *testing.T) {
 	requireSuccess(t, client.FinishWriteBack(ctx))
 	stored, err := maintenance.CreateBackup(t.Context(), time.Now())
 	requireSuccess(t, err)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if len(stored.KeyDigests) > 0 {
-			t.Errorf("etcd has %d of %d revoked keys after FinishWriteBack, expected none", len(stored.KeyDigests), streamCount)
-		}
-	})
+	if len(stored.KeyDigests) > 0 {
+		t.Errorf("etcd has %d of %d revoked keys after FinishWriteBack, expected none", len(stored.KeyDigests), streamCount)
+	}
+}
+
+func TestRetainedTakedownRevokesOnlyAnEarlierKey(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		keyOrder, takedownOrder, backupTakedownEpoch uint64
+		expected                                     error
+	}{
+		"the key is earlier":                    {keyOrder: 100, takedownOrder: 200, expected: metadata.ErrInvalidKey},
+		"the key is later":                      {keyOrder: 300, takedownOrder: 200},
+		"both are of 074a7c2":                   {expected: metadata.ErrInvalidKey},
+		"the key of 074a7c2 is migrated":        {keyOrder: 1, expected: metadata.ErrInvalidKey},
+		"the key is from after the upgrade":     {keyOrder: 300},
+		"the backup has an earlier takedown":    {backupTakedownEpoch: 3, expected: metadata.ErrInvalidKey},
+		"the backup has the takedown and a key": {backupTakedownEpoch: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd, digest := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("key"))
+			_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{
+				Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, KeyOrders: map[string]uint64{"s": test.keyOrder},
+				Takedowns: map[string]metadata.Takedown{"s": {Epoch: test.backupTakedownEpoch}},
+			})
+			requireSuccess(t, err)
+			options := etcd.NewOptions(t, newMember("a"))
+			options.RetainedTakedowns = map[string]metadata.Takedown{"s": {Epoch: 5, KeyOrder: test.takedownOrder}}
+			client := newClient(t, options)
+			peertest.StartService(t, client.Run)
+			requireSuccess(t, client.WaitForRegistration(t.Context()))
+			requireSuccess(t, client.FinishWriteBack(t.Context()))
+			if actual := client.VerifyKey(t.Context(), "s", "key"); !errors.Is(actual, test.expected) {
+				t.Errorf("VerifyKey = %v, expected %v", actual, test.expected)
+			}
+		})
+	}
 }

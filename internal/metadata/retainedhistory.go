@@ -112,8 +112,8 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 	}
 }
 
-// FinishWriteBack gives a restored etcd this server's RetainedHistory, and then states that the server has no more
-// records to write back. After an error, the next call continues with what is missing. Calls must not overlap.
+// FinishWriteBack gives a restored etcd this server's RetainedHistory and revocations, and then states that the server has
+// nothing more to write back. After an error, the next call continues with what is missing. Calls must not overlap.
 func (c *Client) FinishWriteBack(ctx context.Context) error {
 	retained, generation := c.GetRetainedHistory(), c.GetPosition().Generation
 	released := []cluster.NodeID{c.self.Load().ID}
@@ -123,6 +123,9 @@ func (c *Client) FinishWriteBack(ctx context.Context) error {
 		writes.Go(func() error { return c.writeEndsBack(ctx, generation) })
 		if err := writes.Wait(); err != nil {
 			return fmt.Errorf("write back %d former servers and %d ended broadcasts: %w", len(retained.Servers), len(retained.Ends), err)
+		}
+		if err := c.restoreRetainedKeys(ctx); err != nil {
+			return err
 		}
 		// A data-dir of 074a7c2 has a position and no list, and waiting would bring none.
 		if start := c.retained.startGeneration; len(retained.Servers) > 0 || (start.ID != "" && start != generation) {

@@ -34,6 +34,8 @@ type member struct {
 	uploads  *health.Tracker
 	// retainedKeysFile is nil on a directory node.
 	retainedKeysFile *stateFile[*map[string]metadata.StreamKey]
+	// retainedTakedowns is the content of takedownsFileName at the start, or nil on a directory node.
+	retainedTakedowns knownTakedowns
 	// dialMember also reaches a node that the roster lacks.
 	dialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
 
@@ -130,6 +132,9 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 		if retainedHistory, err = readState[metadata.RetainedHistory](historyPath); err != nil {
 			return err
 		}
+		if m.retainedTakedowns, err = readState[knownTakedowns](filepath.Join(own.dataDirectory, takedownsFileName)); err != nil {
+			return err
+		}
 		m.retainedKeysFile = newStateFile(keysPath, func() *map[string]metadata.StreamKey { return m.metadata.ListRetainedKeys() }, m.Logger)
 		m.addServices(m.retainedKeysFile.saveChanges, func(ctx context.Context) error {
 			return newStateFile(historyPath, m.metadata.GetRetainedHistory, m.Logger).saveChanges(ctx)
@@ -137,7 +142,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
-		Position: own.position, RetainedKeys: retainedKeys, RetainedHistory: retainedHistory,
+		Position: own.position, RetainedKeys: retainedKeys, RetainedTakedowns: m.retainedTakedowns, RetainedHistory: retainedHistory,
 		IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})
 	if err != nil {

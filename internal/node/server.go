@@ -114,17 +114,12 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err := s.keepOutageStart(settings.DataDir); err != nil {
 		return nil, err
 	}
-	takedownsPath := filepath.Join(settings.DataDir, takedownsFileName)
-	takedowns, err := readState[knownTakedowns](takedownsPath)
-	if err != nil {
-		return nil, err
-	}
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = ingest.New(ingest.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
-		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: takedowns,
+		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: s.retainedTakedowns,
 		UploadBudget: uploadBudget, Uploads: s.uploads, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
@@ -167,7 +162,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
-	handler := s.enforceTakedowns(mux, takedownsPath, takedowns)
+	handler := s.enforceTakedowns(mux, filepath.Join(settings.DataDir, takedownsFileName), s.retainedTakedowns)
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
 	takedownView := admin.NewTakedownView(s.self, s.metadata, s.takedowns, adminTransport)
 	handler = takedownView.NewGuard(handler)

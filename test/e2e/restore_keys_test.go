@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -45,10 +44,8 @@ func TestStoredTakedownRevokesItsKeyAfterARestore(t *testing.T) {
 		}
 		return err
 	})
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if status != http.StatusUnauthorized {
-			t.Errorf("upload with the revoked key = %d, expected 401", status)
-		}
-	})
+	if status != http.StatusUnauthorized {
+		t.Errorf("upload with the revoked key = %d, expected 401", status)
+	}
 	waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "next", 0)
 }
