@@ -122,18 +122,30 @@ func (v *TakedownView) pollWitness(ctx context.Context, host witness) {
 		if len(servers) == 0 {
 			continue
 		}
-		sentAt, query := time.Now(), url.Values{queryKnownDigest: {digest, computeTakedownDigest(v.table.GetTakedowns())}}
-		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
-		list, err := callNode[takedownList](callContext, v.transport, http.MethodGet, servers[serverIndex%len(servers)].ID, pathTakedowns+"?"+query.Encode())
-		if cancel(); err != nil && !errors.Is(err, errRouteMissing) {
+		sentAt := time.Now()
+		polledDigest, err := pollTakedowns(ctx, v.transport, v.table, servers[serverIndex%len(servers)].ID, digest)
+		if err != nil {
 			serverIndex++
 			continue
 		}
-		if digest = list.Digest; list.Takedowns != nil {
-			v.table.ApplyTakedowns(list.Takedowns)
-		}
+		digest = polledDigest
 		v.answeredAt.Store(host, sentAt)
 	}
+}
+
+// pollTakedowns merges the takedowns of server id into table, unless their digest is mergedDigest. It returns their digest.
+func pollTakedowns(ctx context.Context, transport http.RoundTripper, table TakedownTable, id cluster.NodeID, mergedDigest string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	query := url.Values{queryKnownDigest: {mergedDigest, computeTakedownDigest(table.GetTakedowns())}}
+	list, err := callNode[takedownList](ctx, transport, http.MethodGet, id, pathTakedowns+"?"+query.Encode())
+	if err != nil && !errors.Is(err, errRouteMissing) {
+		return "", err
+	}
+	if list.Takedowns != nil {
+		table.ApplyTakedowns(list.Takedowns)
+	}
+	return list.Digest, nil
 }
 
 func computeTakedownDigest(takedowns map[string]metadata.Takedown) string {
@@ -177,7 +189,7 @@ func (v *TakedownView) NewGuard(next http.Handler) http.Handler {
 	mux.Handle("/", next)
 	for _, route := range []string{api.RouteSegment, api.RouteHLSSession} {
 		mux.HandleFunc(route, func(writer http.ResponseWriter, request *http.Request) {
-			if slices.Contains([]string{".m3u8", ".json"}, path.Ext(request.PathValue("file"))) || v.waitUntilCurrent(request.Context()) {
+			if slices.Contains([]string{".m3u8", ".json"}, path.Ext(request.PathValue("file"))) || waitUntilCurrent(request.Context(), v.isCurrent) {
 				next.ServeHTTP(writer, request)
 				return
 			}
@@ -195,10 +207,10 @@ func (v *TakedownView) NewGuard(next http.Handler) http.Handler {
 	})
 }
 
-func (v *TakedownView) waitUntilCurrent(ctx context.Context) bool {
+func waitUntilCurrent(ctx context.Context, isCurrent func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, viewWaitTime)
 	defer cancel()
-	for !v.isCurrent() {
+	for !isCurrent() {
 		if !timing.SleepFor(ctx, viewCheckInterval) {
 			return false
 		}

@@ -24,6 +24,8 @@ type ServerProcess struct {
 	// serversInService has the last time at which each other server was in the roster and not draining.
 	serversInService map[cluster.NodeID]time.Time
 	latestHLSUpload  atomic.Pointer[hlsupload.Service]
+	// areTakedownsRecovered is the state of admin.TakedownRecovery. A server that runs through a restore has missed nothing.
+	areTakedownsRecovered atomic.Bool
 }
 
 // RunServer runs a server until ctx ends or the drain that environment.StopRequested starts is over.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"bitlark.example/bitlark/internal/admin"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -92,6 +93,7 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 		return nil
 	})
 	s.takedowns = table
+	next = s.recoverTakedowns(next)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !notify.IsClosed(loaded) { // Only a non-blocking receive avoids the channel's lock.
 			select {
@@ -103,4 +105,17 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// recoverTakedowns returns a handler that refuses playback while other servers may have takedowns that etcd has lost.
+func (s *server) recoverTakedowns(next http.Handler) http.Handler {
+	transport := s.network.NewHTTPTransport(admin.Protocol)
+	recovery := admin.TakedownRecovery{
+		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Transport: transport, IsComplete: &s.process.areTakedownsRecovered,
+	}
+	s.addServices(func(ctx context.Context) error {
+		defer transport.CloseIdleConnections()
+		return recovery.Run(ctx)
+	})
+	return recovery.NewGuard(next, s.privacy.NewGuard(next))
 }

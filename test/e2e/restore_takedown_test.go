@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
 )
 
 func TestHolderThatMissedARestrictionServesNoSegmentAfterALossOfEtcd(t *testing.T) {
@@ -71,16 +71,56 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst bo
 	}
 
 	c.RestartNodes(holder.ID)
-	fetchStatus := func(t testing.TB) int {
+	fetchStatus := func() int {
 		status, _, _ := requestStatus(t.Context(), http.MethodGet, holder.URL+"/v1/streams/show/segments/1", "", nil)
 		if status != http.StatusServiceUnavailable && status != expectedStatus {
 			t.Fatalf("segment 1 at %s = %d, expected 503 or %d", holder.ID, status, expectedStatus)
 		}
 		return status
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		for startedAt := time.Now(); time.Since(startedAt) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-			fetchStatus(t)
+	for startedAt := time.Now(); time.Since(startedAt) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+		fetchStatus()
+	}
+
+	c.RestartNodes(otherServers[0])
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if status := fetchStatus(); status != expectedStatus {
+			return fmt.Errorf("segment 1 with two of three hosts = %d, expected %d", status, expectedStatus)
 		}
+		return nil
 	})
+	waitForStatus(t, http.StatusOK, http.MethodGet, holder.URL+"/v1/streams/public/segments/1", "", "")
+}
+
+func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
+	t.Parallel()
+	c := startThreeHostCluster(t)
+	backupPath := filepath.Join(t.TempDir(), "backup.json")
+	waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "first", 0)
+	c.RunCommand("etcd", "backup", backupPath)
+	holder := c.GetNode(c.GetStream("show").Owner)
+	otherServers := slices.DeleteFunc(c.ListIDs(cluster.RoleServer), func(id string) bool { return id == holder.ID })
+	waitForSegmentStatus := func(expected int) {
+		t.Helper()
+		waitForStatus(t, expected, http.MethodGet, holder.URL+"/v1/streams/show/segments/1", "", "")
+	}
+	for _, id := range append([]string{etcdID}, otherServers...) {
+		c.KillNode(id)
+	}
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	survivors := append(c.ListIDs(cluster.RoleDirectory), holder.ID)
+	waitForHistoryLostGaugeOf(t, c, survivors, 1)
+	waitForSegmentStatus(http.StatusOK)
+	c.RunCommand("etcd", "restore", backupPath)
+	waitForHistoryLostGaugeOf(t, c, survivors, 0)
+	waitForSegmentStatus(http.StatusOK)
+
+	c.KillNode(holder.ID)
+	c.RestartNodes(holder.ID)
+	waitForSegmentStatus(http.StatusServiceUnavailable)
+	for _, id := range otherServers {
+		c.RunCommand("remove", id)
+	}
+	waitForSegmentStatus(http.StatusOK)
 }
