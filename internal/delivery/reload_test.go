@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -87,5 +88,29 @@ func TestAwaitedSegmentIsPacedOnlyBeforeItsPlaylist(t *testing.T) {
 		if spread := slices.Max(waitTimes) - slices.Min(waitTimes); spread < linkTime/2 || spread > 3*linkTime/2 {
 			t.Errorf("the playlists left within %v, expected about the segments' link time, %v", spread, linkTime)
 		}
+	})
+}
+
+func TestBlockedReloadOfAnEndedBroadcastEndsWithTheHoldTime(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		joined, number := f.joinPlayer(t, testStream)
+		viewer := SessionRequest{Stream: testStream, Token: joined.SignToken(), IsPlayer: true}
+		f.endBroadcast()
+		time.Sleep(time.Millisecond)
+		startedAt := time.Now()
+		measureReload(t, joined, number+1)
+		session, err := joined.service.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), viewer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer session.Close()
+		if snapshot, err := session.WaitUntilCurrent(t.Context()); err != nil || !snapshot.Ended || snapshot.IsEndUnconfirmed(startedAt) {
+			t.Fatalf("WaitUntilCurrent = %+v, %v, expected a confirmed end", snapshot, err)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if elapsed := time.Since(startedAt); elapsed != timeouts.HoldTime {
+				t.Errorf("the reload took %v, expected %v", elapsed, timeouts.HoldTime)
+			}
+		})
 	})
 }

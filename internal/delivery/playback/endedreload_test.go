@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -46,5 +47,27 @@ func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T
 			}
 			time.Sleep(endListDelay * 2 / 3)
 		}
+	})
+}
+
+func TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveSegments(3, nil)
+		f.changeState(func() { f.hasEnded = true })
+		path := f.buildPath(1, playlistFile)
+		time.Sleep(endListDelay + time.Second)
+		if !f.expectListed(t, path, 1, 3).Endlist {
+			t.Fatal("the playlist lacks EXT-X-ENDLIST before the restart")
+		}
+		restarted := newFixture(t) // Its listing counts each expiry from the restart.
+		restarted.saveSegments(3, nil)
+		restarted.changeState(func() { restarted.hasEnded, restarted.ageError = true, segment.WindowDuration })
+		listed := restarted.expectListed(t, path, 1, 3)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if !listed.Endlist {
+				t.Error("the playlist has lost EXT-X-ENDLIST at the restart")
+			}
+		})
 	})
 }
