@@ -15,6 +15,8 @@ The page's own stall timeout did not apply, because the video had reached the en
 **A link that really goes down** still cost the buffer, as at 074a7c2, which a later model-run test found. The pending reload times out instead of failing, and hls.js then reports a fatal error.
 After such an error, an offline page now joins again only once it is online or its buffer has ended. A second case of that test loses one request. It played 2.4 s without this fix, and the required 10 s with it.
 
+The page's own reload of an ended playlist lacked that rule, which a further model-run test found: it played 3 to 5.5 s of a buffer of 25 s. `TestWatchPagePlaysTheBufferOfAnEndedBroadcastWhileOffline` covers it.
+
 **Cost.** A page that reaches loopback under another name still waits, and so does one with plain hls.js. For a remote cluster the behavior is that of before the fix:
 in both runs of that test, the page stood still for 15 s after the network had returned. The cause of that pause was not examined.
 

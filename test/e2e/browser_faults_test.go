@@ -27,6 +27,16 @@ func (w *browserWindow) pauseLiveVideo() {
 	w.waitForText("#status", "Paused")
 }
 
+func (w *browserWindow) setOffline(isOffline bool) {
+	callInWindow(w, network.OverrideNetworkState, network.OverrideNetworkStateParams{Offline: isOffline, DownloadThroughput: -1, UploadThroughput: -1})
+}
+
+func (w *browserWindow) setBlocked(isBlocked bool) {
+	callInWindow(w, network.SetBlockedURLs, network.SetBlockedURLsParams{
+		URLPatterns: []*network.BlockPattern{{URLPattern: "http://*:*/*", Block: isBlocked}},
+	})
+}
+
 // publishVideo starts a broadcast with segments, all at once.
 func publishVideo(t *testing.T, c *testcluster.Cluster, stream, key string, segments []media.Segment) *client.Publisher {
 	t.Helper()
@@ -89,6 +99,32 @@ func TestWatchPageFollowsItsStreamAfterTheEndOfThePlaylist(t *testing.T) {
 	})
 }
 
+func TestWatchPagePlaysTheBufferOfAnEndedBroadcastWhileOffline(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t, chromedp.Flag("host-resolver-rules", "MAP cluster.test 127.0.0.1"), chromedp.Flag("no-proxy-server", true))
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	publisher := publishVideo(t, c, "show", c.CreateKey("show"), encodeBrowserSegments(t, 30, "64x36", "-c:a", "aac"))
+	page := openBrowserPlayer(t, browser, strings.Replace(c.DirectoryURLs[0], "127.0.0.1", "cluster.test", 1)+"/watch/show")
+	page.waitForText("#status", "Waiting for the broadcaster")
+	page.runScript(`window.video = document.querySelector("video"); video.pause()`)
+	page.waitForText("#status", "Paused")
+	page.runScript(`document.querySelector("#rewind").click()`)
+	page.checkPausedAt(0)
+	requireNoError(t, publisher.Close(t.Context()))
+	waitForEndList(t, c, "show")
+
+	page.setOffline(true)
+	page.setBlocked(true)
+	page.runScript(`void video.play()`)
+	waitForPlayback(t, "offline", map[string]videoPlayer{"watch page": page}, 10*time.Second)
+
+	page.runScript(`video.pause()`)
+	c.RunCommand("takedown", "show")
+	page.setBlocked(false)
+	page.setOffline(false)
+	page.waitForText("#status", "The stream is offline")
+}
+
 func TestWatchPageFollowsARaidAfterItsServerFails(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
@@ -139,18 +175,10 @@ func testPlaybackWhileOffline(t *testing.T, hasPendingReload bool) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
 	startDemoWithHistory(t, c, "show", 4)
 	page := openBrowserPlayer(t, browser, strings.Replace(c.DirectoryURLs[0], "127.0.0.1", "cluster.test", 1)+"/watch/show")
-	setOffline := func(isOffline bool) {
-		callInWindow(page.browserWindow, network.OverrideNetworkState, network.OverrideNetworkStateParams{Offline: isOffline, DownloadThroughput: -1, UploadThroughput: -1})
-	}
-	setBlocked := func(isBlocked bool) {
-		callInWindow(page.browserWindow, network.SetBlockedURLs, network.SetBlockedURLsParams{
-			URLPatterns: []*network.BlockPattern{{URLPattern: "http://*:*/*", Block: isBlocked}},
-		})
-	}
 	page.waitForText("#status", "Live")
 	page.runScript(`window.video = document.querySelector("video"); video.pause()`)
 	runInWindow(page.browserWindow, chromedp.Poll[bool](`video.buffered.end(video.buffered.length - 1) > video.currentTime + 12`))
-	setOffline(true)
+	page.setOffline(true)
 	if hasPendingReload { // A link that goes down fails no request in flight.
 		page.runScript(`{
 			const send = XMLHttpRequest.prototype.send;
@@ -161,11 +189,11 @@ func testPlaybackWhileOffline(t *testing.T, hasPendingReload bool) {
 		}`)
 		runInWindow(page.browserWindow, chromedp.Poll[bool]("window.hasLostRequest"))
 	}
-	setBlocked(true)
+	page.setBlocked(true)
 	page.runScript(`void video.play()`)
 	waitForPlayback(t, "offline", map[string]videoPlayer{"watch page": page}, 10*time.Second)
-	setBlocked(false)
-	setOffline(false)
+	page.setBlocked(false)
+	page.setOffline(false)
 	waitForPlayback(t, "online again", map[string]videoPlayer{"watch page": page}, 10*time.Second)
 }
 

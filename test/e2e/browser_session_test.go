@@ -27,9 +27,7 @@ import (
 // encodeBrowserSegments returns 2 s segments. The luma of their top left corner is 16 plus twice the time in seconds.
 func encodeBrowserSegments(t *testing.T, seconds int, size string, outputArguments ...string) (segments []media.Segment) {
 	t.Helper()
-	graph := "testsrc2=s=" + size + "[pattern];nullsrc=s=32x32,format=yuv420p,geq=lum=16+2*T:cb=128:cr=128[clock];[pattern][clock]overlay;sine=r=48000"
-	arguments := append([]string{"-v", "error", "-filter_complex", graph, "-t", strconv.Itoa(seconds), "-c:v", "libx264", "-preset", "veryfast", "-g", "50", "-sc_threshold", "0"}, outputArguments...)
-	file := mediatest.RunFFmpeg(t, nil, append(arguments, "-f", "mpegts", "-")...)
+	file := mediatest.RunFFmpeg(t, nil, append(buildBrowserVideoArguments(seconds, size, outputArguments...), "-f", "mpegts", "-")...)
 	if err := media.CutMPEGTS(bytes.NewReader(file), 2*time.Second, func(segment media.Segment) error {
 		segment.Body = bytes.Clone(segment.Body)
 		segments = append(segments, segment)
@@ -38,6 +36,11 @@ func encodeBrowserSegments(t *testing.T, seconds int, size string, outputArgumen
 		t.Fatal(err)
 	}
 	return segments
+}
+
+func buildBrowserVideoArguments(seconds int, size string, outputArguments ...string) []string {
+	graph := "testsrc2=s=" + size + "[pattern];nullsrc=s=32x32,format=yuv420p,geq=lum=16+2*T:cb=128:cr=128[clock];[pattern][clock]overlay;sine=r=48000"
+	return append([]string{"-v", "error", "-filter_complex", graph, "-t", strconv.Itoa(seconds), "-c:v", "libx264", "-preset", "veryfast", "-g", "50", "-sc_threshold", "0"}, outputArguments...)
 }
 
 // startSegmentBroadcast publishes historyCount of segments before it returns, and the others in real
@@ -74,13 +77,15 @@ func startSegmentBroadcast(t *testing.T, c *testcluster.Cluster, stream string, 
 	return continueBroadcast
 }
 
-// readFrameTime returns the time in seconds that the visible frame of encodeBrowserSegments encodes.
+// frameTimeExpression is the time in seconds that the visible frame of encodeBrowserSegments encodes.
+const frameTimeExpression = `(() => {
+	const context = new OffscreenCanvas(16, 16).getContext("2d");
+	context.drawImage(document.querySelector("video"), 0, 0);
+	return context.getImageData(8, 8, 1, 1).data[1] * 219 / 255 / 2;
+})()`
+
 func (w *browserWindow) readFrameTime() float64 {
-	return runInWindow(w, chromedp.Evaluate[float64](`{
-		const context = new OffscreenCanvas(16, 16).getContext("2d");
-		context.drawImage(document.querySelector("video"), 0, 0);
-		context.getImageData(8, 8, 1, 1).data[1] * 219 / 255 / 2;
-	}`))
+	return runInWindow(w, chromedp.Evaluate[float64](frameTimeExpression))
 }
 
 func (w *browserWindow) checkPausedAt(expectedSeconds float64) {

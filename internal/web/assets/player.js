@@ -52,7 +52,7 @@ export class Player {
   #rejectedFragment;
   /** @type {{sn: number, start: number} | undefined} The latest segment that has contained the position. The playlist may no longer list it. */
   #currentFragment;
-  /** Whether hls.js has given up while the browser was offline. The next join would discard the buffer, so it waits. */
+  /** Whether the session has failed while the browser was offline. The next join would discard the buffer, so it waits. */
   #hasFailedOffline = false;
 
   /**
@@ -217,7 +217,9 @@ export class Player {
     if (generation !== this.#generation) {
       return;
     }
-    if (!response?.ok) {
+    if (!response && !navigator.onLine) {
+      this.#hasFailedOffline = true;
+    } else if (!response?.ok) {
       this.#retryJoin("Reconnecting", response?.headers.get("Retry-After"));
     } else if (playlist?.includes("#EXT-X-ENDLIST")) {
       this.#setPlaylistUrl(response.url);
@@ -256,6 +258,17 @@ export class Player {
       }
     });
     hls.on(Hls.Events.FRAG_LOADED, (_, { networkDetails }) => (this.server = getResponseHeader(networkDetails, "Bitlark-Server") ?? ""));
+    /** @type {number | undefined} */
+    let discontinuityCount;
+    hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+      // After a discontinuity, fMP4 continues at the end of its audio, and can overlap video that is already decoded.
+      // Without a seek, the browser then skips to the next keyframe.
+      const { currentTime } = this.#video;
+      if (initialTracks.includes("audiovideo") && frag.cc !== (discontinuityCount ?? frag.cc) && frag.start < currentTime + TOLERANCE_SECONDS) {
+        this.#video.currentTime = currentTime;
+      }
+      discontinuityCount = frag.cc;
+    });
     let lastListedNumber = Infinity;
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
       this.#setPlaylistUrl(details.url);
