@@ -103,13 +103,26 @@ func (c *Client) recoverKeys(ctx context.Context) {
 	for ok := true; ok; ok = timing.WaitForTick(ctx, retryDelay) {
 		switch current := c.history.getHistory().fence; {
 		case current.ID != republishedFenceID:
-			if c.endpoints.commitInGeneration(ctx, encodeValue(current), buildKeyWriteBacks(c.keys.listKnown())) == nil {
+			if c.republishKeys(ctx, current) == nil {
 				republishedFenceID = current.ID
 			}
 		case current.ID == "" && !areRestored:
 			areRestored = c.restoreRetainedKeys(ctx) == nil
 		}
 	}
+}
+
+// republishKeys writes the known keys to a fenced etcd. Those in use come first: they may be only in memory, which a restore discards.
+func (c *Client) republishKeys(ctx context.Context, current fence) error {
+	known := c.keys.listKnown()
+	for _, isInUse := range []bool{true, false} {
+		keys := maps.Clone(known)
+		maps.DeleteFunc(keys, func(_ string, entry keyEntry) bool { return entry.isInUse != isInUse })
+		if err := c.endpoints.commitInGeneration(ctx, encodeValue(current), buildKeyWriteBacks(keys)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // keyWriteBack is the state of restoreRetainedKeys.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,6 +87,80 @@ func TestRetainedTakedownRevokesOnlyAnEarlierKey(t *testing.T) {
 			requireSuccess(t, client.FinishWriteBack(t.Context()))
 			if actual := client.VerifyKey(t.Context(), "s", "key"); !errors.Is(actual, test.expected) {
 				t.Errorf("VerifyKey = %v, expected %v", actual, test.expected)
+			}
+		})
+	}
+}
+
+// keyRejectingKV fails each transaction that names a stream with the prefix "retained-".
+type keyRejectingKV struct{ etcdserverpb.KVClient }
+
+func (k keyRejectingKV) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, options ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	if strings.Contains(request.String(), "/retained-") {
+		return nil, context.DeadlineExceeded
+	}
+	return k.KVClient.Txn(ctx, request, options...)
+}
+
+func TestKeysInUseAreWrittenBackBeforeRetainedKeys(t *testing.T) {
+	t.Parallel()
+	k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
+	options := k.etcd.NewOptions(t, newMember("a"))
+	options.RetainedKeys = map[string]metadata.StreamKey{"retained-0": {Order: 100}}
+	k.server = newClient(t, options)
+	k.server.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return keyRejectingKV{next} })
+	peertest.StartService(t, k.server.Run)
+	requireSuccess(t, k.server.WaitForRegistration(t.Context()))
+	for _, step := range []string{"key", "upload", "loss", "fence"} { // The last waits for the key in etcd.
+		k.runStep(step)
+	}
+}
+
+// pollObservingKV calls observePoll before each list of the republished records.
+type pollObservingKV struct {
+	etcdserverpb.KVClient
+	observePoll func()
+}
+
+func (k pollObservingKV) Range(ctx context.Context, request *etcdserverpb.RangeRequest, options ...grpc.CallOption) (*etcdserverpb.RangeResponse, error) {
+	if string(request.Key) == "/bitlark/republished/" {
+		k.observePoll()
+	}
+	return k.KVClient.Range(ctx, request, options...)
+}
+
+func TestRestoreWaitsWhileKeysOrTakedownsAreWrittenBack(t *testing.T) {
+	t.Parallel()
+	const writeCount = 3
+	for name, buildWrite := range map[string]func(index int64) (key, value string){
+		"keys": func(index int64) (string, string) {
+			return "/bitlark/key-order/s", fmt.Sprintf(`{"version":1,"value":"%020d"}`, index)
+		},
+		"takedowns": func(index int64) (string, string) {
+			return "/bitlark/takedowns/s", fmt.Sprintf(`{"version":1,"value":{"epoch":%d}}`, index)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd := metadatatest.StartEmptyEtcd(t, 1)
+			maintenance, writer := openMaintenance(t, etcd), openMaintenance(t, etcd).GetEtcdClient()
+			var fencedWriteCount atomic.Int64
+			maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient {
+				return pollObservingKV{next, func() {
+					generation, err := writer.Get(t.Context(), "/bitlark/generation")
+					if err == nil && !strings.Contains(string(generation.Kvs[0].Value), "a restore is running") && fencedWriteCount.Load() < writeCount {
+						key, value := buildWrite(fencedWriteCount.Add(1))
+						_, err = writer.Put(t.Context(), key, value)
+					}
+					if err != nil {
+						t.Error(err)
+					}
+				}}
+			})
+			_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+			requireSuccess(t, err)
+			if actual := fencedWriteCount.Load(); actual < writeCount {
+				t.Errorf("the restore has started after %d writes, expected %d", actual, writeCount)
 			}
 		})
 	}

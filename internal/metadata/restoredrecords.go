@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -63,18 +62,29 @@ func (c *Client) listHistories(ctx context.Context, recorded map[string]StreamHi
 	return histories, nil
 }
 
-// waitForRepublishing returns once servers have stopped republishing.
+// waitForRepublishing returns once nodes have stopped republishing records, keys and takedowns. In a fence, a write of a key or
+// a takedown applies only if it is newer than the stored one, so their number is finite.
 func (m *Maintenance) waitForRepublishing(ctx context.Context) error {
-	var entries []*mvccpb.KeyValue
-	for previousCount := -1; len(entries) != previousCount; {
-		previousCount = len(entries)
+	previousCount, previousRevision := -1, int64(0)
+	for {
 		timing.SleepFor(ctx, LeaseRenewalInterval) // The list fails if ctx has ended.
-		var err error
-		if entries, _, err = m.client.listPrefix(ctx, republishedPrefix); err != nil {
+		entries, revision, err := m.client.listPrefix(ctx, republishedPrefix)
+		if err != nil {
 			return fmt.Errorf("list republished stream records: %w", err)
 		}
+		if len(entries) == previousCount {
+			response, err := m.client.endpoints.commitOperations(ctx, clientv3.OpTxn([]clientv3.Cmp{
+				compareNotChangedAfter(orderPrefix, previousRevision).WithPrefix(), compareNotChangedAfter(takedownPrefix, previousRevision).WithPrefix(),
+			}, nil, nil))
+			if err != nil {
+				return fmt.Errorf("check for republished keys and takedowns: %w", err)
+			}
+			if response.Responses[0].GetResponseTxn().Succeeded {
+				return nil
+			}
+		}
+		previousCount, previousRevision = len(entries), revision
 	}
-	return nil
 }
 
 // buildRecordWrites returns the writes that bring each stream into the generation of numberFloor. A stream keeps
