@@ -76,7 +76,7 @@ func TestRetainedTakedownRevokesOnlyAnEarlierKey(t *testing.T) {
 			etcd, digest := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("key"))
 			_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{
 				Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, KeyOrders: map[string]uint64{"s": test.keyOrder},
-				Takedowns: map[string]metadata.Takedown{"s": {Epoch: test.backupTakedownEpoch}},
+				Takedowns: map[string]metadata.Takedown{"s": {Epoch: test.backupTakedownEpoch}}, Servers: []cluster.NodeID{"a"},
 			})
 			requireSuccess(t, err)
 			options := etcd.NewOptions(t, newMember("a"))
@@ -164,4 +164,32 @@ func TestRestoreWaitsWhileKeysOrTakedownsAreWrittenBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKeyIsNotInvalidWhileAnAwaitedServerMayHaveIt(t *testing.T) {
+	t.Parallel()
+	etcd, digest := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("current"))
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{
+		Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": make([]byte, sha256.Size)}, Servers: []cluster.NodeID{"late"},
+	})
+	requireSuccess(t, err)
+	first := etcd.StartClient(t, newMember("first"))
+	checkKey := func(stream, key string, expected error) {
+		t.Helper()
+		if actual := first.VerifyKey(t.Context(), stream, key); !errors.Is(actual, expected) {
+			t.Errorf("VerifyKey(%q, %q) = %v, expected %v", stream, key, actual, expected)
+		}
+	}
+	checkKey("s", "current", metadata.ErrServersAwaited)
+	rotateKey(t, first, "rotated")
+	checkKey("rotated", "wrong", metadata.ErrInvalidKey)
+
+	options := etcd.NewOptions(t, newMember("late"))
+	options.RetainedKeys = map[string]metadata.StreamKey{"s": {Digest: digest[:], Order: 100}}
+	late := newClient(t, options)
+	peertest.StartService(t, late.Run)
+	requireSuccess(t, late.WaitForRegistration(t.Context()))
+	requireSuccess(t, late.FinishWriteBack(t.Context()))
+	checkKey("s", "current", nil)
+	checkKey("s", "wrong", metadata.ErrInvalidKey)
 }

@@ -49,6 +49,9 @@ func (k *keyLoss) startServer() {
 		k.options.Position, k.options.RetainedKeys = server.GetPosition(), *server.ListRetainedKeys()
 	}
 	requireSuccess(k.T, server.WaitForRegistration(k.Context()))
+	if server.GetPosition().Generation.NumberFloor > 0 { // The ingest service of a server does the same.
+		requireSuccess(k.T, server.FinishWriteBack(k.Context()))
+	}
 }
 
 func (k *keyLoss) runStep(step string) {
