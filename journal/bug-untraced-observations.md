@@ -42,12 +42,17 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Paused nodes caused chains of 6 to 8 redirects | Random operator actions at 0ee05e0 and 6c5f43a. The nine that were traced ended in 503 |
 | A rewound watch page stayed at "Buffering" after the end; another stood still for 15 s after its network returned | Once in 84 pages; in both runs of one test |
 | An unnamed fast ffmpeg run was saved before the named one that preceded it | Once in 983 files, at c0ef4fe |
-| After an upgrade of a stopped cluster that had also lost etcd, the next broadcast got 12 times 409 `stream-busy` | 1 of 2 runs at c0ef4fe. Probably 074a7c2 had not stored an acknowledged end |
+| After an upgrade of a stopped cluster that had also lost etcd, the next broadcast got 12 times 409 `stream-busy` | Traced in 2 of 2 runs. 074a7c2 stores an acknowledged end up to 500 ms late, so a kill in that time leaves a live record for the restore. It did not show after SIGTERM, or with d28f9c4 alone |
 | A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
 | 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms |
 | A damaged copy counts as a copy until it is read | By reading, at c0ef4fe |
 | A holder's incomplete listing during a repair could lower a target duration (`addListing`) | By reading, at c0ef4fe |
 | A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe |
+| A first upload that got 401 seems to have left an empty live broadcast. After a restart, joins got the ended broadcast's last segment | Once, in seed 43111 at d28f9c4 |
+| Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4 |
+| Abandoned broadcasts stayed live beyond 95 s | Three runs with faults at d28f9c4. Probably the known issue |
+| A backup that is made while a restore awaits servers lacks the keys that only their disks have | By reading, at d28f9c4 |
+| A drain does not hand over `replaced-keys.json`, and a key's order from a fast clock may not be written back | By reading, at d28f9c4 |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -95,10 +100,11 @@ The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revok
 | 8cc9ea1 | 3501 to 3505, 400 s each | 567,235 exchanges | 96, with restarts of the whole cluster, one-way cuts and the loss of etcd's majority |
 | 9d7e35a | 3511 and 3512, 300 s each | 161,391 exchanges | 24, and two upgrades from 074a7c2 |
 | c0ef4fe | 3701 to 3703, 3711 to 3714, and three each from 3721, 3741, 3751 and 3761, 400 to 480 s each | 1,549,986 exchanges | 430, with power losses, slow and full disks, and two upgrades from 074a7c2. From 3711 on with HTTPS, private streams and ffmpeg |
+| d28f9c4 | 4301 to 4316, 43011, 43031, 43051, 43061, 43101, 43111 and 43151, 400 s each | 2.75 million exchanges | 439, with 44 restores |
 
 No record had a conflict or a second number. Only ffmpeg's unnamed runs had disorder or a missing marker, in seeds 3723 and 3741; both causes are fixed. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
 Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled, and the cores were saturated during parts of seeds 3001 to 3003, 3501 to 3503 and 3711 to 3714.
-The checker of the last row covers about four fifths of the promises, many only in part; the earlier ones about half. It omits scale, most of placement, several rules of admission, the browser players and the three-host deployment.
+The checker at c0ef4fe covers about four fifths of the promises, many only in part; the others cover fewer. It omits scale, most of placement, several rules of admission, the browser players and the three-host deployment.
 
 ## The reproductions
 
