@@ -25,13 +25,22 @@ type provenSnapshot struct {
 func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
 	for {
 		proven, err := s.waitForProof(ctx, !s.hasSlot)
-		if err == nil && proven.IsEndUnconfirmed(s.receivedAt) {
+		if err == nil && proven.IsEndUnconfirmed(s.getMinEndProofTime()) {
 			if err = s.waitForChange(ctx, proven.Changed, s.getHoldDeadline()); err == nil {
 				continue
 			}
 		}
 		return proven.Snapshot, s.redirectOrRefuse(ctx, err)
 	}
+}
+
+// getMinEndProofTime returns the arrival of the request, so that the wait for the proof of an end overlaps with that
+// of BlockReload. A step of the wall clock during the latter may follow a pause of the machine, which outdates the proof.
+func (s *Session) getMinEndProofTime() time.Time {
+	if s.BlockedAt.IsZero() {
+		return s.receivedAt
+	}
+	return timing.GetLater(s.BlockedAt, s.steppedAt)
 }
 
 func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSnapshot, error) {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 )
@@ -26,6 +27,8 @@ type SessionRequest struct {
 	IsPlayer bool
 	// NeedsLiveBroadcast is true for a player's request to which the window of an ended broadcast is no answer.
 	NeedsLiveBroadcast bool
+	// BlockedAt is when the request arrived, if it has waited in BlockReload, and otherwise zero.
+	BlockedAt time.Time
 	// after is the viewer's last segment, or 0.
 	after uint64
 	// skipsBacklog is api.QueryNewest.

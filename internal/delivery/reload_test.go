@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -98,6 +97,7 @@ func TestBlockedReloadOfAnEndedBroadcastEndsWithTheHoldTime(t *testing.T) {
 		f.endBroadcast()
 		time.Sleep(time.Millisecond)
 		startedAt := time.Now()
+		viewer.BlockedAt = startedAt
 		measureReload(t, joined, number+1)
 		session, err := joined.service.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), viewer)
 		if err != nil {
@@ -107,10 +107,8 @@ func TestBlockedReloadOfAnEndedBroadcastEndsWithTheHoldTime(t *testing.T) {
 		if snapshot, err := session.WaitUntilCurrent(t.Context()); err != nil || !snapshot.Ended || snapshot.IsEndUnconfirmed(startedAt) {
 			t.Fatalf("WaitUntilCurrent = %+v, %v, expected a confirmed end", snapshot, err)
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if elapsed := time.Since(startedAt); elapsed != timeouts.HoldTime {
-				t.Errorf("the reload took %v, expected %v", elapsed, timeouts.HoldTime)
-			}
-		})
+		if elapsed := time.Since(startedAt); elapsed != timeouts.HoldTime {
+			t.Errorf("the reload took %v, expected %v", elapsed, timeouts.HoldTime)
+		}
 	})
 }

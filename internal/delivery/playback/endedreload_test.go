@@ -34,6 +34,33 @@ func TestReloadOfAnEndedPlaylistDoesNotBlock(t *testing.T) {
 	})
 }
 
+func TestBlockedReloadEndsThePlaylistOnlyWithAProofFromAfterTheDelay(t *testing.T) {
+	for proofAge, expected := range map[time.Duration]bool{500 * time.Millisecond: true, 1500 * time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.saveSegments(3, nil)
+			f.changeState(func() { f.hasEnded = true })
+			requestedAt := time.Now().Add(endListDelay - time.Second)
+			f.expectListed(t, f.buildPath(1, playlistFile), 1, 3)
+			f.changeState(func() { f.proofAge = proofAge })
+			f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, respond delivery.ReloadHandler) {
+				time.Sleep(2 * time.Second)
+				respond(writer, false)
+			}
+			f.service.openSession = func(request *http.Request, viewer delivery.SessionRequest) (Session, error) {
+				if !viewer.BlockedAt.Equal(requestedAt) {
+					t.Errorf("BlockedAt = %v, expected %v", viewer.BlockedAt, requestedAt)
+				}
+				return f.openSession(request, viewer)
+			}
+			time.Sleep(time.Until(requestedAt))
+			if listed := f.expectListed(t, f.buildPath(1, playlistFile)+"?_HLS_msn=4", 1, 3); listed.Endlist != expected {
+				t.Errorf("EXT-X-ENDLIST = %v with proofAge %v, expected %v", listed.Endlist, proofAge, expected)
+			}
+		})
+	}
+}
+
 // A holder that has restarted takes each stored segment for one of the window's age.
 func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -130,6 +130,7 @@ func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	newest.SavedAt = newest.SavedAt.Add(-f.ageError)
 	return &replica.Snapshot{
 		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, Changed: f.changed,
+		EndProvenAt: time.Now().Add(-f.proofAge),
 	}, nil
 }
 

@@ -88,7 +88,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		skips.addTag(listed.infos, previous.lastNumber)
 		skips.applyTags(listed.infos)
 	}
-	listed.hasEnded = snapshot.Ended && index.isPastRestart()
+	listed.hasEnded = snapshot.Ended && index.isPastRestart(snapshot.EndProvenAt) // The broadcaster may have returned since that proof.
 	index.sessions[path.viewerID] = progress{
 		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
 		startNumber: startNumber, skips: skips,
@@ -96,9 +96,9 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	return listed, nil
 }
 
-// isPastRestart reports whether the broadcaster of an ended stream has had its time to return.
-func (i *streamIndex) isPastRestart() bool {
-	return time.Since(i.newestSavedAt) > endListDelay && time.Since(i.endedAt) > restartDelay
+// isPastRestart reports whether the broadcaster of an ended stream has had its time to return by instant.
+func (i *streamIndex) isPastRestart(instant time.Time) bool {
+	return instant.Sub(i.newestSavedAt) > endListDelay && instant.Sub(i.endedAt) > restartDelay
 }
 
 // hasEndedPlaylist reports whether the playlists of stream have EXT-X-ENDLIST, by the latest snapshot that any has used.
@@ -106,7 +106,7 @@ func (c *catalog) hasEndedPlaylist(stream string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index := c.indexes[stream]
-	return index != nil && index.newest != nil && !index.isLive && index.isPastRestart()
+	return index != nil && index.newest != nil && !index.isLive && index.isPastRestart(time.Now())
 }
 
 // beginSession records that the session of path has had no playlist yet, unless it continues one on this server.

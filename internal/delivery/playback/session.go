@@ -49,21 +49,22 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 		// A playlist with EXT-X-ENDLIST gets no further segment.
 		if number, err := strconv.ParseUint(request.URL.Query().Get(api.QueryAwaitedSegment), 10, 64); err == nil && !s.catalog.hasEndedPlaylist(path.stream) {
 			request := request.Clone(request.Context()) // The server reuses the original.
+			blockedAt := time.Now()
 			s.blockReload(request.Context(), writer, claims, number, func(writer http.ResponseWriter, isOutdated bool) {
 				var err error
 				if isOutdated { // Only a player that still runs repeats the request.
 					err = &delivery.Redirect{Target: s.options.Self, Token: path.token, Reason: api.RedirectReasonForward}
 				}
-				s.writeSessionFile(writer, request, path, err)
+				s.writeSessionFile(writer, request, path, blockedAt, err)
 			})
 			return
 		}
 	}
-	s.writeSessionFile(writer, request, path, err)
+	s.writeSessionFile(writer, request, path, time.Time{}, err)
 }
 
-// writeSessionFile sends the requested file, or err if that is not nil.
-func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, err error) {
+// writeSessionFile sends the requested file, or err if that is not nil. blockedAt is delivery.SessionRequest.BlockedAt.
+func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, blockedAt time.Time, err error) {
 	api.SetPlaybackHeaders(writer.Header())
 	writer.Header().Set("Cache-Control", "private") // A shared cache would serve a segment after its signature has expired.
 	file := request.PathValue("file")
@@ -76,7 +77,7 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 			s.extendSlot(path.getSlotClaims(), timeouts.SlotLease)
 			s.catalog.waitForUnseenSegment(request.Context(), path.stream, path.viewerID)
 		}
-		if err = s.serveSessionFile(writer, request, path, resource, number); err == nil && needsUnseenSegment {
+		if err = s.serveSessionFile(writer, request, path, resource, number, blockedAt); err == nil && needsUnseenSegment {
 			s.catalog.markSeen(path.stream, path.viewerID)
 		}
 	}
@@ -109,7 +110,7 @@ func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request)
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, resource string, number uint64) error {
+func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, resource string, number uint64, blockedAt time.Time) error {
 	if resource == resourceUnknown {
 		return api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "an HLS session has no file %q", request.PathValue("file"))
 	}
@@ -119,6 +120,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, receivedAt := request.Context(), time.Now()
 	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
+	viewer.BlockedAt = blockedAt
 	respond := func(session Session) error {
 		switch resource {
 		case resourcePlaylist:
