@@ -48,8 +48,9 @@ type catalog struct {
 	logger   *slog.Logger
 	listings singleflight.Group
 
-	mu      sync.Mutex // Guards indexes and their fields.
-	indexes map[string]*streamIndex
+	mu             sync.Mutex // Guards the maps below, and the fields of their values.
+	indexes        map[string]*streamIndex
+	endedPlaylists map[string]endedPlaylist
 }
 
 // streamIndex is what this server knows of the window of one stream.
@@ -88,8 +89,12 @@ type description struct {
 	isFromListing bool
 }
 
-func newCatalog(window Window, logger *slog.Logger) *catalog {
-	return &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex)}
+func newCatalog(window Window, ended EndedPlaylists, logger *slog.Logger) *catalog {
+	c := &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex), endedPlaylists: make(map[string]endedPlaylist)}
+	for stream, lastNumber := range ended {
+		c.endedPlaylists[stream] = endedPlaylist{lastNumber: lastNumber, listedAt: time.Now()}
+	}
+	return c
 }
 
 // useIndex requires c.mu.
@@ -284,6 +289,7 @@ func computeOverdueTime(newest *segment.Segment) time.Time {
 func (c *catalog) removeIdleState(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	maps.DeleteFunc(c.endedPlaylists, func(_ string, ended endedPlaylist) bool { return now.Sub(ended.listedAt) > endedPlaylistRetention })
 	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool {
 		maps.DeleteFunc(index.sessions, func(_ uint64, latest progress) bool {
 			return now.Sub(latest.listedAt) > max(indexIdleTimeout, minTargetDurationCount*latest.targetDuration)

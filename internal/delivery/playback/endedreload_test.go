@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -90,11 +89,17 @@ func TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders(t *testing.T) {
 		restarted := newFixture(t) // Its listing counts each expiry from the restart.
 		restarted.saveSegments(3, nil)
 		restarted.changeState(func() { restarted.hasEnded, restarted.ageError = true, segment.WindowDuration })
-		listed := restarted.expectListed(t, path, 1, 3)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if !listed.Endlist {
-				t.Error("the playlist has lost EXT-X-ENDLIST at the restart")
-			}
-		})
+		restarted.service.catalog = newCatalog(restarted, f.service.ListEndedPlaylists(), f.service.options.Logger)
+		if !restarted.expectListed(t, path, 1, 3).Endlist {
+			t.Error("the playlist has lost EXT-X-ENDLIST at the restart")
+		}
+		restarted.saveSegments(1, nil)
+		if restarted.expectListed(t, path, 1, 4).Endlist {
+			t.Errorf("the playlist has EXT-X-ENDLIST at the end of the next broadcast, expected it after %v", endListDelay)
+		}
+		restarted.service.catalog.removeIdleState(time.Now().Add(endedPlaylistRetention + time.Second))
+		if ended := restarted.service.ListEndedPlaylists(); len(ended) != 0 {
+			t.Errorf("ListEndedPlaylists = %v after %v, expected none", ended, endedPlaylistRetention)
+		}
 	})
 }

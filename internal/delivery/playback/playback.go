@@ -65,6 +65,8 @@ type Options struct {
 	Signer   *token.Signer
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
+	// EndedPlaylists is from ListEndedPlaylists of the previous process, or nil.
+	EndedPlaylists EndedPlaylists
 }
 
 // Service serves HLS on one server.
@@ -87,7 +89,7 @@ func New(options Options) *Service {
 		},
 		blockReload: options.Delivery.BlockReload,
 		extendSlot:  options.Delivery.ExtendSlot,
-		catalog:     newCatalog(options.Window, options.Logger),
+		catalog:     newCatalog(options.Window, options.EndedPlaylists, options.Logger),
 		redirects:   redirectLog{streams: make(map[string]redirectRecord)},
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",

@@ -88,7 +88,13 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		skips.addTag(listed.infos, previous.lastNumber)
 		skips.applyTags(listed.infos)
 	}
+	if c.endedPlaylists[path.stream].lastNumber == index.newest.Number {
+		index.newestSavedAt = index.newest.SavedAt // An earlier playlist has shown that endListDelay has passed.
+	}
 	listed.hasEnded = snapshot.Ended && index.isPastRestart(snapshot.EndProvenAt) // The broadcaster may have returned since that proof.
+	if listed.hasEnded {
+		c.endedPlaylists[path.stream] = endedPlaylist{lastNumber: newest.Number, listedAt: index.usedAt}
+	}
 	index.sessions[path.viewerID] = progress{
 		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
 		startNumber: startNumber, skips: skips,

@@ -22,7 +22,7 @@ func setDuration(duration time.Duration) func(*segment.Segment) {
 }
 
 // restartServer discards all that the service of f remembers.
-func (f *fixture) restartServer() { f.service.catalog = newCatalog(f, f.service.options.Logger) }
+func (f *fixture) restartServer() { f.service.catalog = newCatalog(f, nil, f.service.options.Logger) }
 
 func (f *fixture) joinOtherPlayer(t *testing.T) {
 	snapshot, _ := f.WaitUntilCurrent(t.Context())
