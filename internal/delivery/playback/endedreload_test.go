@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -76,19 +77,25 @@ func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T
 	})
 }
 
+// restartAfterEndList returns a server that has sent EXT-X-ENDLIST at path, and a new process after the restart of both holders.
+func restartAfterEndList(t *testing.T) (f, restarted *fixture, path string) {
+	f = newFixture(t)
+	f.saveSegments(3, nil)
+	f.changeState(func() { f.hasEnded = true })
+	path = f.buildPath(1, playlistFile)
+	time.Sleep(endListDelay + time.Second)
+	if !f.expectListed(t, path, 1, 3).Endlist {
+		t.Fatal("the playlist lacks EXT-X-ENDLIST before the restart")
+	}
+	restarted = newFixture(t) // Its listing counts each expiry from the restart.
+	restarted.saveSegments(3, nil)
+	restarted.changeState(func() { restarted.hasEnded, restarted.ageError = true, segment.WindowDuration })
+	return f, restarted, path
+}
+
 func TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.saveSegments(3, nil)
-		f.changeState(func() { f.hasEnded = true })
-		path := f.buildPath(1, playlistFile)
-		time.Sleep(endListDelay + time.Second)
-		if !f.expectListed(t, path, 1, 3).Endlist {
-			t.Fatal("the playlist lacks EXT-X-ENDLIST before the restart")
-		}
-		restarted := newFixture(t) // Its listing counts each expiry from the restart.
-		restarted.saveSegments(3, nil)
-		restarted.changeState(func() { restarted.hasEnded, restarted.ageError = true, segment.WindowDuration })
+		f, restarted, path := restartAfterEndList(t)
 		restarted.service.catalog = newCatalog(restarted, f.service.ListEndedPlaylists(), f.service.options.Logger)
 		if !restarted.expectListed(t, path, 1, 3).Endlist {
 			t.Error("the playlist has lost EXT-X-ENDLIST at the restart")
@@ -101,5 +108,17 @@ func TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders(t *testing.T) {
 		if ended := restarted.service.ListEndedPlaylists(); len(ended) != 0 {
 			t.Errorf("ListEndedPlaylists = %v after %v, expected none", ended, endedPlaylistRetention)
 		}
+	})
+}
+
+func TestPlaylistKeepsItsEndAtAServerWithoutItsRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, restarted, path := restartAfterEndList(t)
+		listed := restarted.expectListed(t, path, 1, 3)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if !listed.Endlist {
+				t.Error("the playlist has lost EXT-X-ENDLIST at a server without EndedPlaylists")
+			}
+		})
 	})
 }
