@@ -215,7 +215,9 @@ type StoredSegment struct {
 	// True if the segment was durable on another server when this entry was written.
 	Saved bool `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	// The change of the stream record under which this entry was written.
-	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The epoch for which the server stores this entry. It exceeds the epoch of a segment that is copied later.
+	HolderEpoch   uint64 `protobuf:"varint,4,opt,name=holder_epoch,json=holderEpoch,proto3" json:"holder_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *StoredSegment) GetCheckpoint() *Checkpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *StoredSegment) GetHolderEpoch() uint64 {
+	if x != nil {
+		return x.HolderEpoch
+	}
+	return 0
 }
 
 // Checkpoint names a transaction of the metadata store.
@@ -1596,7 +1605,7 @@ type TailReport struct {
 	// True if the sender has restarted, or has learned that the epoch is closed. Otherwise the
 	// fields below are unset.
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
-	// False if the sender has restarted without any segment of the stream.
+	// False if the sender has restarted without any entry that it stored for this epoch or an earlier one.
 	HasEntries bool     `protobuf:"varint,3,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
 	Newest     *Segment `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	// The same as in Prepared. In this state, newest is durable on the sender.
@@ -1973,13 +1982,14 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	" \x01(\tR\vbroadcastId\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\f \x01(\x06R\trequestId\"\x94\x01\n" +
+	"request_id\x18\f \x01(\x06R\trequestId\"\xb7\x01\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\bR\x05saved\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.bitlark.ingest.CheckpointR\n" +
-	"checkpoint\"h\n" +
+	"checkpoint\x12!\n" +
+	"\fholder_epoch\x18\x04 \x01(\x04R\vholderEpoch\"h\n" +
 	"\n" +
 	"Checkpoint\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +

@@ -68,6 +68,7 @@ func (s *stream) storeEntry(added *entry, body []byte) {
 func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 	header, err := proto.Marshal(&ingestpb.StoredSegment{
 		Segment: ingestpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: ingestpb.EncodeCheckpoint(s.record.GetCheckpoint()),
+		HolderEpoch: max(added.holderEpoch, s.record.Epoch),
 	})
 	if err != nil {
 		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.Number, s.name, err))

@@ -119,7 +119,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 			receipts = append(receipts, func() { n.openStream(stored.Stream).restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number}) })
 			continue
 		}
-		n.openStream(stored.Stream).restoreEntry(ingestpb.DecodeSegment(header.Segment), header.Saved, stored)
+		n.openStream(stored.Stream).restoreEntry(&header, stored)
 		n.effects.RequireCheckpoint(ingestpb.DecodeCheckpoint(header.Checkpoint))
 	}
 	for _, restoreReceipt := range receipts {

@@ -102,7 +102,7 @@ func (s *stream) handlePrepare(from cluster.NodeID, prepare *ingestpb.Prepare, b
 	if prepare.Tail != nil && s.node.canHold() {
 		tail := newEntry(now, ingestpb.DecodeSegment(prepare.Tail), false)
 		tail.savedAt = now.Add(-time.Duration(prepare.TailAgeNanos))
-		tailKey = tail.getKey()
+		tailKey, tail.holderEpoch = tail.getKey(), prepare.Epoch+1
 		s.storeEntry(tail, body)
 	}
 	if owed := (owedPrepare{from, tailKey}); !slices.Contains(s.owedPrepares, owed) {

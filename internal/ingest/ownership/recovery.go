@@ -106,8 +106,9 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	var newest *entry
 	if answer.Final {
 		answer.HasEntries, answer.StateId, newest = !isRestarted, s.stateID, s.findNewestEntry(tailQuery.Epoch)
+		// A disk that was emptied may have received entries of any epoch since.
 		for _, e := range s.window.entries {
-			answer.HasEntries = answer.HasEntries || e.restored
+			answer.HasEntries = answer.HasEntries || e.restored && e.holderEpoch <= tailQuery.Epoch
 		}
 		answer.IdleNanos = int64(s.getReportedIdleTime(tailQuery.Epoch, newest))
 		answer.MayLackTail = isRestarted && s.node.mayLackEntries && (newest == nil || newest.precedesDamage)

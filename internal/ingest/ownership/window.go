@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
@@ -37,6 +38,8 @@ type entry struct {
 	saved bool
 	// hasReceipt is true if the log may have a receipt of the entry.
 	hasReceipt bool
+	// holderEpoch is StoredSegment.HolderEpoch.
+	holderEpoch uint64
 	// restored is true if the entry was in the log at process start.
 	restored  bool
 	savedAt   time.Time // Lower bound.
@@ -214,8 +217,10 @@ func (s *stream) expireDueEntries() {
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
 // clock may have been stepped, so its retention starts again.
-func (s *stream) restoreEntry(record metadata.SegmentRecord, saved bool, stored segmentlog.Entry) {
-	restored := newEntry(s.node.now, record, saved)
+func (s *stream) restoreEntry(header *ingestpb.StoredSegment, stored segmentlog.Entry) {
+	record := ingestpb.DecodeSegment(header.Segment)
+	restored := newEntry(s.node.now, record, header.Saved)
+	restored.holderEpoch = max(header.HolderEpoch, record.Epoch) // Entries of 074a7c2 have no HolderEpoch.
 	restored.durable, restored.restored, restored.isUnsynced, restored.precedesDamage = true, true, stored.IsUnsynced, stored.PrecedesDamage
 	restored.savedAt = s.node.now.Add(-segment.WindowDuration)
 	s.window.addEntry(restored)

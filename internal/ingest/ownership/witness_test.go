@@ -6,7 +6,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
@@ -55,11 +54,9 @@ func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 			owner := sim.listHolders()[0]
 			status := owner.node.LookUpSegment(sim.now, streamName, lostNumber).Status
 			problem := sim.waitForOutcome(owner.submitRequest(newRequest("a", 2))).Problem
-			knownissue.ExpectFailure(t, func(t testing.TB) {
-				if status != ingestpb.ReadStatus_READ_STATUS_UNKNOWN || problem == nil || problem.Type != api.ProblemBroadcastInterrupted {
-					t.Errorf("status of saved number %d = %v and retry = %+v, expected 503 for both", lostNumber, status, problem)
-				}
-			})
+			if status != ingestpb.ReadStatus_READ_STATUS_UNKNOWN || problem == nil || problem.Type != api.ProblemBroadcastInterrupted {
+				t.Errorf("status of saved number %d = %v and retry = %+v, expected 503 for both", lostNumber, status, problem)
+			}
 		})
 	}
 }
