@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
@@ -57,6 +58,45 @@ func TestServerIsAwaitedUntilEtcdHasItsRevocations(t *testing.T) {
 	}
 }
 
+// restoreWithRetainedTakedown restores the key "key" of stream "s", and returns a server that has finished its write-back with a takedown of epoch 5.
+func restoreWithRetainedTakedown(t *testing.T, keyOrder, takedownOrder, backupTakedownEpoch uint64) *metadata.Client {
+	t.Helper()
+	etcd, digest := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("key"))
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{
+		Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, KeyOrders: map[string]uint64{"s": keyOrder},
+		Takedowns: map[string]metadata.Takedown{"s": {Epoch: backupTakedownEpoch}}, Servers: []cluster.NodeID{"a"},
+	})
+	requireSuccess(t, err)
+	options := etcd.NewOptions(t, newMember("a"))
+	options.RetainedTakedowns = map[string]metadata.Takedown{"s": {Epoch: 5, KeyOrder: takedownOrder}}
+	client := newClient(t, options)
+	peertest.StartService(t, client.Run)
+	requireSuccess(t, client.WaitForRegistration(t.Context()))
+	requireSuccess(t, client.FinishWriteBack(t.Context()))
+	return client
+}
+
+func TestRetainedTakedownRevokesItsKeyWithoutAComparableOrder(t *testing.T) {
+	t.Parallel()
+	for name, takedownOrder := range map[string]uint64{
+		"its clock was ahead of the restore":        uint64(time.Now().Add(time.Hour).UnixMicro()),
+		"074a7c2 has deleted a key of this release": 0,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			actual := restoreWithRetainedTakedown(t, 100, takedownOrder, 0).VerifyKey(t.Context(), "s", "key")
+			if !errors.Is(actual, metadata.ErrInvalidKey) {
+				requireSuccess(t, actual)
+			}
+			knownissue.ExpectFailure(t, func(t testing.TB) {
+				if actual == nil {
+					t.Error("VerifyKey = nil, expected ErrInvalidKey")
+				}
+			})
+		})
+	}
+}
+
 func TestRetainedTakedownRevokesOnlyAnEarlierKey(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -73,18 +113,7 @@ func TestRetainedTakedownRevokesOnlyAnEarlierKey(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			etcd, digest := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("key"))
-			_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{
-				Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, KeyOrders: map[string]uint64{"s": test.keyOrder},
-				Takedowns: map[string]metadata.Takedown{"s": {Epoch: test.backupTakedownEpoch}}, Servers: []cluster.NodeID{"a"},
-			})
-			requireSuccess(t, err)
-			options := etcd.NewOptions(t, newMember("a"))
-			options.RetainedTakedowns = map[string]metadata.Takedown{"s": {Epoch: 5, KeyOrder: test.takedownOrder}}
-			client := newClient(t, options)
-			peertest.StartService(t, client.Run)
-			requireSuccess(t, client.WaitForRegistration(t.Context()))
-			requireSuccess(t, client.FinishWriteBack(t.Context()))
+			client := restoreWithRetainedTakedown(t, test.keyOrder, test.takedownOrder, test.backupTakedownEpoch)
 			if actual := client.VerifyKey(t.Context(), "s", "key"); !errors.Is(actual, test.expected) {
 				t.Errorf("VerifyKey = %v, expected %v", actual, test.expected)
 			}
