@@ -12,6 +12,6 @@ The sleep is gone: an owner reads the key with its record. A rerun with 6,000 ke
 **Cost.** The first start after a restore waits for that write-back. Its revocations bypass the rate limit of the admin calls.
 
 **Open.** A server omits keys whose order exceeds the restore's floor, which happens if a directory node's clock was ahead by more than the time from the revocation to the restore.
-Removing that filter passed the package's key tests, but came too late for this release. `TestRetainedTakedownRevokesItsKeyWithoutAComparableOrder` is the expected failure.
+Removing that filter passed the package's key tests, and is not merged: by reading, such a key from a late server would then replace one that was created after the restore. `TestRetainedTakedownRevokesItsKeyWithoutAComparableOrder` is the expected failure.
 
 **Test.** `TestServerIsAwaitedUntilEtcdHasItsRevocations`.

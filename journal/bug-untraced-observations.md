@@ -52,7 +52,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4 |
 | Abandoned broadcasts stayed live beyond 95 s | Three runs with faults at d28f9c4. Probably the known issue |
 | A backup that is made while a restore awaits servers lacks the keys that only their disks have | By reading, at d28f9c4 |
-| A drain does not hand over `replaced-keys.json`, and a key's order from a fast clock may not be written back | By reading, at d28f9c4 |
+| A drain does not hand over `replaced-keys.json` | By reading, at d28f9c4 |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -108,7 +108,7 @@ The checker at c0ef4fe covers about four fifths of the promises, many only in pa
 
 ## The reproductions
 
-All 146 cases of the bugs that were known at 074a7c2 pass at c0ef4fe, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
+All 146 cases of the bugs that were known at 074a7c2 pass at d28f9c4, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
 
 | Case | Change | Why |
 |---|---|---|
