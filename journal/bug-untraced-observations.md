@@ -52,6 +52,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4 |
 | Abandoned broadcasts stayed live beyond 95 s | Three runs with faults at d28f9c4. Probably the known issue |
 | A backup that is made while a restore awaits servers lacks the keys that only their disks have | By reading, at d28f9c4 |
+| A node that stalls for over 2 s in a fence [misses the restore with its keys](bug-restore-cuts-off-key-write-back.md). A server with an empty disk can [serve a missed takedown](bug-missed-takedown-after-etcd-loss.md) in a fence | By reading, at f640765 |
 | A drain does not hand over `replaced-keys.json` | By reading, at d28f9c4 |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
