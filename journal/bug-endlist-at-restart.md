@@ -8,4 +8,6 @@ the delay of that tag counted only from the last segment.
 A server that sees a broadcast end now also waits 5 s from then. That covers every publisher, unlike a replacement in one step for ffmpeg alone. A server that first sees a broadcast
 when it is over does not wait, so a rewind session still gets a finished playlist at once.
 
-Test: `TestEndOfASilentBroadcastLeavesTimeForItsSuccessor`.
+That exception is a known issue: a later model-run test saw early tags after the fault of a server. A fix needs the time of the end in the replication protocol, which was not tried.
+
+Tests: `TestEndOfASilentBroadcastLeavesTimeForItsSuccessor`, and the expected failure `TestServerThatHasNotSeenASilentBroadcastEndLeavesTimeForItsSuccessor`.

@@ -53,6 +53,9 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Abandoned broadcasts stayed live beyond 95 s | Three runs with faults at d28f9c4. Probably the known issue |
 | A backup that is made while a restore awaits servers lacks the keys that only their disks have | By reading, at d28f9c4 |
 | A node that stalls for over 2 s in a fence [misses the restore with its keys](bug-restore-cuts-off-key-write-back.md). A server with an empty disk can [serve a missed takedown](bug-missed-takedown-after-etcd-loss.md) in a fence | By reading, at f640765 |
+| 19 of about 37,000 reloads took 2.5 to 3.0 s, above the watch page's timeout. The 15 that were traced included a redirect | Five runs with faults at 12338f5 |
+| Seven playlists lost `EXT-X-ENDLIST`, although the holders never restarted together. The six that were traced followed a move | The same runs |
+| Two new, empty servers completed the majority of a holder that had missed a takedown | Once, after 0abbdba |
 | A drain does not hand over `replaced-keys.json` | By reading, at d28f9c4 |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 

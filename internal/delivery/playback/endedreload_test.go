@@ -122,3 +122,18 @@ func TestPlaylistKeepsItsEndAtAServerWithoutItsRecord(t *testing.T) {
 		})
 	})
 }
+
+func TestServerThatHasNotSeenASilentBroadcastEndLeavesTimeForItsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveSegments(3, nil)
+		time.Sleep(endListDelay + time.Second)
+		f.changeState(func() { f.hasEnded = true })
+		listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if listed.Endlist {
+				t.Errorf("the playlist has EXT-X-ENDLIST at the end of the broadcast, expected it after %v", restartDelay)
+			}
+		})
+	})
+}
