@@ -25,7 +25,9 @@ const (
 	// minTakedownOrder is the order of a takedown of 074a7c2 that etcd lacks. It exceeds the order 1 that the keys of that
 	// release get from RunKeyMigration, which may run first, and is below that of every key from RotateKey.
 	minTakedownOrder = 2
-	// maxConcurrentKeyBatchCount lets a server check 576 keys in one round trip to etcd.
+	// maxOrderReadCount keeps a transaction below etcd's limit of 128 operations.
+	maxOrderReadCount = 125
+	// maxConcurrentKeyBatchCount lets a server check 4,000 keys, or write 576, in one round trip to etcd.
 	maxConcurrentKeyBatchCount = 32
 )
 
@@ -155,42 +157,64 @@ func (c *Client) restoreRetainedKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(keys, func(stream string, key StreamKey) bool { return key.Order <= state.storedOrders[stream] })
-	var storedOrdersMutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentKeyBatchCount)
-	// Servers with the same keys form the same batches, so a conflict means that the whole batch is stored.
-	for streams := range slices.Chunk(slices.Sorted(maps.Keys(keys)), maxReplacementCount) {
-		group.Go(func() error {
-			if err := c.replaceOlderKeys(ctx, streams, keys); err != nil {
-				return err
-			}
-			storedOrdersMutex.Lock()
-			defer storedOrdersMutex.Unlock()
-			for _, stream := range streams {
-				state.storedOrders[stream] = keys[stream].Order
-			}
-			return nil
-		})
+	// etcd has nearly all keys of a server that ran during the restore, and a batch of reads is larger than one of writes.
+	if err := state.processMissingKeys(ctx, keys, maxOrderReadCount, c.listStoredStreams); err != nil {
+		return fmt.Errorf("read the orders of %d stream keys: %w", len(keys), err)
 	}
-	if err := group.Wait(); err != nil {
+	replaceKeys := func(ctx context.Context, streams []string, keys map[string]StreamKey) ([]string, error) {
+		return streams, c.replaceOlderKeys(ctx, streams, keys)
+	}
+	if err := state.processMissingKeys(ctx, keys, maxReplacementCount, replaceKeys); err != nil {
 		return fmt.Errorf("write back %d stream keys: %w", len(keys), err)
 	}
 	state.isComplete, state.storedOrders = true, nil
 	return nil
 }
 
+// keyBatchFunc returns those of streams for which etcd has reached the Order in keys.
+type keyBatchFunc func(ctx context.Context, streams []string, keys map[string]StreamKey) (storedStreams []string, err error)
+
+// processMissingKeys deletes from keys those that etcd is known to have, and calls processBatch concurrently for the others. It requires s.lock.
+func (s *keyWriteBack) processMissingKeys(ctx context.Context, keys map[string]StreamKey, batchSize int, processBatch keyBatchFunc) error {
+	maps.DeleteFunc(keys, func(stream string, key StreamKey) bool { return key.Order <= s.storedOrders[stream] })
+	var storedOrdersMutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentKeyBatchCount)
+	// Servers with the same keys form the same batches, so a conflict means that the whole batch is stored.
+	for streams := range slices.Chunk(slices.Sorted(maps.Keys(keys)), batchSize) {
+		group.Go(func() error {
+			storedStreams, err := processBatch(ctx, streams, keys)
+			if err != nil {
+				return err
+			}
+			storedOrdersMutex.Lock()
+			defer storedOrdersMutex.Unlock()
+			for _, stream := range storedStreams {
+				s.storedOrders[stream] = keys[stream].Order
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
 // listKeysBeforeRestore returns the latest key or deletion of each stream that has a retained key, or a retained takedown
 // that etcd lacks. It omits those from after the last restore.
 func (c *Client) listKeysBeforeRestore(ctx context.Context) (map[string]StreamKey, error) {
 	floor, keys := c.GetPosition().Generation.NumberFloor, maps.Clone(*c.keys.listRetained())
-	if takedowns := c.keyWriteBack.takedowns; floor > 0 && len(takedowns) > 0 {
+	takedowns, laterOrders := c.keyWriteBack.takedowns, make(map[string]uint64)
+	for stream, takedown := range takedowns {
+		if order := max(takedown.KeyOrder, minTakedownOrder); order > keys[stream].Order {
+			laterOrders[stream] = order
+		}
+	}
+	if floor > 0 && len(laterOrders) > 0 {
 		stored, _, err := listValues[Takedown](ctx, c, takedownPrefix)
 		if err != nil {
 			return nil, err
 		}
-		for stream, takedown := range takedowns {
-			if order := max(takedown.KeyOrder, minTakedownOrder); takedown.Epoch > stored[stream].Epoch && order > keys[stream].Order {
+		for stream, order := range laterOrders {
+			if takedowns[stream].Epoch > stored[stream].Epoch {
 				keys[stream] = StreamKey{Order: order}
 			}
 		}
@@ -199,14 +223,35 @@ func (c *Client) listKeysBeforeRestore(ctx context.Context) (map[string]StreamKe
 	return keys, nil
 }
 
-// replaceOlderKeys gives each of up to maxReplacementCount streams its element of keys, unless etcd has the same or a later Order.
-func (c *Client) replaceOlderKeys(ctx context.Context, streams []string, keys map[string]StreamKey) error {
-	var reads []clientv3.Op
+func buildOrderReads(streams []string) (reads []clientv3.Op) {
 	for _, stream := range streams {
 		reads = append(reads, clientv3.OpGet(orderPrefix+stream))
 	}
+	return reads
+}
+
+// listStoredStreams is a keyBatchFunc for up to maxOrderReadCount streams. It writes nothing.
+func (c *Client) listStoredStreams(ctx context.Context, streams []string, keys map[string]StreamKey) (storedStreams []string, err error) {
+	current, err := c.commitVerified(ctx, readAccess, buildOrderReads(streams)...)
+	if err != nil {
+		return nil, err
+	}
+	for index, stream := range streams {
+		order, err := decodeRead[keyOrder](current.responses[index])
+		if err != nil {
+			return nil, err
+		}
+		if uint64(order) >= keys[stream].Order {
+			storedStreams = append(storedStreams, stream)
+		}
+	}
+	return storedStreams, nil
+}
+
+// replaceOlderKeys gives each of up to maxReplacementCount streams its element of keys, unless etcd has the same or a later Order.
+func (c *Client) replaceOlderKeys(ctx context.Context, streams []string, keys map[string]StreamKey) error {
 	for {
-		current, err := c.commitVerified(ctx, readAccess, reads...)
+		current, err := c.commitVerified(ctx, readAccess, buildOrderReads(streams)...)
 		if err != nil {
 			return err
 		}

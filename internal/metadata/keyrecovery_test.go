@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -221,4 +222,80 @@ func TestKeyIsNotInvalidWhileAnAwaitedServerMayHaveIt(t *testing.T) {
 	requireSuccess(t, late.FinishWriteBack(t.Context()))
 	checkKey("s", "current", nil)
 	checkKey("s", "wrong", metadata.ErrInvalidKey)
+}
+
+// keyCheckCounts has the requests with which a server checks its retained keys.
+type keyCheckCounts struct {
+	transactionCount, takedownListCount atomic.Int64
+	// firstOperations identifies the transactions, so that a repeated one counts once.
+	firstOperations sync.Map
+}
+
+type keyCheckCountingKV struct {
+	etcdserverpb.KVClient
+	counts *keyCheckCounts
+}
+
+func (k keyCheckCountingKV) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, options ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	if strings.Contains(request.String(), "/bitlark/key-order/") {
+		if _, isRepeated := k.counts.firstOperations.LoadOrStore(request.Success[0].String(), true); !isRepeated {
+			k.counts.transactionCount.Add(1)
+		}
+	}
+	return k.KVClient.Txn(ctx, request, options...)
+}
+
+func (k keyCheckCountingKV) Range(ctx context.Context, request *etcdserverpb.RangeRequest, options ...grpc.CallOption) (*etcdserverpb.RangeResponse, error) {
+	if string(request.Key) == "/bitlark/takedowns/" {
+		k.counts.takedownListCount.Add(1)
+	}
+	return k.KVClient.Range(ctx, request, options...)
+}
+
+// concurrentKeyCheckCount is the number of transactions that share one round trip.
+const concurrentKeyCheckCount = 32
+
+// countKeyChecks runs the write-back of a server with takedownCount takedowns, all of which the restored etcd has.
+func countKeyChecks(t *testing.T, takedownCount int) *keyCheckCounts {
+	t.Helper()
+	etcd := metadatatest.StartEmptyEtcd(t, 1)
+	backup := metadata.Backup{
+		Version: metadata.FormatVersion, Servers: []cluster.NodeID{"a"}, KeyOrders: make(map[string]uint64), Takedowns: make(map[string]metadata.Takedown),
+	}
+	options := etcd.NewOptions(t, newMember("a"))
+	options.RetainedKeys, options.RetainedTakedowns = make(map[string]metadata.StreamKey), backup.Takedowns
+	for index := range takedownCount {
+		stream := fmt.Sprint("stream-", index)
+		backup.KeyOrders[stream], backup.Takedowns[stream] = 100, metadata.Takedown{Epoch: 5, KeyOrder: 100}
+		options.RetainedKeys[stream] = metadata.StreamKey{Order: 100}
+	}
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), backup)
+	requireSuccess(t, err)
+	client, counts := newClient(t, options), new(keyCheckCounts)
+	client.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return keyCheckCountingKV{next, counts} })
+	peertest.StartService(t, client.Run)
+	requireSuccess(t, client.WaitForRegistration(t.Context()))
+	requireSuccess(t, client.FinishWriteBack(t.Context()))
+	return counts
+}
+
+func TestWriteBackChecksThousandsOfKeysInOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	counts := countKeyChecks(t, 2000)
+	if actual := counts.transactionCount.Load(); actual > concurrentKeyCheckCount {
+		t.Errorf("transaction count = %d, expected at most %d", actual, concurrentKeyCheckCount)
+	}
+	if actual := counts.takedownListCount.Load(); actual > 0 {
+		t.Errorf("takedown list count = %d, expected 0", actual)
+	}
+}
+
+func TestWriteBackTimeIsIndependentOfTheKeysThatEtcdHas(t *testing.T) {
+	t.Parallel()
+	actual := countKeyChecks(t, 4100).transactionCount.Load()
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual > concurrentKeyCheckCount {
+			t.Errorf("transaction count = %d, expected at most %d", actual, concurrentKeyCheckCount)
+		}
+	})
 }
