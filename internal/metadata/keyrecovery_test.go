@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -296,6 +297,38 @@ func TestWriteBackTimeIsIndependentOfTheKeysThatEtcdHas(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if actual > concurrentKeyCheckCount {
 			t.Errorf("transaction count = %d, expected at most %d", actual, concurrentKeyCheckCount)
+		}
+	})
+}
+
+func TestKeyOfTheBackupIsNotFinalIfServersStartAfterTheWriteBackTime(t *testing.T) {
+	t.Parallel()
+	etcd, digest, servers := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("revoked")), []cluster.NodeID{"first", "late"}
+	maintenance := openMaintenance(t, etcd)
+	result, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{
+		Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, Servers: servers,
+	})
+	requireSuccess(t, err)
+	writeBack, err := maintenance.GetEtcdClient().Get(t.Context(), fmt.Sprintf("/bitlark/write-back/%d/", result.NumberFloor))
+	requireSuccess(t, err)
+	_, err = maintenance.GetEtcdClient().Revoke(t.Context(), clientv3.LeaseID(writeBack.Kvs[0].Lease)) // As after the WriteBackTime.
+	requireSuccess(t, err)
+
+	options := etcd.NewOptions(t, newMember("first"))
+	options.RetainedHistory = metadata.RetainedHistory{Servers: servers}
+	first := newClient(t, options)
+	peertest.StartService(t, first.Run)
+	requireSuccess(t, first.WaitForRegistration(t.Context()))
+	requireSuccess(t, first.FinishWriteBack(t.Context()))
+	record, err := first.GetStream(t.Context(), "s")
+	requireSuccess(t, err)
+	revokedErr, currentErr := first.VerifyKey(t.Context(), "s", "revoked"), first.VerifyKey(t.Context(), "s", "current")
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if revokedErr == nil && !record.IsProvisional {
+			t.Error(`the key of the backup can start a broadcast before server "late" has written its keys back`)
+		}
+		if errors.Is(currentErr, metadata.ErrInvalidKey) {
+			t.Error("VerifyKey of another key = ErrInvalidKey, expected ErrServersAwaited")
 		}
 	})
 }
