@@ -27,13 +27,16 @@ func startFleetWithLostTakedown(t *testing.T, ids, outdated string) *viewFleet {
 	return fleet
 }
 
-// startRecovery makes s a new process. A request that has waited for its recovery gets 403.
-func (s *viewServer) startRecovery(t *testing.T) {
+// startRecovery makes s a new process. A request that has waited for its recovery gets 403. knownServers replace the roster.
+func (s *viewServer) startRecovery(t *testing.T, knownServers ...cluster.Member) {
 	self, _ := s.GetMember(cluster.NodeID(s.id))
 	recovery := TakedownRecovery{
 		Self: self, Table: s, Transport: s, IsComplete: new(atomic.Bool),
 		ListServers: func(context.Context) ([]cluster.Member, error) {
 			time.Sleep(viewCheckInterval)
+			if len(knownServers) > 0 {
+				return knownServers, nil
+			}
 			return s.ListMembers(cluster.RoleServer, cluster.AllRegions), nil
 		},
 	}
@@ -93,4 +96,16 @@ func TestTakedownThatOnlyUnreachableServersHaveOutlastsALossOfEtcd(t *testing.T)
 			})
 		})
 	}
+}
+
+// A data-dir of 074a7c2 names no servers, and neither does an empty etcd.
+func TestServerThatKnowsNoOtherServerServesNoMissedTakedown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := startFleetWithLostTakedown(t, "a.1 a.2 a.3", "a.1")
+		self, _ := fleet.servers["a.1"].GetMember("a.1")
+		fleet.servers["a.1"].startRecovery(t, self)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			fleet.expectStatus(t, "a.1", segmentPath, time.Minute, http.StatusServiceUnavailable, http.StatusGone, http.StatusForbidden)
+		})
+	})
 }

@@ -26,6 +26,8 @@ const (
 	NodeDrained NodeState = "drained"
 	// NodeBadCertificate runs, but gets no viewers because clients reject its certificate.
 	NodeBadCertificate NodeState = "bad-certificate"
+	// NodeRecovering runs, but gets no viewers until it has the takedowns that etcd may have lost.
+	NodeRecovering NodeState = "recovering"
 	// NodeSilent holds its etcd lease but does not answer.
 	NodeSilent NodeState = "silent"
 	NodeDown   NodeState = "down"

@@ -38,7 +38,7 @@ type Member struct {
 	CapacityBps int64 `json:"capacity_bps"`
 	// Draining is true while the node hands its work to other nodes.
 	Draining bool `json:"draining"`
-	// CertificateUnusable is true while clients reject the certificate of PublicURL.
+	// CertificateUnusable is true while clients reject the certificate of PublicURL, and while a server is api.NodeRecovering.
 	CertificateUnusable bool `json:"certificate_unusable,omitempty"`
 	// Privacy is zero for a node of a release that does not publish its settings.
 	Privacy PrivacySettings `json:"privacy,omitzero"`

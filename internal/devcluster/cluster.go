@@ -1,9 +1,11 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -13,6 +15,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
@@ -112,13 +115,15 @@ func checkPortIsFree(port int) error {
 	return listener.Close()
 }
 
-// WaitUntilHealthy polls /healthz at baseURL until it answers 200, process exits or ctx ends.
+// WaitUntilHealthy polls /healthz at baseURL until it answers 200, process exits or ctx ends. It also accepts a
+// server that is api.NodeRecovering, which may await servers that the caller starts next.
 func WaitUntilHealthy(ctx context.Context, baseURL string, process *subprocess.Process) error {
 	client := http.Client{Timeout: time.Second}
 	for {
 		if response, err := client.Get(baseURL + "/healthz"); err == nil {
+			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
-			if response.StatusCode == http.StatusOK {
+			if response.StatusCode == http.StatusOK || bytes.Contains(body, []byte("server is "+api.NodeRecovering)) {
 				return nil
 			}
 		}

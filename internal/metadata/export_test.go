@@ -32,3 +32,10 @@ func (c *Client) RegisterLargeFleet(ctx context.Context) error {
 func (c *Client) SkipUnchangedRaids(ctx context.Context, revision int64, raidCount int) int64 {
 	return c.skipUnchangedRevisions(ctx, raidPrefix, revision, raidCount)
 }
+
+// ExpireKnownServers ends the lifetime of the retained servers ids.
+func (c *Client) ExpireKnownServers(ids ...cluster.NodeID) {
+	c.retained.mu.Lock()
+	defer c.retained.mu.Unlock()
+	c.retained.keepServers(ids, -knownServerLifetime)
+}

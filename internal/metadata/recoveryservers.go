@@ -14,6 +14,9 @@ import (
 // Stopped servers count until a restore awaits none.
 func (c *Client) ListRecoveryServers(ctx context.Context) ([]cluster.Member, error) {
 	retained, generation, awaitsServers := c.GetRetainedHistory(), c.GetPosition().Generation, c.IsHistoryLost()
+	if start := c.retained.startGeneration; start.ID != "" && start != generation {
+		c.retained.isRecoveryPending.Store(true)
+	}
 	if !awaitsServers && generation.NumberFloor > 0 {
 		result, err := c.commitAtPosition(ctx, readAccess, buildAwaitedCount(generation.NumberFloor))
 		if err != nil && !errors.Is(err, ErrHistoryLost) {
@@ -25,6 +28,7 @@ func (c *Client) ListRecoveryServers(ctx context.Context) ([]cluster.Member, err
 	servers := slices.Clone(roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
 	// Before FinishWriteBack, the restore may not await the servers that only this one knows.
 	if awaitsServers || (retained.NumberFloor != generation.NumberFloor && len(retained.Servers) > 0) {
+		c.retained.isRecoveryPending.Store(true)
 		for _, id := range retained.Servers {
 			if _, isRegistered := roster.GetMember(id); !isRegistered {
 				servers = append(servers, cluster.Member{ID: id, PeerAddress: retained.ServerAddresses[id]})
@@ -32,8 +36,15 @@ func (c *Client) ListRecoveryServers(ctx context.Context) ([]cluster.Member, err
 		}
 		return servers, nil
 	}
-	if start := c.retained.startGeneration; start.ID == "" || start == generation {
+	if !c.IsRecoveryPending() {
 		return nil, nil
 	}
 	return slices.DeleteFunc(servers, func(server cluster.Member) bool { return !server.Live }), nil
 }
+
+// IsRecoveryPending reports whether ListRecoveryServers has found a loss of etcd's data, in this process or an earlier
+// one, and FinishRecovery has not followed.
+func (c *Client) IsRecoveryPending() bool { return c.retained.isRecoveryPending.Load() }
+
+// FinishRecovery records that this server's disk has the changes of the servers from ListRecoveryServers.
+func (c *Client) FinishRecovery() { c.retained.isRecoveryPending.Store(false) }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -37,6 +38,8 @@ type RetainedHistory struct {
 	ServerAddresses map[cluster.NodeID]string `json:"server_addresses,omitempty"`
 	// Ends are the latest in the records that this server has stored, or has read after a takedown, oldest first.
 	Ends []EndedBroadcast `json:"ends,omitempty"`
+	// IsRecoveryPending is the result of Client.IsRecoveryPending.
+	IsRecoveryPending bool `json:"recovery_pending,omitempty"`
 }
 
 // EndedBroadcast is one element of the StreamRecord.EndedBroadcasts of Stream.
@@ -53,7 +56,8 @@ type historyKeeper struct {
 	// startGeneration is that of the position with which the process has started.
 	startGeneration Generation
 	// unwrittenEnds are the ends of earlier processes that FinishWriteBack, their only user, has not written yet.
-	unwrittenEnds []EndedBroadcast
+	unwrittenEnds     []EndedBroadcast
+	isRecoveryPending atomic.Bool
 
 	mu          sync.Mutex // Guards the fields below.
 	numberFloor uint64
@@ -68,6 +72,7 @@ func newHistoryKeeper(retained RetainedHistory, startGeneration Generation) *his
 		startGeneration: startGeneration, numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends),
 		unwrittenEnds: retained.Ends, serverAddresses: make(map[cluster.NodeID]string),
 	}
+	keeper.isRecoveryPending.Store(retained.IsRecoveryPending)
 	maps.Copy(keeper.serverAddresses, retained.ServerAddresses)
 	keeper.keepServers(retained.Servers, knownServerLifetime)
 	return keeper
@@ -101,7 +106,9 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 	defer k.mu.Unlock()
 	if c.isRegistered() && !c.IsHistoryLost() && k.numberFloor == c.GetPosition().Generation.NumberFloor {
 		now := time.Now()
-		maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
+		if !c.IsRecoveryPending() { // Its majority includes the stopped servers.
+			maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
+		}
 		for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
 			k.serverExpiries[server.ID], k.serverAddresses[server.ID] = now.Add(knownServerLifetime), server.PeerAddress
 		}
@@ -109,6 +116,7 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 	}
 	return RetainedHistory{
 		NumberFloor: k.numberFloor, Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses), Ends: slices.Clone(k.ends),
+		IsRecoveryPending: c.IsRecoveryPending(),
 	}
 }
 

@@ -79,12 +79,18 @@ func (k *keyring) registerCertificateMetrics(metrics prometheus.Registerer) {
 
 // publishCertificateState keeps cluster.Member.CertificateUnusable current until ctx ends.
 func (m *member) publishCertificateState(ctx context.Context) error {
-	for wasUnusable := false; timing.WaitForTick(ctx, certificateCheckInterval); {
+	for wasUnusable, wasRecovering := false, false; timing.WaitForTick(ctx, certificateCheckInterval); {
 		err := m.checkPublicCertificate()
-		if isUnusable := err != nil; isUnusable != wasUnusable {
+		isUnusable, isRecovering := err != nil, m.isRecovering()
+		if isUnusable != wasUnusable {
 			m.Logger.Warn("usability of the public certificate has changed", "is_usable", !isUnusable, "error", err)
-			m.metadata.SetCertificateUnusable(isUnusable)
-			wasUnusable = isUnusable
+		}
+		if isRecovering && !wasRecovering {
+			m.Logger.Warn(recoveryWarning)
+		}
+		if isUnusable != wasUnusable || isRecovering != wasRecovering {
+			m.metadata.SetCertificateUnusable(isUnusable || isRecovering)
+			wasUnusable, wasRecovering = isUnusable, isRecovering
 		}
 	}
 	return nil

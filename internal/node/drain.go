@@ -47,6 +47,9 @@ func (s *server) StartDrainIfReplaceable(ctx context.Context, minOtherCount int)
 // GetState implements admin.Server.
 func (s *server) GetState() api.NodeState {
 	if !notify.IsClosed(s.drain.started) {
+		if s.isRecovering() {
+			return api.NodeRecovering
+		}
 		return s.keyring.GetState()
 	}
 	if s.drain.viewersMoved.Load() && s.drain.windowCopied.Load() {

@@ -46,6 +46,8 @@ type member struct {
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
+	// isRecovering reports whether admin.TakedownRecovery refuses playback.
+	isRecovering func() bool
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }
@@ -65,6 +67,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		Environment:   environment.applyDefaults(settings.ID),
 		cpuQueue:      idle.NewQueue(),
 		publicAddress: settings.Listen,
+		isRecovering:  func() bool { return false },
 		self: cluster.Member{
 			ID:          cluster.NodeID(settings.ID),
 			Role:        own.role,

@@ -95,9 +95,13 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
-		IsSaturated:        s.cpuMonitor.IsSaturated,
-		IsCongested:        s.cpuMonitor.IsCongested,
-		AcceptsConnections: func() bool { return !s.isCertificateUnusable() && !s.connections.IsFull() },
+		IsSaturated: s.cpuMonitor.IsSaturated,
+		IsCongested: s.cpuMonitor.IsCongested,
+		AcceptsConnections: func() bool {
+			// An ordinary start is also recovering for an instant, but has no pending recovery.
+			awaitsHosts := s.isRecovering() && s.metadata.IsRecoveryPending()
+			return !awaitsHosts && !s.isCertificateUnusable() && !s.connections.IsFull()
+		},
 	})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,

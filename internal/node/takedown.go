@@ -109,13 +109,31 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 
 // recoverTakedowns returns a handler that refuses playback while other servers may have takedowns that etcd has lost.
 func (s *server) recoverTakedowns(next http.Handler) http.Handler {
+	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() }
 	transport := s.network.NewHTTPTransport(admin.Protocol)
 	recovery := admin.TakedownRecovery{
 		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Transport: transport, IsComplete: &s.process.areTakedownsRecovered,
 	}
 	s.addServices(func(ctx context.Context) error {
 		defer transport.CloseIdleConnections()
-		return recovery.Run(ctx)
+		err := recovery.Run(ctx)
+		if recovery.IsComplete.Load() && s.metadata.IsRecoveryPending() && s.takedowns.waitUntilSaved(ctx) == nil {
+			s.metadata.FinishRecovery()
+		}
+		return err
 	})
 	return recovery.NewGuard(next, s.privacy.NewGuard(next))
+}
+
+// waitUntilSaved returns nil once the disk has each takedown that is known at the call.
+func (t *takedownTable) waitUntilSaved(ctx context.Context) error {
+	for stream, takedown := range *t.known.Load() {
+		if t.server.retainedTakedowns[stream].Epoch >= takedown.Epoch {
+			continue
+		}
+		if err := t.file.waitUntilSaved(ctx, func(saved *knownTakedowns) bool { return (*saved)[stream].Epoch >= takedown.Epoch }); err != nil {
+			return err
+		}
+	}
+	return nil
 }

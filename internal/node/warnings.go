@@ -9,9 +9,14 @@ import (
 // etcdContactWarningAge is several times the interval at which a node renews its lease.
 const etcdContactWarningAge = 10 * time.Second
 
+const recoveryWarning = "no playback until a majority of the hosts has sent its takedowns after a loss of etcd's data; start the stopped servers, or remove them after the restore"
+
 // ListWarnings implements admin.Node. It adds the state of etcd to the warnings of the keyring.
 func (m *member) ListWarnings() []string {
 	warnings := m.keyring.ListWarnings()
+	if m.isRecovering() {
+		warnings = append(warnings, recoveryWarning)
+	}
 	if m.metadata.IsHistoryLost() {
 		return append(warnings, "etcd has lost its history; new broadcasts fail until `bitlark etcd restore`")
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
@@ -16,8 +17,9 @@ import (
 
 func TestHolderThatMissedARestrictionServesNoSegmentAfterALossOfEtcd(t *testing.T) {
 	for restriction, expectedStatus := range map[string]int{"takedown": http.StatusGone, "private stream": http.StatusForbidden} {
-		t.Run(restriction+" before the restore", func(t *testing.T) { checkMissedRestriction(t, expectedStatus, false) })
-		t.Run(restriction+" after the restore", func(t *testing.T) { checkMissedRestriction(t, expectedStatus, true) })
+		t.Run(restriction+" before the restore", func(t *testing.T) { checkMissedRestriction(t, expectedStatus, false, false) })
+		t.Run(restriction+" after the restore", func(t *testing.T) { checkMissedRestriction(t, expectedStatus, true, false) })
+		t.Run(restriction+" after a second start", func(t *testing.T) { checkMissedRestriction(t, expectedStatus, true, true) })
 	}
 }
 
@@ -34,7 +36,7 @@ func startThreeHostCluster(t *testing.T) *testcluster.Cluster {
 	return c
 }
 
-func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst bool) {
+func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst, isRestartedTwice bool) {
 	t.Parallel()
 	c := startThreeHostCluster(t)
 	key, backupPath := c.CreateKey("show"), filepath.Join(t.TempDir(), "backup.json")
@@ -82,7 +84,14 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst bo
 		fetchStatus()
 	}
 
-	c.RestartNodes(otherServers[0])
+	if isRestartedTwice {
+		c.KillNode(holder.ID)
+		c.RestartNodes(otherServers...)
+		waitForStatus(t, http.StatusNotFound, http.MethodGet, c.GetNode(otherServers[0]).URL+"/v1/streams/unknown/segments/9000000000000000", "", "") // No server is awaited.
+		c.RestartNodes(holder.ID)
+	} else {
+		c.RestartNodes(otherServers[0])
+	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if status := fetchStatus(); status != expectedStatus {
 			return fmt.Errorf("segment 1 with two of three hosts = %d, expected %d", status, expectedStatus)
@@ -119,8 +128,17 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	c.KillNode(holder.ID)
 	c.RestartNodes(holder.ID)
 	waitForSegmentStatus(http.StatusServiceUnavailable)
+	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, holder.URL+"/healthz", "", "")
+	waitForServerState(t, c, holder.ID, api.NodeRecovering)
+	if output := c.RunCommand("status"); !strings.Contains(output, "majority of the hosts") {
+		t.Errorf("status has no warning about the recovery:\n%s", output)
+	}
+	if status, body, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(survivors[0]).URL+"/v1/streams/show/live", "", nil); strings.Contains(string(body), "awaits a majority") {
+		t.Errorf("a join was redirected to %s: %d %s", holder.ID, status, body)
+	}
 	for _, id := range otherServers {
 		c.RunCommand("remove", id)
 	}
+	waitForStatus(t, http.StatusOK, http.MethodGet, holder.URL+"/healthz", "", "")
 	waitForSegmentStatus(http.StatusOK)
 }
