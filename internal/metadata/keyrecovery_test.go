@@ -332,3 +332,31 @@ func TestKeyOfTheBackupIsNotFinalIfServersStartAfterTheWriteBackTime(t *testing.
 		}
 	})
 }
+
+func TestSecondRestoreKeepsAKeyThatFollowedATakedownWithoutAnOrder(t *testing.T) {
+	t.Parallel()
+	etcd, digest, takedowns := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("key")), map[string]metadata.Takedown{"s": {Epoch: 5}}
+	maintenance, options := openMaintenance(t, etcd), etcd.NewOptions(t, newMember("a"))
+	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	requireSuccess(t, err)
+	options.RetainedTakedowns = takedowns
+	t.Run("write-back", func(t *testing.T) { // Its cleanup stops the server.
+		client := newClient(t, options)
+		peertest.StartService(t, client.Run)
+		requireSuccess(t, client.WaitForRegistration(t.Context()))
+		requireSuccess(t, client.FinishWriteBack(t.Context()))
+	})
+	_, err = maintenance.GetEtcdClient().Delete(t.Context(), "/bitlark/nodes/lease/", clientv3.WithPrefix())
+	requireSuccess(t, err)
+	_, err = maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{
+		Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, KeyOrders: map[string]uint64{"s": 1}, Takedowns: takedowns,
+	})
+	requireSuccess(t, err)
+	stored, err := maintenance.CreateBackup(t.Context(), time.Now())
+	requireSuccess(t, err)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if stored.KeyDigests["s"] == nil {
+			t.Error(`stream "s" has no key, expected that of the backup`)
+		}
+	})
+}
