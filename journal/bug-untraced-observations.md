@@ -56,6 +56,9 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | 19 of about 37,000 reloads took 2.5 to 3.0 s, above the watch page's timeout. The 15 that were traced included a redirect | Five runs with faults at 12338f5 |
 | Seven playlists lost `EXT-X-ENDLIST`, although the holders never restarted together. The six that were traced followed a move | The same runs |
 | Two new, empty servers completed the majority of a holder that had missed a takedown | Once, after 0abbdba |
+| A restore may start while a server still lists a large table of takedowns, because that causes no write | By reading, at f640765 |
+| With 600 concurrent callers, takedowns almost stopped after about 16,700, and one failed for 60 s | Once at f640765, on busy cores |
+| 18 answers were late in partitions. Those that were read were refusals after 6.0 to 6.5 s | Seeds 4706 and 4709 at f640765 |
 | A drain does not hand over `replaced-keys.json` | By reading, at d28f9c4 |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
@@ -105,6 +108,7 @@ The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revok
 | 9d7e35a | 3511 and 3512, 300 s each | 161,391 exchanges | 24, and two upgrades from 074a7c2 |
 | c0ef4fe | 3701 to 3703, 3711 to 3714, and three each from 3721, 3741, 3751 and 3761, 400 to 480 s each | 1,549,986 exchanges | 430, with power losses, slow and full disks, and two upgrades from 074a7c2. From 3711 on with HTTPS, private streams and ffmpeg |
 | d28f9c4 | 4301 to 4316, 43011, 43031, 43051, 43061, 43101, 43111 and 43151, 400 s each | 2.75 million exchanges | 439, with 44 restores |
+| f640765 | 4701 to 4711, 160 to 340 s each | 1.0 million exchanges | 152, and five upgrades from 074a7c2 |
 
 No record had a conflict or a second number. Only ffmpeg's unnamed runs had disorder or a missing marker, in seeds 3723 and 3741; both causes are fixed. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
 Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled, and the cores were saturated during parts of seeds 3001 to 3003, 3501 to 3503 and 3711 to 3714.
