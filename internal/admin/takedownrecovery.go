@@ -76,7 +76,7 @@ func (r TakedownRecovery) pollHosts(ctx context.Context, servers []cluster.Membe
 func (r TakedownRecovery) NewGuard(next, recheck http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
-	for _, route := range []string{api.RouteLive, api.RouteSegment, api.RouteHLSEntry, api.RouteHLSRewind, api.RouteHLSSession} {
+	for _, route := range api.ListPlaybackRoutes() {
 		mux.HandleFunc(route, func(writer http.ResponseWriter, request *http.Request) {
 			if waitUntilCurrent(request.Context(), r.IsComplete.Load) {
 				recheck.ServeHTTP(writer, request)

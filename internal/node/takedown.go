@@ -73,7 +73,12 @@ func (t *takedownTable) SaveRevocation(ctx context.Context, revocation metadata.
 	if err != nil || revocation.Takedown.Epoch == 0 {
 		return err
 	}
-	return t.file.waitUntilSaved(ctx, func(saved *knownTakedowns) bool { return (*saved)[stream].Epoch >= revocation.Takedown.Epoch })
+	return t.waitUntilEpochSaved(ctx, stream, revocation.Takedown.Epoch)
+}
+
+// waitUntilEpochSaved returns nil once the disk has a takedown of stream with epoch or a later one.
+func (t *takedownTable) waitUntilEpochSaved(ctx context.Context, stream string, epoch uint64) error {
+	return t.file.waitUntilSaved(ctx, func(saved *knownTakedowns) bool { return (*saved)[stream].Epoch >= epoch })
 }
 
 // HoldsStream implements admin.Recipient.
@@ -131,7 +136,7 @@ func (t *takedownTable) waitUntilSaved(ctx context.Context) error {
 		if t.server.retainedTakedowns[stream].Epoch >= takedown.Epoch {
 			continue
 		}
-		if err := t.file.waitUntilSaved(ctx, func(saved *knownTakedowns) bool { return (*saved)[stream].Epoch >= takedown.Epoch }); err != nil {
+		if err := t.waitUntilEpochSaved(ctx, stream, takedown.Epoch); err != nil {
 			return err
 		}
 	}

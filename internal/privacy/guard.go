@@ -14,7 +14,7 @@ func (p *Policy) NewGuard(next http.Handler) http.Handler {
 	// A ServeMux of its own makes the guard parse paths exactly as the routes behind it do.
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
-	for _, route := range []string{api.RouteLive, api.RouteSegment, api.RouteHLSEntry, api.RouteHLSRewind, api.RouteHLSSession} {
+	for _, route := range api.ListPlaybackRoutes() {
 		mux.HandleFunc(route, func(writer http.ResponseWriter, request *http.Request) {
 			if err := p.checkRequest(request); err != nil {
 				api.SetPlaybackHeaders(writer.Header())

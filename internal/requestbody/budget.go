@@ -63,11 +63,6 @@ func (b *Budget) BeginUpload(stream, key string) *Upload {
 	return b.newUpload(&b.verified, stream, key)
 }
 
-// BeginUnverifiedUpload is BeginUpload for a key that cannot be checked yet. Such uploads share a separate pool.
-func (b *Budget) BeginUnverifiedUpload(stream, key string) *Upload {
-	return b.newUpload(&b.unverified, stream, key)
-}
-
 func (b *Budget) newUpload(target *pool, stream, key string) *Upload {
 	return &Upload{budget: b, pool: target, accountName: stream + " " + key, closed: make(chan struct{})}
 }

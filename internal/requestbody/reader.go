@@ -40,7 +40,7 @@ func (r *Reader) UseBody(writer http.ResponseWriter, request *http.Request, stre
 	}
 	upload := r.budget.BeginUpload(stream, key)
 	if keyErr != nil {
-		upload = r.budget.BeginUnverifiedUpload(stream, key)
+		upload = r.budget.newUpload(&r.budget.unverified, stream, key)
 	}
 	defer upload.Close()
 	body, err := upload.ReadBody(writer, request, r.maxBytes)
