@@ -39,17 +39,19 @@ func (s *Service) readEntry(key segmentlog.Key) (segmentlog.Entry, error) {
 		s.useNode(func(node *ownership.Node, _ time.Time) { node.CountStalledReads(1) })
 	})
 	stored, err := s.options.Log.ReadEntry(key)
-	hasStalled := !stall.Stop()
+	if !stall.Stop() {
+		s.useNode(func(node *ownership.Node, _ time.Time) { node.CountStalledReads(-1) })
+	}
+	s.reportRead(key, err)
+	return stored, err
+}
+
+// reportRead passes the outcome of a read of the log to the node, which replaces an unreadable entry.
+func (s *Service) reportRead(key segmentlog.Key, err error) {
 	if err != nil && !errors.Is(err, segmentlog.ErrNotFound) { // The entry may have expired since the lookup.
 		s.readFailureLog.Do(func() {
 			s.options.Logger.Warn("unreadable segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
 		})
 	}
-	s.useNode(func(node *ownership.Node, now time.Time) {
-		if hasStalled {
-			node.CountStalledReads(-1)
-		}
-		node.HandleEntryRead(now, key, err)
-	})
-	return stored, err
+	s.useNode(func(node *ownership.Node, now time.Time) { node.HandleEntryRead(now, key, err) })
 }

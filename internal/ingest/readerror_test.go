@@ -208,3 +208,24 @@ func TestChecksumMismatchOfTheOnlyTailProvesNoNumberUnused(t *testing.T) {
 		emptied.expectWindow(t, 4)
 	})
 }
+
+func TestDamagedCopyThatNoClientReadsIsReplaced(t *testing.T) {
+	for _, isOwnerDamaged := range []bool{false, true} {
+		runInBubble(t, func(t *testing.T) {
+			c := startCluster(t, 1, 3)
+			c.servers[0].publishSegments(t, 0, 4)
+			lost, damaged := c.getHolders()
+			if isOwnerDamaged {
+				lost, damaged = damaged, lost
+			}
+			damaged.disk.FlipBit(100) // In the first record.
+			time.Sleep(time.Minute)
+			lost.stop()
+			time.Sleep(10 * time.Second)
+			damaged.expectWindow(t, 4)
+			if actual := damaged.options.Log.GetDamageCount(); actual != 1 {
+				t.Errorf("damage count = %d, expected 1", actual)
+			}
+		})
+	}
+}

@@ -202,6 +202,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.loadOwnedKeys(ctx)
 		return nil
 	})
+	go s.options.Log.ScrubEntries(ctx, s.reportRead) // Outside group, because a stalled disk must not delay the return.
 	for _, messenger := range append([]*peer.Messenger{s.control, s.saves}, s.repairs...) {
 		group.Go(func() error { return messenger.Run(ctx) })
 	}

@@ -104,7 +104,10 @@ func Open(directory string, options Options) (*Log, error) {
 }
 
 // ReadEntry returns the entry with key, or ErrNotFound, ErrCorrupt or the disk's error. The caller owns the slices.
-func (l *Log) ReadEntry(key Key) (Entry, error) {
+func (l *Log) ReadEntry(key Key) (Entry, error) { return l.readEntryInto(nil, key) }
+
+// readEntryInto is ReadEntry with the body in buffer, if that has the capacity for the record.
+func (l *Log) readEntryInto(buffer []byte, key Key) (Entry, error) {
 	var failed *record
 	var readErr error
 	for {
@@ -125,7 +128,7 @@ func (l *Log) ReadEntry(key Key) (Entry, error) {
 			}
 			return Entry{}, fmt.Errorf("read %v at offset %d of %s: %w", key, current.offset, current.file.path, readErr)
 		}
-		body, err := current.readBody()
+		body, err := current.readBody(buffer)
 		if err == nil {
 			return Entry{Key: key, Metadata: bytes.Clone(current.metadata), Body: body}, nil
 		}
@@ -137,8 +140,12 @@ var errChecksumMismatch = errors.New("checksum mismatch")
 
 // readBody also compares the stored header, so that damage there is repaired before a restart
 // depends on it.
-func (r *record) readBody() ([]byte, error) {
-	encoded := make([]byte, r.getRecordSize())
+func (r *record) readBody(buffer []byte) ([]byte, error) {
+	size := r.getRecordSize()
+	if int64(cap(buffer)) < size {
+		buffer = make([]byte, size)
+	}
+	encoded := buffer[:size]
 	if _, err := r.file.ReadAt(encoded, r.offset); err != nil {
 		return nil, err
 	}
