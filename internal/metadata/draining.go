@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -51,37 +52,57 @@ func (c *Client) storeDraining(ctx context.Context, minOtherCount int) (isStored
 	case stored.Draining: // Another copy of the write has been applied.
 		return true, nil
 	}
-	conditions, otherCount := own.compareUnchanged(), 0
-	var candidates []cluster.NodeID
-	for _, listed := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-		if listed.Live && !listed.Draining && listed.ID != draining.ID {
-			candidates = append(candidates, listed.ID)
-		}
+	conditions, err := c.compareReplacements(ctx, draining.ID, minOtherCount)
+	if err != nil {
+		return false, err
 	}
-	for otherCount < minOtherCount && len(candidates) > 0 {
-		ids := candidates[:min(minOtherCount-otherCount, len(candidates))]
-		candidates = candidates[len(ids):]
-		current, err := c.readRegistration(ctx, ids...) // Each read can take three round trips between regions.
-		if err != nil {
-			return false, err
-		}
-		for _, id := range ids {
-			other, err := decodeRead[cluster.Member](current[memberPrefix+string(id)])
-			if err != nil {
-				return false, err
-			}
-			if getModRevision(current[leasePrefix+string(id)]) != 0 && !other.Draining {
-				for _, key := range listRegistrationKeys(id) {
-					conditions = append(conditions, compareRevision(key, getModRevision(current[key])))
-				}
-				otherCount++
-			}
-		}
-	}
-	if otherCount < minOtherCount {
-		return false, ErrTooFewServers
-	}
+	conditions = append(conditions, own.compareUnchanged()...)
 	write := clientv3.OpPut(memberPrefix+string(draining.ID), encodeValue(&draining))
 	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(conditions, []clientv3.Op{write}, nil))
 	return err == nil && result.responses[0].GetResponseTxn().Succeeded, err
+}
+
+// compareReplacements returns the conditions that count servers other than drainingID stay in service, or ErrTooFewServers.
+func (c *Client) compareReplacements(ctx context.Context, drainingID cluster.NodeID, count int) ([]clientv3.Cmp, error) {
+	others := slices.DeleteFunc(slices.Clone(c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions)),
+		func(listed cluster.Member) bool { return listed.ID == drainingID })
+	for count > 0 {
+		ids := selectReplacements(others, count)
+		if len(ids) < count {
+			return nil, ErrTooFewServers
+		}
+		current, err := c.readRegistration(ctx, ids...) // Each read can take three round trips between regions.
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			stored, err := decodeRead[cluster.Member](current[memberPrefix+string(id)])
+			if err != nil {
+				return nil, err
+			}
+			other := &others[slices.IndexFunc(others, func(listed cluster.Member) bool { return listed.ID == id })]
+			other.Live, other.Draining = getModRevision(current[leasePrefix+string(id)]) != 0, stored.Draining
+		}
+		if slices.Equal(ids, selectReplacements(others, count)) {
+			return current.compareUnchanged(), nil
+		}
+	}
+	return nil, nil
+}
+
+// selectReplacements returns up to count of servers that are in service. Like the holders of a stream, they
+// are on different hosts, unless all servers that are not draining share one. A server that is down counts for that.
+func selectReplacements(servers []cluster.Member, count int) (ids []cluster.NodeID) {
+	isHostUsed := make(map[string]bool)
+	for _, server := range servers {
+		if !server.Draining {
+			isHostUsed[server.GetHost()] = false
+		}
+	}
+	for _, server := range servers {
+		if len(ids) < count && server.Live && !server.Draining && !isHostUsed[server.GetHost()] {
+			ids, isHostUsed[server.GetHost()] = append(ids, server.ID), len(isHostUsed) > 1
+		}
+	}
+	return ids
 }

@@ -16,6 +16,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -119,4 +120,34 @@ func TestRegistrationThatBeganBeforeADrainDoesNotUndoIt(t *testing.T) {
 		}
 	}
 	t.Fatal("the watch ended before the last registration")
+}
+
+func TestDrainLeavesServersOnTwoHostsOrAllOnOne(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	clients, stops := make(map[cluster.NodeID]*metadata.Client), make(map[cluster.NodeID]func())
+	for _, id := range []cluster.NodeID{"a1", "a2", "b1", "b2"} {
+		member := newMember(id)
+		member.PeerAddress = fmt.Sprintf("%c.invalid:%c", id[0], id[1])
+		client, err := metadata.NewClient(etcd.NewOptions(t, member))
+		requireSuccess(t, err)
+		client.RevokeLeaseOnExit()
+		clients[id], stops[id] = client, peertest.StartService(t, client.Run)
+		requireSuccess(t, client.WaitForRegistration(t.Context()))
+	}
+	drainAtServerCount := func(expected int) error {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if actual := len(clients["b1"].GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions)); actual != expected {
+				return fmt.Errorf("the roster has %d servers, expected %d", actual, expected)
+			}
+			return nil
+		})
+		return clients["b1"].SetDrainingIfReplaceable(t.Context(), 2)
+	}
+	stops["b2"]()
+	if err := drainAtServerCount(4); !errors.Is(err, metadata.ErrTooFewServers) {
+		t.Fatalf("drain of b1 while b2 is down = %v, expected ErrTooFewServers", err)
+	}
+	requireSuccess(t, clients["a1"].RemoveMember(t.Context(), "b2"))
+	requireSuccess(t, drainAtServerCount(3))
 }
