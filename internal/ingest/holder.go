@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"google.golang.org/grpc"
@@ -68,7 +69,11 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 			if err := s.options.Metadata.LoadKey(ctx, request.Stream); err != nil {
 				return nil, fmt.Errorf("load the key of stream %q: %w", request.Stream, err)
 			}
-			return h.SubmitUpload(ctx, request)
+			response, err := h.SubmitUpload(ctx, request)
+			if response.GetProblem().GetStatus() == http.StatusUnauthorized && !request.End && outcome.Record.BroadcastID == request.BroadcastId {
+				s.cancelStart(request.Stream, request.BroadcastId)
+			}
+			return response, err
 		}
 		if err := s.saveReportedEnd(ctx, request.End, outcome); err != nil {
 			return nil, err
@@ -95,6 +100,17 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	case <-s.lifetime.Done():
 		return nil, errStopped
 	}
+}
+
+// cancelStart takes stream offline if the key was revoked between the start of broadcastID and its first save. It does
+// not wait. If it fails, the broadcast ends at its timeout.
+func (s *Service) cancelStart(stream, broadcastID string) {
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		node.SubmitRequest(now, ownership.Request{
+			Stream: stream, BroadcastID: broadcastID, End: true, CancelsStart: true,
+			Deadline: now.Add(queueTimeout), Respond: func(ownership.Outcome) {},
+		})
+	})
 }
 
 func (h localHolder) DescribeStream(ctx context.Context, request *ingestpb.DescribeRequest, _ ...grpc.CallOption) (*ingestpb.DescribeResponse, error) {

@@ -2,8 +2,14 @@ package ingest
 
 import (
 	"context"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 func (*fakeMetadata) IsKeyCurrent(string, string, int64) bool { return true }
@@ -28,6 +34,69 @@ func TestOwnerLoadsItsKeyWithoutAnUpload(t *testing.T) {
 		time.Sleep(2 * keyLoadInterval)
 		if actual, expected := c.metadata.loadedKeyRevision.Load(), c.metadata.getRecord(testStream).Revision; actual != expected {
 			t.Errorf("the key was loaded at revision %d, expected that of the handover, %d", actual, expected)
+		}
+	})
+}
+
+// revokingMetadata refuses the key from the swap that starts the broadcast "revoked" until isKeyReplaced is set.
+type revokingMetadata struct {
+	Metadata
+	isRevoked, isKeyReplaced *atomic.Bool
+}
+
+func (m revokingMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error) {
+	m.isRevoked.CompareAndSwap(false, record.BroadcastID == "revoked")
+	return m.Metadata.SwapStream(ctx, record)
+}
+
+func (m revokingMetadata) IsKeyCurrent(string, string, int64) bool {
+	return !m.isRevoked.Load() || m.isKeyReplaced.Load()
+}
+
+func (m revokingMetadata) VerifyKey(_ context.Context, stream, key string) error {
+	if !m.IsKeyCurrent(stream, key, 0) {
+		return metadata.ErrInvalidKey
+	}
+	return nil
+}
+
+func TestFirstUploadThatGets401LeavesNoLiveBroadcast(t *testing.T) {
+	for earlierCount := range uint64(2) {
+		runInBubble(t, func(t *testing.T) {
+			c, isRevoked, isKeyReplaced := startCluster(t, 1, 2), new(atomic.Bool), new(atomic.Bool)
+			c.changeOptions = func(options *Options) {
+				options.Metadata = revokingMetadata{options.Metadata, isRevoked, isKeyReplaced}
+			}
+			for index, server := range c.servers {
+				server.stop()
+				c.startServer(index, memfs.New())
+			}
+			if earlierCount > 0 {
+				c.servers[0].publishSegments(t, 0, 0)
+				time.Sleep(2 * time.Minute) // That broadcast ends.
+			}
+			expectProblem(t, c.servers[0].serveRequest(newUpload("revoked", 0, makeBody("revoked", 0))), http.StatusUnauthorized, api.ProblemUnauthorized)
+			time.Sleep(time.Second)
+			if record := c.metadata.getRecord(testStream); record.Live {
+				t.Fatalf("record = %+v, expected it not to be live", record)
+			}
+			isKeyReplaced.Store(true)
+			c.servers[0].expectSaved(t, "revoked", 0, http.StatusCreated, earlierCount+1)
+		})
+	}
+}
+
+func TestStartOfABroadcastWithASegmentIsNotCanceled(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 0)
+		owner, _ := c.getHolders()
+		expected := c.metadata.getRecord(testStream).Epoch
+		owner.cancelStart(testStream, "a")
+		owner.cancelStart(testStream, "other")
+		time.Sleep(time.Second)
+		if record := c.metadata.getRecord(testStream); !record.Live || record.Epoch != expected {
+			t.Errorf("record = %+v, expected it to be live in epoch %d", record, expected)
 		}
 	})
 }

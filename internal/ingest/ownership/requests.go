@@ -24,13 +24,15 @@ type Request struct {
 	Stream      string
 	BroadcastID string
 	// End ends the broadcast. The fields from Index to Digest are then unused.
-	End         bool
-	Index       uint64
-	Duration    time.Duration
-	BitrateBps  int64
-	ContentType string
-	Body        []byte
-	Digest      segment.Digest
+	End bool
+	// CancelsStart limits End to a current broadcast without a segment, and leaves its ID usable.
+	CancelsStart bool
+	Index        uint64
+	Duration     time.Duration
+	BitrateBps   int64
+	ContentType  string
+	Body         []byte
+	Digest       segment.Digest
 	// UnusedIndexCount is the number of indexes directly below Index that are skipped without a discontinuity.
 	UnusedIndexCount uint64
 	// IsKeyCurrent, unless nil, reports whether the request's key is valid for a record of revision. It must not block.
@@ -52,7 +54,7 @@ type Outcome struct {
 	Record metadata.StreamRecord
 	// Redirected is true if the request must go to Record.Owner instead.
 	Redirected bool
-	// NeedsKey is true if Request.IsKeyCurrent has failed. The request has had no effect.
+	// NeedsKey is true if Request.IsKeyCurrent has failed. The request has saved nothing, but may have started its broadcast.
 	NeedsKey bool
 	Problem  *api.Problem
 	Number   uint64
@@ -148,7 +150,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
 		return nil
 	case request.End:
-		if !s.keepsStreamLive(request.BroadcastID) {
+		if !s.takesStreamOffline(&request.Request) {
 			return &Outcome{}
 		}
 		return nil
@@ -286,10 +288,18 @@ func (s *stream) findBroadcastChange() *Request {
 	}
 	request := &s.requests[0].Request
 	isCurrent := request.BroadcastID == s.record.BroadcastID
-	if (request.End && s.keepsStreamLive(request.BroadcastID)) || (!request.End && !isCurrent && s.checkUpload(request) == nil) {
+	if (request.End && s.takesStreamOffline(request)) || (!request.End && !isCurrent && s.checkUpload(request) == nil) {
 		return request
 	}
 	return nil
+}
+
+// takesStreamOffline reports whether end, a request with End, has an effect.
+func (s *stream) takesStreamOffline(end *Request) bool {
+	if end.CancelsStart {
+		return end.BroadcastID == s.record.BroadcastID && end.BroadcastID != s.tail.BroadcastID
+	}
+	return s.keepsStreamLive(end.BroadcastID)
 }
 
 // keepsStreamLive reports whether broadcastID is the current broadcast, or a jump has interrupted it and none has followed.

@@ -243,6 +243,9 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 
 	duration := next.Tail.Duration
 	if change := s.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
+		if change.CancelsStart {
+			next.BroadcastID = ""
+		}
 		endBroadcast(&next)
 		if next.Live, next.IdleTime = !change.End, 0; next.Live {
 			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, change.BitrateBps, change.Duration
