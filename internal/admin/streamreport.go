@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -26,9 +28,9 @@ type streamReport struct {
 	ViewerCounts map[string]int `json:"viewer_counts"`
 	// UnreachableRegions are missing from ViewerCounts.
 	UnreachableRegions []string `json:"-"`
-	// IsIncomplete is true if a region or a live node has not answered.
+	// IsIncomplete is true if a region or a node that may be running has not answered.
 	IsIncomplete bool `json:"incomplete,omitempty"`
-	// roster has the leases at the time of collectStreams, which polls only nodes with a lease.
+	// roster has the leases at the time of collectStreams.
 	roster *cluster.Roster
 }
 
@@ -80,21 +82,21 @@ func (s *Service) collectOwnStreams(ctx context.Context, selection health.Select
 	}
 }
 
-// pollUploads omits what only a node that does not answer knows, and reports whether a live one has not.
+// pollUploads omits what only a node that does not answer knows, and reports whether such a node may be running.
+// One without a lease may be, unless its host refuses the connection.
 func (s *Service) pollUploads(ctx context.Context, region string, selection health.Selection, timeout time.Duration) (health.Reports, bool) {
 	var isIncomplete atomic.Bool
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	roster, path, total := s.options.Metadata.GetRoster(), pathUploads+formatSelection(selection), make(health.Reports)
 	members := slices.Concat(roster.ListMembers(cluster.RoleServer, region), roster.ListMembers(cluster.RoleDirectory, region))
-	for _, reports := range mapConcurrently(members, func(member cluster.Member) (reports health.Reports) {
+	for _, reports := range mapConcurrently(members, func(member cluster.Member) health.Reports {
 		if member.ID == s.options.Self.ID {
 			return s.options.Uploads.ListReports(selection)
-		} else if member.Live {
-			var err error
-			if reports, err = callNode[health.Reports](ctx, s.options.Transport, http.MethodGet, member.ID, path); err != nil {
-				isIncomplete.Store(true)
-			}
+		}
+		reports, err := callNode[health.Reports](ctx, s.options.Transport, http.MethodGet, member.ID, path)
+		if err != nil && (member.Live || !errors.Is(err, syscall.ECONNREFUSED)) {
+			isIncomplete.Store(true)
 		}
 		return reports
 	}) {

@@ -23,12 +23,10 @@ const (
 )
 
 // waitForRecords lets this node's watch of the records catch up. After a partition it resumes later than other requests.
-// It returns an error if the watch may lack live streams because etcd has lost data.
 func (s *Service) waitForRecords(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recordWaitTimeout)
 	defer cancel()
-	_ = s.options.Metadata.WaitForStreamWatch(ctx) // Without etcd, the answer has the last known streams.
-	return s.options.Metadata.CheckStreamsComplete()
+	return s.options.Metadata.WaitForStreamWatch(ctx)
 }
 
 // listStreams takes the names from this node's watch of the records, so it lists the streams of an
@@ -46,7 +44,8 @@ func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
 		}
 		maxAge = listingLifetime
 	}
-	if err := s.waitForRecords(request.Context()); err != nil {
+	_ = s.waitForRecords(request.Context()) // Without etcd, the page has the last known streams.
+	if err := s.options.Metadata.CheckStreamsComplete(); err != nil {
 		return api.StreamPage{}, fmt.Errorf("the list of live streams may be incomplete: %w", err)
 	}
 	report := s.allStreams.getValue(request.Context(), maxAge, func(ctx context.Context) streamReport {
@@ -69,7 +68,8 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 	if err != nil {
 		return api.StreamSummary{}, err
 	}
-	if err := s.waitForRecords(request.Context()); err != nil && !s.options.Directory.GetLocation(stream).Live {
+	watchErr := s.waitForRecords(request.Context())
+	if err := cmp.Or(s.options.Metadata.CheckStreamsComplete(), watchErr); err != nil && !s.options.Directory.GetLocation(stream).Live {
 		return api.StreamSummary{}, fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
 	}
 	return s.summarizeStream(s.collectStreams(request.Context(), health.Selection{Names: []string{stream}}), stream), nil
@@ -78,7 +78,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
 	location := s.options.Directory.GetLocation(stream)
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
-	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save, but is not polled.
+	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save, and 074a7c2 does not poll it.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
 	return api.StreamSummary{StreamCondition: condition, ViewerCount: report.ViewerCounts[stream]}
 }

@@ -2,12 +2,14 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,19 +20,22 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 )
 
-const fleetRegionCount = 14
+const (
+	fleetRegionCount = 14
+	offlineStream    = "offline"
+)
 
 // fakeFleet runs the admin routes of all nodes in one process. The host "public" has the public routes.
 type fakeFleet struct {
 	Metadata
-	roster   *cluster.Roster
-	handlers map[string]http.Handler
-	names    []string
+	roster           *cluster.Roster
+	handlers         map[string]http.Handler
+	connectionErrors map[string]error // By host.
+	names            []string
 	// pendingNames become live when the watch catches up, which fails with watchErr.
 	pendingNames []string
 	watchErr     error
@@ -51,6 +56,9 @@ func (f *fakeFleet) WaitForStreamWatch(context.Context) error {
 func (*fakeFleet) CheckStreamsComplete() error { return nil }
 
 func (f *fakeFleet) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := f.connectionErrors[request.URL.Host]; err != nil {
+		return nil, err
+	}
 	recorder := httptest.NewRecorder()
 	f.handlers[request.URL.Host].ServeHTTP(recorder, request)
 	return recorder.Result(), nil
@@ -69,8 +77,8 @@ func (fakeNode) StartDrainIfReplaceable(context.Context, int) error { return nil
 func (fakeNode) CountReplicas() int                                 { return 0 }
 func (fakeNode) GetLookupCounts() map[string]uint64                 { return nil }
 func (fakeNode) RequireAdmin(next http.Handler) http.Handler        { return next }
-func (fakeNode) GetLocation(string) cluster.StreamLocation {
-	return cluster.StreamLocation{Live: true, Owner: "node-14"}
+func (fakeNode) GetLocation(stream string) cluster.StreamLocation {
+	return cluster.StreamLocation{Live: stream != offlineStream, Owner: "node-14"}
 }
 func (n fakeNode) ListLiveStreams() []string { return slices.Clone(n.fleet.names) }
 
@@ -224,11 +232,34 @@ func TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if summary.RejectedUploadCount != 1 && !summary.Incomplete {
-			t.Errorf("without the lease: health %+v, expected 1 rejected upload or Incomplete", summary)
+	if summary.RejectedUploadCount != 1 {
+		t.Errorf("without the lease: health %+v, expected 1 rejected upload", summary)
+	}
+}
+
+func TestHealthIsIncompleteUnlessASilentNodeWithoutALeaseHasStopped(t *testing.T) {
+	for connectionErr, expected := range map[error]bool{context.DeadlineExceeded: true, syscall.ECONNREFUSED: false} {
+		f := newFakeFleet(t, fleetRegionCount, 1)
+		f.expireLease("node-15")
+		f.connectionErrors = map[string]error{"node-15": connectionErr}
+		if summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0]); err != nil || summary.Incomplete != expected {
+			t.Errorf("after %q: health %+v (%v), expected Incomplete = %v", connectionErr, summary, err, expected)
 		}
-	})
+	}
+}
+
+func TestHealthCallsAStreamOfflineOnlyIfEtcdConfirmsIt(t *testing.T) {
+	for _, watchErr := range []error{nil, context.DeadlineExceeded} {
+		f := newFakeFleet(t, fleetRegionCount, 1)
+		f.watchErr = watchErr
+		for stream, expected := range map[string]error{f.names[0]: nil, offlineStream: watchErr} {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+			request.SetPathValue("stream", stream)
+			if summary, err := f.entry.getStreamHealth(request); !errors.Is(err, expected) {
+				t.Errorf("health of %q = %+v (%v), expected the error %v", stream, summary, err, expected)
+			}
+		}
+	}
 }
 
 // BenchmarkFullScale includes the work of all 1,214 nodes, without a network and without caches.

@@ -47,7 +47,7 @@ type StreamHealth struct {
 	// RejectedUploadCount counts error responses, also those whose retry has succeeded.
 	RejectedUploadCount uint64           `json:"rejected_upload_count"`
 	LastRejection       *UploadRejection `json:"last_rejection,omitempty"`
-	// Incomplete is true if a region or a live node has not answered, or the owner has no lease, so the figures may be too low or absent.
+	// Incomplete is true if a region or a node that may be running has not answered, or the owner has no lease, so the figures may be too low or absent.
 	Incomplete bool `json:"incomplete,omitempty"`
 }
 

@@ -57,7 +57,7 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, region, stream) })
 	}
 	location, err := s.confirmLocation(request.Context(), stream)
-	if location == nil {
+	if location == nil || err != nil && !location.Live {
 		return api.StreamStatus{}, cmp.Or(err, error(api.NewOfflineProblem(stream)))
 	}
 	calls.Wait()

@@ -234,6 +234,17 @@ func TestSlowFetchesDoNotBlockUploads(t *testing.T) {
 	})
 }
 
+func TestAdminCallsAStreamOfflineOnlyIfEtcdConfirmsIt(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		const streamsURL = eastURL + "/v1/admin/streams/"
+		f.metadata.setStream("ended", false)
+		f.sendRequest(http.MethodGet, streamsURL+"ended", adminToken, "", http.StatusOK)
+		f.metadata.stopEtcd()
+		f.sendRequest(http.MethodGet, streamsURL+"ended", adminToken, "", http.StatusServiceUnavailable)
+		f.sendRequest(http.MethodGet, streamsURL+"chess", adminToken, "", http.StatusOK)
+	})
+}
+
 func TestAdminListsReplicasOfReachableRegions(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const statusURL = eastURL + "/v1/admin/streams/chess"
