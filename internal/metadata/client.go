@@ -61,6 +61,8 @@ type Options struct {
 	// IsRunning reports whether the process that registered member still answers. A BootID of 0 matches
 	// any process with that ID. It may be nil.
 	IsRunning func(ctx context.Context, member cluster.Member) bool
+	// HasStopped reports whether the address of member shows that its process has ended. Silence does not. It may be nil.
+	HasStopped func(ctx context.Context, member cluster.Member) bool
 	// DialMember connects to the listener of protocol on member. With nil, the node uses no relay and need
 	// not call ServeRelay.
 	DialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
@@ -74,7 +76,11 @@ type Client struct {
 	reads, swaps *batcher
 	replacements *batching.Queue[streamWrite, int64]
 	isRunning    func(context.Context, cluster.Member) bool
+	hasStopped   func(context.Context, cluster.Member) bool
 	dialMember   func(context.Context, cluster.Member, string) (net.Conn, error)
+
+	// hasStartedEmpty is true if Options.Position is zero.
+	hasStartedEmpty bool
 
 	history     sharedHistory
 	checkNeeded chan struct{} // Makes the node check the history.
@@ -118,6 +124,7 @@ func NewClient(options Options) (*Client, error) {
 		uninitialized: make(chan struct{}),
 		joined:        make(chan struct{}),
 		isRunning:     options.IsRunning,
+		hasStopped:    options.HasStopped,
 		dialMember:    options.DialMember,
 		members:       &memberTable{logger: options.Logger, changed: make(chan struct{})},
 		suspensions:   suspension.NewDetector(nil),
@@ -130,6 +137,7 @@ func NewClient(options Options) (*Client, error) {
 		keyWriteBack:  newKeyWriteBack(options.RetainedTakedowns),
 		barrier:       newWatchBarrier(),
 	}
+	client.hasStartedEmpty = options.Position == Position{}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
 	client.keys = newKeyCache(options.RetainedKeys, client.isKeyRetained)
 	client.replacements = client.newReplacementQueue()

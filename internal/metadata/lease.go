@@ -113,7 +113,7 @@ func (c *Client) revokeLease(ctx context.Context, lease clientv3.LeaseID) {
 }
 
 // publishMember registers this process and updates publishedRevision. It replaces a predecessor that
-// no longer answers, without waiting for its lease to expire. It never replaces a successor.
+// no longer answers, without waiting for its lease to expire, unless mayPredecessorRun. It never replaces a successor.
 func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publishedRevision *int64) error {
 	if err := c.registration.Acquire(ctx, 1); err != nil {
 		return err
@@ -136,6 +136,10 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 		if holder.BootID != self.BootID && (isSuccessor || (c.isRunning != nil && c.isRunning(ctx, holder))) {
 			return fmt.Errorf("id %q is in use by the %s at %s: %w", self.ID, holder.Role, holder.PeerAddress, ErrDuplicateID)
 		}
+		if *publishedRevision == 0 && c.mayPredecessorRun(ctx, holder) {
+			return fmt.Errorf("server %q at %s does not answer, and may only be cut off; use another id, or run `bitlark remove %[1]s` if it has stopped for good",
+				self.ID, holder.PeerAddress)
+		}
 	}
 	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{
 		clientv3.OpPut(memberKey, encodeValue(self)),
@@ -149,6 +153,13 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 	}
 	*publishedRevision = result.revision
 	return nil
+}
+
+// mayPredecessorRun reports whether this server has neither the data-dir nor the address of predecessor, and cannot tell that it has
+// stopped. Jumps, votes and revocations take a new process with the same ID for proof of that.
+func (c *Client) mayPredecessorRun(ctx context.Context, predecessor cluster.Member) bool {
+	return predecessor.Role == cluster.RoleServer && c.hasStartedEmpty && predecessor.PeerAddress != c.self.Load().PeerAddress &&
+		c.hasStopped != nil && !c.hasStopped(ctx, predecessor)
 }
 
 // readRegistration reads the keys on which a change of the registration of each of ids depends. A restore may delete it.

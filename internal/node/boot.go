@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -34,14 +36,27 @@ func (m *member) serveBootID(ctx context.Context) error {
 // newBootProbe returns a metadata.Options.IsRunning that dials with options.
 func newBootProbe(options peer.Options) func(context.Context, cluster.Member) bool {
 	return func(ctx context.Context, registered cluster.Member) bool {
-		ctx, cancel := context.WithTimeout(ctx, bootProbeTimeout)
-		defer cancel()
-		connection, err := options.DialMember(ctx, registered, bootProtocol)
-		if err != nil {
-			return false
-		}
-		context.AfterFunc(ctx, func() { connection.Close() })
-		var bootID cluster.BootID
-		return binary.Read(connection, binary.BigEndian, &bootID) == nil && (registered.BootID == 0 || bootID == registered.BootID)
+		bootID, err := readBootID(ctx, options, registered)
+		return err == nil && (registered.BootID == 0 || bootID == registered.BootID)
 	}
+}
+
+// newStopProbe returns a metadata.Options.HasStopped that dials with options.
+func newStopProbe(options peer.Options) func(context.Context, cluster.Member) bool {
+	return func(ctx context.Context, registered cluster.Member) bool {
+		bootID, err := readBootID(ctx, options, registered)
+		return errors.Is(err, syscall.ECONNREFUSED) || err == nil && bootID != registered.BootID
+	}
+}
+
+func readBootID(ctx context.Context, options peer.Options, registered cluster.Member) (bootID cluster.BootID, err error) {
+	ctx, cancel := context.WithTimeout(ctx, bootProbeTimeout)
+	defer cancel()
+	connection, err := options.DialMember(ctx, registered, bootProtocol)
+	if err != nil {
+		return 0, err
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	err = binary.Read(connection, binary.BigEndian, &bootID)
+	return bootID, err
 }

@@ -146,7 +146,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
 		Position: own.position, RetainedKeys: retainedKeys, RetainedTakedowns: m.retainedTakedowns, RetainedHistory: retainedHistory,
-		IsRunning: newBootProbe(peerOptions), DialMember: peerOptions.DialMember,
+		IsRunning: newBootProbe(peerOptions), HasStopped: newStopProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})
 	if err != nil {
 		return err
