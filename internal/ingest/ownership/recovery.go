@@ -112,7 +112,7 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 		}
 		answer.IdleNanos = int64(s.getReportedIdleTime(tailQuery.Epoch, newest))
 		answer.MayLackTail = isRestarted && s.node.mayLackEntries && (newest == nil || newest.precedesDamage)
-		answer.HasEntries = answer.HasEntries && !s.hasDamagedTail(tailQuery.Epoch, newest) && (!answer.MayLackTail || !s.node.hasConfirmedDamage)
+		answer.HasEntries = answer.HasEntries && !s.hasOmittedTail(tailQuery.Epoch, newest) && (!answer.MayLackTail || !s.node.hasConfirmedDamage)
 	}
 	if newest != nil {
 		if answer.Newest = ingestpb.EncodeSegment(newest.SegmentRecord); !newest.isIntact() {
@@ -128,11 +128,11 @@ func (s *stream) handleTailQuery(from cluster.NodeID, tailQuery *ingestpb.TailQu
 	}
 }
 
-// hasDamagedTail reports whether an entry of epoch above newest, which may be nil, has failed its checksum.
+// hasOmittedTail reports whether findNewestEntry has omitted an entry of epoch above newest, which may be nil.
 // Like an empty disk, the report of newest then does not show that higher numbers are unused.
-func (s *stream) hasDamagedTail(epoch uint64, newest *entry) bool {
+func (s *stream) hasOmittedTail(epoch uint64, newest *entry) bool {
 	for _, e := range s.window.entries {
-		if e.Epoch == epoch && e.readFailure == readFailureDamage && (newest == nil || e.Number > newest.Number) {
+		if e.Epoch == epoch && !s.mayBeTail(e) && (newest == nil || e.Number > newest.Number) {
 			return true
 		}
 	}

@@ -236,7 +236,10 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 	s.expireThrough(record.ExpiredThrough)
 	for _, e := range s.window.entries {
-		s.reconcileEntry(e)
+		wasSaved := e.saved
+		if s.reconcileEntry(e); !wasSaved && s.role != roleNone && s.window.byNumber[e.Number] == e {
+			s.storeReceipt(e) // The swap has saved it, and the metadata store may lose the record.
+		}
 	}
 	// The first proof after a jump may cause the first delivery of the tail.
 	if number := record.Tail.Number; mayHaveNewerSegment(previous, number) && !mayHaveNewerSegment(record, number) {

@@ -117,12 +117,17 @@ func (w *window) isDurable(key entryKey) bool {
 	return w.entries[key] != nil && w.entries[key].durable
 }
 
-// findNewestEntry returns nil if the window has no entry of epoch. An entry of an earlier generation must be
+// mayBeTail reports whether a recovery may close an epoch at e. An entry of an earlier generation must be
 // known to be saved, because a lost epoch may have assigned its number again. A damaged entry counts as
 // absent. One with an I/O error does not, because its number would then be taken for unused.
+func (s *stream) mayBeTail(e *entry) bool {
+	return e.readFailure != readFailureDamage && (e.saved || e.Number > s.node.numberFloor)
+}
+
+// findNewestEntry returns the newest entry of epoch that mayBeTail, or nil.
 func (s *stream) findNewestEntry(epoch uint64) (newest *entry) {
 	for _, e := range s.window.entries {
-		if e.Epoch == epoch && e.readFailure != readFailureDamage && (e.saved || e.Number > s.node.numberFloor) && (newest == nil || e.Number > newest.Number) {
+		if e.Epoch == epoch && s.mayBeTail(e) && (newest == nil || e.Number > newest.Number) {
 			newest = e
 		}
 	}
