@@ -21,3 +21,11 @@ A server of 074a7c2 is guarded only by the roster.
 `TestConcurrentDrainsLeaveTwoServersInService` accepted four of five drains once, on a busy machine. A registration that had loaded the node's state before the drain's
 write could store it afterwards, and for a moment the server counted as in service. Both writers now take one semaphore.
 `TestRegistrationThatBeganBeforeADrainDoesNotUndoIt` forces that order.
+
+## The guard ignored hosts
+
+An independent, model-run reading found it, and real processes showed it. Two hosts had two servers each, and one server was down. The drain of its neighbour was accepted, and a new broadcast then saved nothing in 15 s.
+The guard counted two running servers, but a backup must be on another host while that host has a server that is not draining, even one that is down.
+
+The transaction now requires servers on two hosts, unless all that remain share one. The same drain gets 409, and concurrent drains of both servers of a host are still accepted.
+The operator must first start or remove the server that is down. SIGTERM cannot be refused, and has the effect of that host's loss. `TestDrainLeavesServersOnTwoHostsOrAllOnOne` shows it.

@@ -18,6 +18,8 @@ The last two columns are the case of the ended streams, with windows of 50 s and
 | All streams advance by equal counts | 3, 6, 11 | 59.0, 56.5, 56.6 | 3, 10, 9 | 55.0, 53.8, 53.0 |
 
 Neither attempt ends the expiries, so neither was kept. The second also gave fetches back much of the share that had made the repair of larger windows late. The earlier fix stays, because a timely second copy outranks a fetch.
+A third attempt used the actual order: the source extrapolated each stream's progress since the loss, which the requester's missing ranges show. Three runs on shared cores had 0, 1 and 4 fetches that ended in 410, and repairs of
+55.4, 55.9 and 56.0 s. A run of the current estimate beside them had 20, and 54.5 s. It was not kept: it does not end the expiries either, takes a second of the repair's margin, and was not measured with the ended streams.
 Not tried: telling the requester the ages of the segments, so that it computes the required rate from its actual order.
 
 **Test.** `TestRepairOfManyFullWindowsLeavesFetchesTheirShare` is the expected failure. It checks only the estimate at the start of the repair, so a fix also needs the measurement above.

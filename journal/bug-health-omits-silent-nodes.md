@@ -10,9 +10,24 @@
 A 503 was rejected: one failed region would hide the health of every stream, when operators need it most.
 
 A second independent, model-run test found the same for an owner that saves without its lease, because such nodes are not polled. Its stream is now `incomplete` too.
-Polling them was rejected: each dead host would delay every list by 700 ms. So the rejections that only another node without a lease has counted are still omitted without the mark.
+Polling them was rejected at first, because a dead host delays every list. So the rejections that only another node without a lease had counted were still omitted without the mark.
 A third test found that a later page of the list lost the mark when the lease returned, although it had the first page's figures. The mark now follows the leases at the time of the poll. `bitlark status` did not print it either.
 
 **Cost.** One field, which 074a7c2 ignores. A directory node of that version does not report the silent nodes of its region.
 
-**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`, `TestLaterPageStatesThatTheOwnerHadNoLeaseAtTheFirstPage`, `TestStatusWarnsOfIncompleteFigures`. `TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease` is an expected failure.
+**Tests.** `TestHealthStatesThatANodeHasNotAnswered`, `TestHealthStatesThatTheOwnerHasNoLease`, `TestLaterPageStatesThatTheOwnerHadNoLeaseAtTheFirstPage`, `TestStatusWarnsOfIncompleteFigures`.
+
+## Nodes without a lease
+
+They are now polled too. If one does not answer, the figures are `incomplete`, unless its host refuses the connection: a stopped process has no figures. Measured with real processes, and one rejection at a server that is no holder:
+
+| That server | Before | After |
+|---|---|---|
+| Is cut off from etcd | 0 rejections, no mark | 1 rejection, also in `bitlark status` |
+| Is cut off from all nodes | No mark, 0.01 s | `incomplete`, 0.7 s |
+| Is killed | No mark, 0.01 s | The same |
+| Is killed, and a whole region is cut off | `incomplete`, 0.01 s | `incomplete`, 1.5 s |
+
+**Cost.** Those delays, which the list and `bitlark status` have too, and the mark last until the node returns or is removed.
+
+**Tests.** `TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease`, `TestHealthIsIncompleteUnlessASilentNodeWithoutALeaseHasStopped`.

@@ -45,11 +45,11 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | After an upgrade of a stopped cluster that had also lost etcd, the next broadcast got 12 times 409 `stream-busy` | Traced in 2 of 2 runs. 074a7c2 stores an acknowledged end up to 500 ms late, so a kill in that time leaves a live record for the restore. It did not show after SIGTERM, or with d28f9c4 alone |
 | A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
 | 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms |
-| A damaged copy counts as a copy until it is read | By reading, at c0ef4fe |
+| A damaged copy counts as a copy until it is read | By reading, at c0ef4fe. [Reproduced, and fixed unless the log is large](bug-damaged-copy-counts.md) |
 | A holder's incomplete listing during a repair could lower a target duration (`addListing`) | By reading, at c0ef4fe |
-| A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe |
-| A first upload that got 401 seems to have left an empty live broadcast. After a restart, joins got the ended broadcast's last segment | Once, in seed 43111 at d28f9c4 |
-| Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4 |
+| A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe. [Reproduced and fixed](bug-drain-guards.md#the-guard-ignored-hosts) |
+| A first upload that got 401 seems to have left an empty live broadcast. After a restart, joins got the ended broadcast's last segment | Once, in seed 43111 at d28f9c4. [Reproduced and fixed](bug-refused-upload-starts-broadcast.md) |
+| Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4. [Reproduced and fixed](bug-health-calls-live-stream-offline.md) |
 | Abandoned broadcasts stayed live beyond 95 s | Three runs with faults at d28f9c4. Probably the known issue |
 | A backup that is made while a restore awaits servers lacks the keys that only their disks have | By reading, at d28f9c4 |
 | A node that stalls for over 2 s in a fence [misses the restore with its keys](bug-restore-cuts-off-key-write-back.md). A server with an empty disk can [serve a missed takedown](bug-missed-takedown-after-etcd-loss.md) in a fence | By reading, at f640765 |
@@ -58,7 +58,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | Two new, empty servers completed the majority of a holder that had missed a takedown | Once, after 0abbdba |
 | A restore may start while a server still lists a large table of takedowns, because that causes no write | By reading, at f640765 |
 | With 600 concurrent callers, takedowns almost stopped after about 16,700, and one failed for 60 s | Once at f640765, on busy cores |
-| 18 answers were late in partitions. Those that were read were refusals after 6.0 to 6.5 s | Seeds 4706 and 4709 at f640765 |
+| 18 answers were late in partitions. Those that were read were refusals after 6.0 to 6.5 s | Seeds 4706 and 4709 at f640765. An error of the checker, which ignored redirects. In the two that were traced, the viewer's server redirected it within the 6 s, and the answer followed about 2 s later. With redirects counted, as the promise does, both records have no such violation, and no redirect that led back or took over 6 s |
 | A drain does not hand over `replaced-keys.json` | By reading, at d28f9c4 |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 

@@ -1,0 +1,15 @@
+# A first upload that got 401 left an empty live broadcast
+
+**Found by** an independent, model-run check of the history, once in seed 43111 at d28f9c4. Joins then got the last segment of the broadcast that had ended before.
+
+**Reproduced** with real processes and a round trip of 160 ms: 60 streams each raced a first upload against a replacement of the key. Of the 23 that got 401, 5 were live 3 s later.
+
+**Cause.** A first upload starts its broadcast with a swap, and is saved afterwards. If the owner learned of the new key in between, it refused the upload and kept the broadcast until its timeout.
+
+**Fix.** The owner then cancels the start: it takes the stream offline, unless that broadcast has a segment. The ID is not recorded as ended, so the publisher can repeat the upload with the new key.
+In the same case none of 21 streams with a 401 stayed live, and each repeat got 201.
+A swap that compares the key was considered and not built, because the key can also change between the swap and the save.
+
+**Cost.** One more swap in that race. The stream is live between the two swaps, and until the timeout if the owner or etcd fails just then, like any broadcast whose first save fails. The key was valid when the upload arrived.
+
+**Tests.** `TestFirstUploadThatGets401LeavesNoLiveBroadcast`, `TestStartOfABroadcastWithASegmentIsNotCanceled`.
