@@ -172,6 +172,21 @@ func TestResumeAfterTakedownGetsTheEnd(t *testing.T) {
 	})
 }
 
+func TestResumeAfterTakedownGetsTheEndAtADrainedServerWithoutADirectoryAnswer(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		server := f.servers["b"]
+		link := replaceServer(f.joinViewers("a", 1)[0], "b")
+		synctest.Wait()
+		server.options.Router = distantRouter{f, time.Hour}
+		if err := server.DrainViewers(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		f.expectStatus(link, http.StatusServiceUnavailable)
+		server.options.Hub.ApplyTakedown(testStream, 2, 100)
+		f.expectStatus(link, http.StatusGone)
+	})
+}
+
 func TestOutageInOneSmallBodyShowsNoSlowLink(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		const smallSize = segmentSize / 50
