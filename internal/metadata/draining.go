@@ -82,6 +82,7 @@ func (c *Client) compareReplacements(ctx context.Context, drainingID cluster.Nod
 			}
 			other := &others[slices.IndexFunc(others, func(listed cluster.Member) bool { return listed.ID == id })]
 			other.Live, other.Draining = getModRevision(current[leasePrefix+string(id)]) != 0, stored.Draining
+			other.CertificateUnusable = stored.CertificateUnusable
 		}
 		if slices.Equal(ids, selectReplacements(others, count)) {
 			return current.compareUnchanged(), nil
@@ -100,7 +101,7 @@ func selectReplacements(servers []cluster.Member, count int) (ids []cluster.Node
 		}
 	}
 	for _, server := range servers {
-		if len(ids) < count && server.Live && !server.Draining && !isHostUsed[server.GetHost()] {
+		if len(ids) < count && server.Live && server.AcceptsClients() && !isHostUsed[server.GetHost()] {
 			ids, isHostUsed[server.GetHost()] = append(ids, server.ID), len(isHostUsed) > 1
 		}
 	}

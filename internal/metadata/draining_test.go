@@ -71,6 +71,23 @@ func TestConcurrentDrainsLeaveTwoServersInService(t *testing.T) {
 	h.checkReplay("concurrent drains")
 }
 
+func TestDrainDoesNotCountAServerThatAcceptsNoClients(t *testing.T) {
+	t.Parallel()
+	h := newReplayHarness(t)
+	drained, _ := h.startNode("a", metadata.Position{})
+	recovering, _ := h.startNode("b", metadata.Position{})
+	recovering.SetCertificateUnusable(true)
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if member, _ := drained.GetRoster().GetMember("b"); !member.Live || member.AcceptsClients() {
+			return fmt.Errorf("member b = %+v, expected a live one that accepts no clients", member)
+		}
+		return nil
+	})
+	if err := drained.SetDrainingIfReplaceable(t.Context(), 1); !errors.Is(err, metadata.ErrTooFewServers) {
+		t.Errorf("SetDrainingIfReplaceable() = %v, expected ErrTooFewServers", err)
+	}
+}
+
 // delayingKV delays the next transaction on key after delays is set, and closes started when that begins.
 type delayingKV struct {
 	etcdserverpb.KVClient
