@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,15 +11,17 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
 )
 
 // TakedownRecovery stops playback at a server that starts after a loss of etcd's data, until it has merged the takedowns
-// of a majority of the hosts. Their registrations bring the private streams. See journal/bug-missed-takedown-after-etcd-loss.md.
+// of every former server. Their registrations bring the private streams. See journal/bug-missed-takedown-after-etcd-loss.md.
 type TakedownRecovery struct {
 	Self cluster.Member
 	// ListServers is metadata.Client.ListRecoveryServers.
 	ListServers func(context.Context) ([]cluster.Member, error)
 	Table       TakedownTable
+	Signer      *token.Signer
 	// Transport reaches the listener of Protocol on other servers.
 	Transport http.RoundTripper
 	// IsComplete belongs to the process, and outlasts the restart of its services after a restore.
@@ -27,10 +30,10 @@ type TakedownRecovery struct {
 
 // Run completes the recovery, unless ctx ends first.
 func (r TakedownRecovery) Run(ctx context.Context) error {
-	var answeredHosts sync.Map
-	answeredHosts.Store(getWitness(r.Self), true)
-	for attempt := 0; !r.IsComplete.Load(); attempt++ {
-		if servers, err := r.ListServers(ctx); err == nil && r.pollHosts(ctx, servers, &answeredHosts, attempt) {
+	var answered sync.Map
+	answered.Store(r.Self.ID, true)
+	for !r.IsComplete.Load() {
+		if servers, err := r.ListServers(ctx); err == nil && r.pollServers(ctx, servers, &answered) {
 			r.IsComplete.Store(true)
 		} else if !timing.SleepFor(ctx, timeouts.ProofInterval) {
 			break
@@ -39,36 +42,25 @@ func (r TakedownRecovery) Run(ctx context.Context) error {
 	return nil
 }
 
-// pollHosts polls one server of each witness that answeredHosts lacks, and reports whether a majority has answered.
-func (r TakedownRecovery) pollHosts(ctx context.Context, servers []cluster.Member, answeredHosts *sync.Map, attempt int) bool {
-	var members []cluster.Member
-	for _, server := range servers {
-		server.Role, server.Region = cluster.RoleServer, r.Self.Region // The region of an unregistered server is unknown.
-		members = append(members, server)
-	}
-	roster := cluster.NewRoster(members)
-	witnesses := selectWitnesses(roster, r.Self)
-	hasAnswered := func(host witness) bool {
-		_, found := answeredHosts.Load(host)
-		return found
+// pollServers polls each of servers whose ID answered lacks, and reports whether all have answered. No quorum is
+// sufficient, because a takedown is confirmed once a single server has it on disk.
+func (r TakedownRecovery) pollServers(ctx context.Context, servers []cluster.Member, answered *sync.Map) bool {
+	isPending := func(server cluster.Member) bool {
+		_, found := answered.Load(server.ID)
+		return !found
 	}
 	var polls sync.WaitGroup
-	for _, host := range witnesses.listOtherHosts(r.Self) {
-		if hasAnswered(host) {
-			continue
-		}
-		polls.Go(func() {
-			polled := listPolledServers(roster, r.Self, host)
-			if server := polled[attempt%len(polled)]; server.Live { // Only a current registration has the server's private streams.
+	for _, server := range servers {
+		if server.Live && isPending(server) { // Only a current registration has the server's private streams.
+			polls.Go(func() {
 				if _, err := pollTakedowns(ctx, r.Transport, r.Table, server.ID, ""); err == nil {
-					answeredHosts.Store(host, true)
+					answered.Store(server.ID, true)
 				}
-			}
-		})
+			})
+		}
 	}
 	polls.Wait()
-	_, hasHostMajority, _ := witnesses.countAnswers(hasAnswered)
-	return hasHostMajority
+	return !slices.ContainsFunc(servers, isPending)
 }
 
 // NewGuard returns a handler that answers 503 to each playback request until the recovery is complete. A request that
@@ -82,9 +74,11 @@ func (r TakedownRecovery) NewGuard(next, recheck http.Handler) http.Handler {
 				recheck.ServeHTTP(writer, request)
 				return
 			}
+			problem := api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+				"server %s has started without etcd's data and awaits the other servers, so it cannot tell whether the stream is private or taken down", r.Self.ID)
 			api.SetPlaybackHeaders(writer.Header())
-			api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"server %s has started without etcd's data and awaits a majority of the hosts, so it cannot tell whether the stream is private or taken down", r.Self.ID))
+			r.Signer.RenewOnRefusal(writer.Header(), request.URL, problem)
+			api.WriteError(writer, problem)
 		})
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -134,9 +134,13 @@ func (v *TakedownView) pollWitness(ctx context.Context, host witness) {
 }
 
 // pollTakedowns merges the takedowns of server id into table, unless their digest is mergedDigest. It returns their digest.
+// deliveryTimeout limits only the time without progress, because the size of the answer has no bound.
 func pollTakedowns(ctx context.Context, transport http.RoundTripper, table TakedownTable, id cluster.NodeID, mergedDigest string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	idleTimer := time.AfterFunc(deliveryTimeout, cancel)
+	defer idleTimer.Stop()
+	transport = progressTransport{next: transport, reportProgress: func() { idleTimer.Reset(deliveryTimeout) }}
 	query := url.Values{queryKnownDigest: {mergedDigest, computeTakedownDigest(table.GetTakedowns())}}
 	list, err := callNode[takedownList](ctx, transport, http.MethodGet, id, pathTakedowns+"?"+query.Encode())
 	if err != nil && !errors.Is(err, errRouteMissing) {

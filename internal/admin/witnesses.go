@@ -91,12 +91,7 @@ func (s witnessSet) listOtherHosts(self cluster.Member) (hosts []witness) {
 // hasQuorum reports whether the witnesses that answer represent a majority both of the hosts and of the regions. One
 // silent witness never ends the quorum, because saved segments stay fetchable after any one crash.
 func (s witnessSet) hasQuorum(isAnswering func(witness) bool) bool {
-	silentCount, hasHostMajority, hasRegionMajority := s.countAnswers(isAnswering)
-	return silentCount <= 1 || (hasHostMajority && hasRegionMajority)
-}
-
-func (s witnessSet) countAnswers(isAnswering func(witness) bool) (silentCount int, hasHostMajority, hasRegionMajority bool) {
-	answeringRegionCount, hostCount, answeringHostCount := 0, 0, 0.0
+	silentCount, answeringRegionCount, hostCount, answeringHostCount := 0, 0, 0, 0.0
 	for _, region := range s {
 		regionAnswerCount := 0
 		for _, group := range region {
@@ -113,5 +108,5 @@ func (s witnessSet) countAnswers(isAnswering func(witness) bool) (silentCount in
 		}
 		answeringRegionCount += min(regionAnswerCount, 1)
 	}
-	return silentCount, 2*answeringHostCount > float64(hostCount), 2*answeringRegionCount > len(s)
+	return silentCount <= 1 || (2*answeringHostCount > float64(hostCount) && 2*answeringRegionCount > len(s))
 }

@@ -210,6 +210,8 @@ func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadReq
 	response := s.lookUpSegment(request)
 	switch size := int(response.Segment.GetSize()); {
 	case size == 0:
+	case s.options.MayBeTakenDown != nil && s.options.MayBeTakenDown(request.Number): // A caller with an empty disk awaits no former server.
+		return nil, fmt.Errorf("server %s is recovering, and cannot tell whether segment %d of stream %q is taken down", s.options.Self.ID, request.Number, request.Stream)
 	case request.LowPriority:
 		if err := s.options.Egress.AcquireGrant(ctx, egress.ClassWindow, size, getGrantDeadline(ctx)); err != nil {
 			return nil, err

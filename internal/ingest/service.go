@@ -85,6 +85,8 @@ type Options struct {
 	Suspensions *suspension.Detector
 	// Takedowns are those that the previous process has applied, by stream, or nil.
 	Takedowns map[string]metadata.Takedown
+	// MayBeTakenDown, unless nil, reports whether this server may have missed a takedown of a segment with number.
+	MayBeTakenDown func(number uint64) bool
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams []ownership.HeldStream
 	// SaveRecord, unless nil, precedes each write of a segment and each report of a broadcast's end. It makes ListHeldStreams

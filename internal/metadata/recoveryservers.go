@@ -10,8 +10,8 @@ import (
 )
 
 // ListRecoveryServers returns the servers whose disks may have changes that this server has missed and etcd has lost, or
-// none if etcd has every change since this server last ran. One that the roster lacks has only an ID and a PeerAddress.
-// Stopped servers count until a restore awaits none.
+// none if etcd has every change since this server last ran. One that the roster lacks has only an ID.
+// Stopped servers count until a restore awaits none. UnknownServers represents those that this server may not know.
 func (c *Client) ListRecoveryServers(ctx context.Context) ([]cluster.Member, error) {
 	retained, generation, awaitsServers := c.GetRetainedHistory(), c.GetPosition().Generation, c.IsHistoryLost()
 	if start := c.retained.startGeneration; start.ID != "" && start != generation {
@@ -31,8 +31,12 @@ func (c *Client) ListRecoveryServers(ctx context.Context) ([]cluster.Member, err
 		c.retained.isRecoveryPending.Store(true)
 		for _, id := range retained.Servers {
 			if _, isRegistered := roster.GetMember(id); !isRegistered {
-				servers = append(servers, cluster.Member{ID: id, PeerAddress: retained.ServerAddresses[id]})
+				servers = append(servers, cluster.Member{ID: id})
 			}
+		}
+		hasLegacyDisk := len(retained.Servers) == 0 && c.retained.startGeneration.ID != "" // 074a7c2 stores a position and no list.
+		if awaitsServers && (!c.IsHistoryLost() || hasLegacyDisk) {
+			servers = append(servers, cluster.Member{ID: UnknownServers})
 		}
 		return servers, nil
 	}

@@ -106,7 +106,7 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 	defer k.mu.Unlock()
 	if c.isRegistered() && !c.IsHistoryLost() && k.numberFloor == c.GetPosition().Generation.NumberFloor {
 		now := time.Now()
-		if !c.IsRecoveryPending() { // Its majority includes the stopped servers.
+		if !c.IsRecoveryPending() { // It awaits the stopped servers.
 			maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
 		}
 		for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {

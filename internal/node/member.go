@@ -46,7 +46,7 @@ type member struct {
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
-	// isRecovering reports whether admin.TakedownRecovery refuses playback.
+	// isRecovering reports whether admin.TakedownRecovery has found a loss of etcd's data, and still refuses playback.
 	isRecovering func() bool
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
@@ -111,7 +111,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	generations := newGenerationGuard(m.metadata)
 	m.privacy, err = privacy.NewPolicy(privacy.Options{
 		Self: m.self, Metadata: m.metadata, Transport: m.network.NewHTTPTransport(privacy.Protocol), ListConnectedPeers: m.network.ListConnectedPeers,
-		ObservePeerHeader: generations.checkPeerHeader, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
+		ObservePeerHeader: generations.checkPeerHeader, ClusterSecrets: m.secrets, Signer: m.signer, DataDirectory: own.dataDirectory, Logger: m.Logger,
 	})
 	m.addServices(m.privacy.Run, m.privacy.FollowPeers, generations.waitForRestore)
 	m.addServices(m.sendRestoreNotices, func(ctx context.Context) error { return m.receiveRestoreNotices(ctx, generations) })

@@ -95,13 +95,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	directoryAgent := agent.New(agent.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
-		IsSaturated: s.cpuMonitor.IsSaturated,
-		IsCongested: s.cpuMonitor.IsCongested,
-		AcceptsConnections: func() bool {
-			// An ordinary start is also recovering for an instant, but has no pending recovery.
-			awaitsHosts := s.isRecovering() && s.metadata.IsRecoveryPending()
-			return !awaitsHosts && !s.isCertificateUnusable() && !s.connections.IsFull()
-		},
+		IsSaturated:        s.cpuMonitor.IsSaturated,
+		IsCongested:        s.cpuMonitor.IsCongested,
+		AcceptsConnections: func() bool { return !s.isRecovering() && !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
@@ -123,7 +119,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
-		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: s.retainedTakedowns,
+		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: s.retainedTakedowns, MayBeTakenDown: s.mayBeTakenDown,
 		UploadBudget: uploadBudget, Uploads: s.uploads, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {

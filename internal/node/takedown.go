@@ -114,10 +114,11 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 
 // recoverTakedowns returns a handler that refuses playback while other servers may have takedowns that etcd has lost.
 func (s *server) recoverTakedowns(next http.Handler) http.Handler {
-	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() }
+	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsRecoveryPending() }
 	transport := s.network.NewHTTPTransport(admin.Protocol)
 	recovery := admin.TakedownRecovery{
-		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Transport: transport, IsComplete: &s.process.areTakedownsRecovered,
+		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Signer: s.signer, Transport: transport,
+		IsComplete: &s.process.areTakedownsRecovered,
 	}
 	s.addServices(func(ctx context.Context) error {
 		defer transport.CloseIdleConnections()
@@ -128,6 +129,11 @@ func (s *server) recoverTakedowns(next http.Handler) http.Handler {
 		return err
 	})
 	return recovery.NewGuard(next, s.privacy.NewGuard(next))
+}
+
+// mayBeTakenDown implements ingest.Options.MayBeTakenDown. etcd has every takedown of a number above the floor.
+func (s *server) mayBeTakenDown(number uint64) bool {
+	return !s.process.areTakedownsRecovered.Load() && (s.metadata.IsHistoryLost() || number <= s.metadata.GetPosition().Generation.NumberFloor)
 }
 
 // waitUntilSaved returns nil once the disk has each takedown that is known at the call.

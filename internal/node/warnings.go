@@ -9,7 +9,7 @@ import (
 // etcdContactWarningAge is several times the interval at which a node renews its lease.
 const etcdContactWarningAge = 10 * time.Second
 
-const recoveryWarning = "no playback until a majority of the hosts has sent its takedowns after a loss of etcd's data; start the stopped servers, or remove them after the restore"
+const recoveryWarning = "no playback until every former server has sent its takedowns after a loss of etcd's data; start the stopped servers, or remove them after the restore"
 
 // ListWarnings implements admin.Node. It adds the state of etcd to the warnings of the keyring.
 func (m *member) ListWarnings() []string {

@@ -18,6 +18,7 @@ func (p *Policy) NewGuard(next http.Handler) http.Handler {
 		mux.HandleFunc(route, func(writer http.ResponseWriter, request *http.Request) {
 			if err := p.checkRequest(request); err != nil {
 				api.SetPlaybackHeaders(writer.Header())
+				p.options.Signer.RenewOnRefusal(writer.Header(), request.URL, err)
 				api.WriteError(writer, err)
 				return
 			}

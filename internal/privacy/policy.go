@@ -16,6 +16,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/token"
 )
 
 // Metadata is the node's view of etcd.
@@ -40,6 +41,7 @@ type Options struct {
 	// ObservePeerHeader receives the header of each response to such a request. It may be nil.
 	ObservePeerHeader func(http.Header)
 	ClusterSecrets    credentials.Secrets
+	Signer            *token.Signer
 	// DataDirectory keeps the declarations across restarts. It is "" on a node without a disk.
 	DataDirectory string
 	Logger        *slog.Logger

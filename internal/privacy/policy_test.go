@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/signature"
+	"bitlark.example/bitlark/internal/token"
 )
 
 const testSecret, testClusterSecret = "0123456789abcdef", "cluster secret"
@@ -58,9 +59,12 @@ func newTestNode(t *testing.T, dataDirectory string, members ...cluster.Member) 
 
 func newTestNodeAs(t *testing.T, self cluster.Member, dataDirectory string, members ...cluster.Member) *testNode {
 	node := &testNode{Roster: cluster.NewRoster(members)}
-	var err error
+	signer, err := token.NewSigner([][]byte{[]byte(testClusterSecret)})
+	if err != nil {
+		t.Fatal(err)
+	}
 	node.policy, err = NewPolicy(Options{
-		Self: self, Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
+		Self: self, Signer: signer, Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		ClusterSecrets: credentials.Secrets{[]byte("next cluster secret"), []byte(testClusterSecret)},
 	})
 	if err != nil {
@@ -96,6 +100,20 @@ func TestGuard(t *testing.T) {
 		guard.ServeHTTP(recorder, httptest.NewRequest(method, signatures.Replace(target), nil))
 		if recorder.Code != expected || (expected != http.StatusOK && recorder.Header().Get("Access-Control-Allow-Origin") != "*") {
 			t.Errorf("%s = %d %v, expected %d with CORS headers", route, recorder.Code, recorder.Header(), expected)
+		}
+	}
+}
+
+func TestGuardRenewsTheTokenOnlyWithA503(t *testing.T) {
+	for expected, member := range map[int]cluster.Member{
+		http.StatusServiceUnavailable: {ID: "undeclared", Role: cluster.RoleServer, Live: true},
+		http.StatusForbidden:          declareMember("a", 1, "paid-*"),
+	} {
+		node, recorder, claims := newTestNode(t, "", member), httptest.NewRecorder(), token.Claims{ViewerID: 1, Stream: "paid-1", Server: "self"}
+		claims.RenewExpiry(time.Now())
+		node.guard.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/streams/paid-1/live?token="+node.policy.options.Signer.SignToken(claims), nil))
+		if link := recorder.Header().Get("Link"); recorder.Code != expected || (link != "") != (expected == http.StatusServiceUnavailable) {
+			t.Errorf("resume = %d with Link %q, expected %d, and a Link only with a 503", recorder.Code, link, expected)
 		}
 	}
 }

@@ -3,9 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,15 +92,66 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst, i
 		waitForStatus(t, http.StatusNotFound, http.MethodGet, c.GetNode(otherServers[0]).URL+"/v1/streams/unknown/segments/9000000000000000", "", "") // No server is awaited.
 		c.RestartNodes(holder.ID)
 	} else {
-		c.RestartNodes(otherServers[0])
+		c.RestartNodes(otherServers...)
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if status := fetchStatus(); status != expectedStatus {
-			return fmt.Errorf("segment 1 with two of three hosts = %d, expected %d", status, expectedStatus)
+			return fmt.Errorf("segment 1 with all servers = %d, expected %d", status, expectedStatus)
 		}
 		return nil
 	})
 	waitForStatus(t, http.StatusOK, http.MethodGet, holder.URL+"/v1/streams/public/segments/1", "", "")
+}
+
+func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
+	for _, variant := range []string{"in the fence", "after the restore", "empty disk", "data-dir of 074a7c2"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
+			backupPath := filepath.Join(t.TempDir(), "backup.json")
+			waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "first", 0)
+			c.RunCommand("etcd", "backup", backupPath)
+			stream := c.GetStream("show")
+			outdated := slices.DeleteFunc(c.ListIDs(cluster.RoleServer), func(id string) bool { return id == stream.Owner })
+			for _, id := range outdated {
+				waitForStateFile(t, c, id, "retained-history.json", stream.Owner, true)
+			}
+			for _, id := range outdated {
+				c.KillNode(id)
+			}
+			c.RunCommand("takedown", "show")
+			for _, id := range append(c.ListIDs(cluster.RoleDirectory), etcdID, stream.Owner) {
+				c.KillNode(id)
+			}
+			c.WipeDisk(etcdID)
+			c.RestartNodes(etcdID)
+			for _, id := range outdated {
+				if variant == "empty disk" && id != stream.Backup {
+					c.WipeDisk(id)
+				} else if variant == "data-dir of 074a7c2" {
+					if err := os.Remove(filepath.Join(c.GetFlag(id, "data-dir"), "retained-history.json")); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			if variant == "after the restore" {
+				c.RunCommand("etcd", "restore", backupPath)
+			}
+			c.RestartNodes(outdated...)
+			for _, id := range slices.Repeat(outdated, 2) {
+				if status, _, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", nil); status != http.StatusServiceUnavailable {
+					t.Fatalf("segment 1 at %s = %d, expected 503", id, status)
+				}
+			}
+			c.RestartNodes(stream.Owner)
+			if variant == "empty disk" || variant == "data-dir of 074a7c2" {
+				c.RunCommand("etcd", "restore", backupPath)
+			}
+			for _, id := range outdated {
+				waitForStatus(t, http.StatusGone, http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", "")
+			}
+		})
+	}
 }
 
 func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
@@ -130,10 +183,10 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	waitForSegmentStatus(http.StatusServiceUnavailable)
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, holder.URL+"/healthz", "", "")
 	waitForServerState(t, c, holder.ID, api.NodeRecovering)
-	if output := c.RunCommand("status"); !strings.Contains(output, "majority of the hosts") {
+	if output := c.RunCommand("status"); !strings.Contains(output, "every former server") {
 		t.Errorf("status has no warning about the recovery:\n%s", output)
 	}
-	if status, body, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(survivors[0]).URL+"/v1/streams/show/live", "", nil); strings.Contains(string(body), "awaits a majority") {
+	if status, body, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(survivors[0]).URL+"/v1/streams/show/live", "", nil); strings.Contains(string(body), "awaits the other servers") {
 		t.Errorf("a join was redirected to %s: %d %s", holder.ID, status, body)
 	}
 	for _, id := range otherServers {
@@ -141,4 +194,33 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	}
 	waitForStatus(t, http.StatusOK, http.MethodGet, holder.URL+"/healthz", "", "")
 	waitForSegmentStatus(http.StatusOK)
+}
+
+func TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2})
+	backupPath, nodes, id := filepath.Join(t.TempDir(), "backup.json"), c.ListIDs(cluster.RoleServer, cluster.RoleDirectory), c.ListIDs(cluster.RoleServer)[0]
+	c.RunCommand("etcd", "backup", backupPath)
+	for _, stopped := range append([]string{etcdID}, nodes...) {
+		c.KillNode(stopped)
+	}
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	c.RunCommand("etcd", "restore", backupPath)
+	c.RestartNodes(nodes...)
+	waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(id).URL+"/healthz", "", "")
+	waitForStateFile(t, c, id, "retained-history.json", "number_floor", true)
+	waitForStateFile(t, c, id, "retained-history.json", "recovery_pending", false)
+	c.KillNode(id)
+
+	var delay atomic.Int64
+	delay.Store(int64(400 * time.Millisecond))
+	proxyAddress, logSize := c.AllocateAddress(), len(c.ReadLog(id))
+	startDelayProxy(t, proxyAddress, strings.TrimPrefix(c.GetFlag(id, "etcd-endpoints"), "https://"), &delay)
+	c.SetFlags(id, "--etcd-endpoints=https://"+proxyAddress)
+	c.RestartNodes(id)
+	waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(id).URL+"/healthz", "", "")
+	if log := c.ReadLog(id)[logSize:]; strings.Contains(log, "no playback until") {
+		t.Errorf("%s has published a recovery without a loss of etcd's data:\n%s", id, log)
+	}
 }
