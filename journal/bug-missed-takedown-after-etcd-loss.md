@@ -8,7 +8,7 @@ The same happened if it started after the restore, and to a stream that had beco
 **Cause.** Any contact with etcd confirmed a server's takedowns and private streams, also with an etcd that had lost them. The witnesses came from that etcd's roster, which had only the server itself.
 After a restore, servers that started later did not pass their takedowns on.
 
-**Fix.** A process that starts while etcd is fenced, while a restore awaits servers, or with a disk from before a restore, answers playback with 503 until it has merged the takedowns of a majority of the hosts, including its own.
+**First fix.** A process that starts while etcd is fenced, while a restore awaits servers, or with a disk from before a restore, answers playback with 503 until it has merged the takedowns of a majority of the hosts, including its own.
 It polls only registered servers, whose registrations bring the private streams. The hosts are those of the roster and of `retained-history.json`, and only the live ones once the restore awaits no server.
 The result outlasts the restart of the services after a restore, so a running server needs no majority. The reproduction now gets 503, and 410 once another host runs.
 
@@ -23,13 +23,41 @@ Each start in a restored cluster needs one more read of etcd. No format or proto
 
 **Tests.** `TestHolderThatMissedARestrictionServesNoSegmentAfterALossOfEtcd`, whose four cases failed before, `TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd`, and those of `internal/admin/takedownrecovery_test.go`.
 
+## A majority was not sufficient
+
+**How it showed.** A takedown is confirmed once one server has it on disk. Two of three hosts that had missed it were a majority, so was any server of a cluster with one host, and new, empty servers could complete one.
+
+**Fix.** The option that had lost by reasoning was built: a starting server awaits every former server. Its cost had been overrated, because after a restore the streams that have no current record already wait for the same servers.
+
+| State at the start | The server waits until |
+|---|---|
+| Fence | Each server of the roster and of its `retained-history.json` has answered |
+| Fence, with a position and no list on disk, as 074a7c2 leaves it | The restore |
+| After the restore | The restore awaits no server, and each live one has answered |
+
+A server with an empty disk knows no former server in a fence. A recovering holder therefore refuses other servers' reads of its segments from before the loss.
+
+**Failed attempt.** Such an empty server first waited for the restore too. `TestEtcdLosesDataWhileTheClusterRuns`, `TestEtcdLosesDataWhileTheClusterIsStopped` and `TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode` then got 503 for 45 s where a window is promised.
+
+**Cost.** One stopped server, instead of half of the hosts, now keeps each server that starts after the loss out of playback: until it starts, until its removal after the restore, or for 315 s after the restore. Windows can expire meanwhile.
+After a restore, playback at such servers also waits for the write-back of all of them. No format or protocol has changed.
+
+**Tests.** `TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd` and `TestTakedownRecoveryNeedsEveryServer`. The latter, and `TestHolderThatMissedARestrictionServesNoSegmentAfterALossOfEtcd`, had required playback with a majority, which is the bug. They now bring all servers back before they require it.
+
 ## Open: only unreachable servers have the takedown
 
-`TestTakedownThatOnlyUnreachableServersHaveOutlastsALossOfEtcd` is an expected failure with the first three cases. No fix was built for them.
+`TestTakedownThatOnlyUnreachableServersHaveOutlastsALossOfEtcd` is an expected failure with two cases.
 
-| Case | What a fix needs |
-|---|---|
-| A majority of the hosts has missed the takedown | A wait for every former server |
-| The cluster has one host | A count of servers instead of hosts. Servers of one host do not poll each other |
-| A running server was cut off during the takedown, and next reaches the emptied etcd | A new recovery after each gap without a quorum. Servers that have only outlasted an etcd outage and the loss of half of the hosts would then stop too |
-| By reading: a server with an empty disk starts on an empty, fenced etcd, knows no former host, and fetches from such a holder | The same guard for reads between servers |
+**A running server was cut off, and next reaches the emptied etcd.** An attempt restarted the recovery when a server found etcd's history lost after 6 s without etcd, and had no quorum.
+It ran on real processes, once for each cell: a holder was paused, all other nodes were killed, etcd was emptied, and the holder resumed and got ten fetches.
+
+| During the pause | Product | Attempt |
+|---|---|---|
+| The stream was taken down | 200, which is wrong | 503 |
+| Nothing was taken down | 200 | 503, although a running holder is promised to keep serving |
+
+The holder has the same disk and receives the same messages in both rows, so no rule can answer them differently. `TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd` requires the 200 of a holder that outlasts etcd and all other hosts, and the attempt was dropped.
+A takedown that waited for every server would avoid the conflict, but one dead host would then block every takedown.
+
+**The restore awaits none of the servers that have it,** because they were removed or 315 s have passed. No reachable disk then has the takedown, and no server can tell that from a cluster without one.
+The only safe answer is 503 for every stream until those servers return, which a destroyed one never does.

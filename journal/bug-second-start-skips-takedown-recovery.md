@@ -14,5 +14,6 @@
 
 ## Open: a `data-dir` of 074a7c2
 
-It names no servers, so a server that starts alone with it on an empty etcd is its own majority. `TestServerThatKnowsNoOtherServerServesNoMissedTakedown` is an expected failure that gives the recovery such a list.
-No fix was built. A wait for any second host was rejected by reasoning: it would stop a cluster of one host, and two hosts need not be a majority.
+It names no servers. In a fence, its server now [waits for the restore](bug-missed-takedown-after-etcd-loss.md#a-majority-was-not-sufficient), and then for every server that the backup or another disk names.
+If the backup is of 074a7c2 too, nothing lists the servers, and one that starts alone serves its window. `TestServerThatKnowsNoOtherServerServesNoMissedTakedown` is an expected failure that gives the recovery such a list.
+No count of servers can end that wait safely, because the same disks and backup fit a cluster with one more server. A wait for the whole 315 s was not built: it would stop all playback in every such upgrade.

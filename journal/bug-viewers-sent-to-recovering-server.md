@@ -12,8 +12,19 @@ An ordinary start has no pending recovery, so its first report offers its capaci
 
 **Result.** No request got that server's 503 in seven runs of the reproduction. Six ignored `/healthz` and stopped a second server, which left one for all viewers.
 At 1,000 Mbit/s, all three runs had `no-capacity` refusals, and two of them refused admitted viewers, with 8 and 3 gaps. At 10,000 Mbit/s, three runs had none.
-The likely cause, not traced, is that the reproduction's abandoned joins hold about 500 slots.
+That was a mistake of the reproduction. It read the token from a header that does not exist, so each request of its "admitted" viewers was a new join, and took another slot.
+With that mistake, four of four further runs had 18 to 48 such refusals just after the second server's SIGTERM. With the token of the `Link`, three runs had no refusal and no gap in 624 deliveries each.
 
 **Cost.** A rolling restart pauses at such a server until more hosts start, the stopped ones are removed, or 315 s have passed since the restore.
 
 **Test.** `TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd`.
+
+## Three more effects of the state
+
+An independent, model-run test of this fix found them. Each of its reproductions passes now.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| In a cluster that had once been restored, a server 300 ms from etcd left the entry list for a second after each start, or for a whole etcd outage, and logged a false warning | The flag was also set while an ordinary start read etcd | Flag and warning need a detected loss of data | `TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery` |
+| `bitlark drain` drained the only serving server, and 12 of 12 joins got `no-capacity` | Recovering servers counted as in service | A replacement must accept clients. A drain is therefore also refused if the others have a `bad-certificate` | `TestDrainDoesNotCountAServerThatAcceptsNoClients` |
+| The 503 renewed no token. By reading, neither did that of the privacy guard | The guards answer before the delivery service | Both renew it | `TestRefusalOfARecoveringServerRenewsTheToken`, `TestGuardRenewsTheTokenOnlyWithA503` |
