@@ -14,7 +14,14 @@
 | Evict the file that still gets appends | An append would read its last page again, and could store a wrong read over confirmed bytes. That file is at most 30 s old |
 | Hand streams over if a read of the scrub stalls | A pause of the process during such a read would look the same |
 
-**Cost.** Up to a tenth of one core's and of the disk's time.
+**Cost.** Up to a tenth of one core's and of the disk's time. `BenchmarkIngestLoad/streams=100`, lengthened to 60 s so that the scrub ran for 35 s, was measured twice each way, alternately, on four cores of a shared machine:
+
+| | Cores of a server | Save p50, ms | Save p99, ms |
+|---|---|---|---|
+| Without the scrub | 0.25, 0.23 | 11.3, 10.1 | 55, 47 |
+| With it | 0.30, 0.31 | 10.6, 11.8 | 56, 54 |
+
+A slow or throttled disk was not measured.
 
 **Still open.** A log that takes over 6 s to read needs over 60 s for one pass. `TestScrubFindsDamageInTimeInALogOfAnySize` is the expected failure. No limit removes it: a disk that only just carries the writes cannot read five times as much.
 
