@@ -223,51 +223,52 @@ func (c *Client) listKeysBeforeRestore(ctx context.Context) (map[string]StreamKe
 	return keys, nil
 }
 
-func buildOrderReads(streams []string) (reads []clientv3.Op) {
+// readOlderOrders returns the revision of the stored order, or 0, of each of streams for which etcd has not reached the Order in keys.
+func (c *Client) readOlderOrders(ctx context.Context, streams []string, keys map[string]StreamKey) (map[string]int64, error) {
+	var reads []clientv3.Op
 	for _, stream := range streams {
 		reads = append(reads, clientv3.OpGet(orderPrefix+stream))
 	}
-	return reads
-}
-
-// listStoredStreams is a keyBatchFunc for up to maxOrderReadCount streams. It writes nothing.
-func (c *Client) listStoredStreams(ctx context.Context, streams []string, keys map[string]StreamKey) (storedStreams []string, err error) {
-	current, err := c.commitVerified(ctx, readAccess, buildOrderReads(streams)...)
+	current, err := c.commitVerified(ctx, readAccess, reads...)
 	if err != nil {
 		return nil, err
 	}
+	orderRevisions := make(map[string]int64)
 	for index, stream := range streams {
 		order, err := decodeRead[keyOrder](current.responses[index])
 		if err != nil {
 			return nil, err
 		}
-		if uint64(order) >= keys[stream].Order {
-			storedStreams = append(storedStreams, stream)
+		if uint64(order) < keys[stream].Order {
+			orderRevisions[stream] = getModRevision(current.responses[index])
 		}
 	}
-	return storedStreams, nil
+	return orderRevisions, nil
+}
+
+// listStoredStreams is a keyBatchFunc for up to maxOrderReadCount streams. It writes nothing.
+func (c *Client) listStoredStreams(ctx context.Context, streams []string, keys map[string]StreamKey) ([]string, error) {
+	orderRevisions, err := c.readOlderOrders(ctx, streams, keys)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(streams), func(stream string) bool {
+		_, isOlder := orderRevisions[stream]
+		return isOlder
+	}), nil
 }
 
 // replaceOlderKeys gives each of up to maxReplacementCount streams its element of keys, unless etcd has the same or a later Order.
 func (c *Client) replaceOlderKeys(ctx context.Context, streams []string, keys map[string]StreamKey) error {
 	for {
-		current, err := c.commitVerified(ctx, readAccess, buildOrderReads(streams)...)
-		if err != nil {
+		orderRevisions, err := c.readOlderOrders(ctx, streams, keys)
+		if err != nil || len(orderRevisions) == 0 {
 			return err
 		}
 		var writes []streamWrite
-		for index, stream := range streams {
-			order, err := decodeRead[keyOrder](current.responses[index])
-			if err != nil {
-				return err
-			}
-			if key := keys[stream]; key.Order > uint64(order) {
-				conditions := []clientv3.Cmp{compareRevision(orderPrefix+stream, getModRevision(current.responses[index]))}
-				writes = append(writes, streamWrite{stream, streamChange{conditions: conditions, writes: buildKeyWrites(stream, key), key: &key}})
-			}
-		}
-		if len(writes) == 0 {
-			return nil
+		for _, stream := range slices.Sorted(maps.Keys(orderRevisions)) {
+			key, conditions := keys[stream], []clientv3.Cmp{compareRevision(orderPrefix+stream, orderRevisions[stream])}
+			writes = append(writes, streamWrite{stream, streamChange{conditions: conditions, writes: buildKeyWrites(stream, key), key: &key}})
 		}
 		if revisions, err := c.commitReplacements(ctx, writes); err != nil || revisions[0] != 0 {
 			return err
