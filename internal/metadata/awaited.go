@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -29,7 +30,7 @@ const (
 	restoreIDKey = keyRoot + "restore-id"
 	// UnknownServers is awaited after a restore whose backup names no server, until a server has named the others.
 	UnknownServers cluster.NodeID = "unknown-servers"
-	// WriteBackTime is how long after a restore provisional records wait for the former servers.
+	// WriteBackTime is how long provisional records wait for the former servers, from the first start of a server after a restore.
 	WriteBackTime = segment.WindowDuration + 15*time.Second
 )
 
@@ -62,6 +63,11 @@ func getAddressPrefix(numberFloor uint64) string {
 
 func getAddressKey(numberFloor uint64, id cluster.NodeID, address string) string {
 	return getAddressPrefix(numberFloor) + string(id) + "/" + address
+}
+
+// parseAddressKey returns the server of an entry below prefix, which is a result of getAddressPrefix.
+func parseAddressKey(prefix string, entry *mvccpb.KeyValue) cluster.NodeID {
+	return cluster.NodeID(entry.Key[len(prefix) : len(entry.Key)-len(entry.Value)-len("/")])
 }
 
 // buildAwaitedPuts returns the writes that await server id. Its addresses are distinct, and may include "".
@@ -113,6 +119,26 @@ func (c *Client) listRegisteredServers(ctx context.Context) (map[cluster.NodeID]
 	return addresses, nil
 }
 
+// listAwaitedServers returns one known peer address, or "", of each server that the restore with numberFloor awaits.
+func (c *Client) listAwaitedServers(ctx context.Context, numberFloor uint64) (map[cluster.NodeID]string, error) {
+	idPrefix, addressPrefix := getAwaitedPrefix(numberFloor), getAddressPrefix(numberFloor)
+	stored, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(idPrefix, clientv3.WithPrefix()), clientv3.OpGet(addressPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	addresses := make(map[cluster.NodeID]string)
+	for _, entry := range stored.Responses[0].GetResponseRange().Kvs {
+		addresses[cluster.NodeID(entry.Key[len(idPrefix):])] = ""
+	}
+	for _, entry := range stored.Responses[1].GetResponseRange().Kvs { // The empty address of a server is its first.
+		id := parseAddressKey(addressPrefix, entry)
+		if _, isAwaited := addresses[id]; isAwaited {
+			addresses[id] = string(entry.Value)
+		}
+	}
+	return addresses, nil
+}
+
 // listFormerServers returns the known peer addresses of the registered servers and those of backup. It ignores removals: an old copy
 // of etcd does not show whether a removed ID has returned.
 func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[cluster.NodeID][]string, error) {
@@ -132,9 +158,9 @@ func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[clus
 	return addresses, nil
 }
 
-// awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released, or for WriteBackTime.
+// awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released, or runWriteBackTimer ends the wait.
 func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID][]string) error {
-	lease, err := c.endpoints.grantLease(ctx, WriteBackTime)
+	lease, err := c.endpoints.grantLease(ctx, awaitedLeaseTTL)
 	if err != nil {
 		return err
 	}
@@ -151,7 +177,7 @@ func (c *Client) ListAbsentServers(ctx context.Context) (servers []cluster.Membe
 	prefix := getAddressPrefix(c.GetPosition().Generation.NumberFloor)
 	entries, _, err := c.listPrefix(ctx, prefix)
 	for _, entry := range entries {
-		id := cluster.NodeID(entry.Key[len(prefix) : len(entry.Key)-len(entry.Value)-len("/")])
+		id := parseAddressKey(prefix, entry)
 		if registered, _ := c.GetRoster().GetMember(id); !registered.Live && len(entry.Value) > 0 {
 			servers = append(servers, cluster.Member{ID: id, PeerAddress: string(entry.Value)})
 		}

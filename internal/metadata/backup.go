@@ -64,7 +64,7 @@ func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (Backup, 
 	if err != nil {
 		return Backup{}, err
 	}
-	backup, err := m.readBackup(ctx, now)
+	backup, err := m.readBackup(ctx, now, before.NumberFloor)
 	if err != nil {
 		return Backup{}, err
 	}
@@ -86,7 +86,12 @@ func (m *Maintenance) readIntactGeneration(ctx context.Context) (Generation, err
 	return current.Generation, nil
 }
 
-func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, error) {
+func (m *Maintenance) readBackup(ctx context.Context, now time.Time, numberFloor uint64) (Backup, error) {
+	// An awaited server may have keys that the later reads lack. One that is released before this read has registered.
+	addresses, err := m.client.listAwaitedServers(ctx, numberFloor)
+	if err != nil {
+		return Backup{}, err
+	}
 	// A takedown between the two reads must be newer than the backup's, so that a restore omits its key.
 	takedowns, _, err := listValues[Takedown](ctx, m.client, takedownPrefix)
 	if err != nil {
@@ -109,10 +114,11 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	if err != nil {
 		return Backup{}, err
 	}
-	addresses, err := m.client.listRegisteredServers(ctx)
+	registered, err := m.client.listRegisteredServers(ctx)
 	if err != nil {
 		return Backup{}, err
 	}
+	maps.Copy(addresses, registered)
 	return Backup{
 		Version: FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories,
 		Servers: slices.Sorted(maps.Keys(addresses)), ServerAddresses: addresses,

@@ -166,6 +166,8 @@ func (c *Client) Run(ctx context.Context) error {
 	loops.Go(func() { c.followPrefix(ctx, revocationKey, c.keys, nil) })
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
 	loops.Go(func() { c.recoverKeys(ctx) })
+	loops.Go(func() { c.initializeRetainedKeys(ctx) })
+	loops.Go(func() { c.runWriteBackTimer(ctx) })
 	group.Go(func() error { return c.guardHistory(ctx) })
 	group.Go(func() error { return c.holdLease(ctx) })
 	return group.Wait()

@@ -301,38 +301,6 @@ func TestWriteBackTimeIsIndependentOfTheKeysThatEtcdHas(t *testing.T) {
 	})
 }
 
-func TestKeyOfTheBackupIsNotFinalIfServersStartAfterTheWriteBackTime(t *testing.T) {
-	t.Parallel()
-	etcd, digest, servers := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("revoked")), []cluster.NodeID{"first", "late"}
-	maintenance := openMaintenance(t, etcd)
-	result, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{
-		Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, Servers: servers,
-	})
-	requireSuccess(t, err)
-	writeBack, err := maintenance.GetEtcdClient().Get(t.Context(), fmt.Sprintf("/bitlark/write-back/%d/", result.NumberFloor))
-	requireSuccess(t, err)
-	_, err = maintenance.GetEtcdClient().Revoke(t.Context(), clientv3.LeaseID(writeBack.Kvs[0].Lease)) // As after the WriteBackTime.
-	requireSuccess(t, err)
-
-	options := etcd.NewOptions(t, newMember("first"))
-	options.RetainedHistory = metadata.RetainedHistory{Servers: servers}
-	first := newClient(t, options)
-	peertest.StartService(t, first.Run)
-	requireSuccess(t, first.WaitForRegistration(t.Context()))
-	requireSuccess(t, first.FinishWriteBack(t.Context()))
-	record, err := first.GetStream(t.Context(), "s")
-	requireSuccess(t, err)
-	revokedErr, currentErr := first.VerifyKey(t.Context(), "s", "revoked"), first.VerifyKey(t.Context(), "s", "current")
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if revokedErr == nil && !record.IsProvisional {
-			t.Error(`the key of the backup can start a broadcast before server "late" has written its keys back`)
-		}
-		if errors.Is(currentErr, metadata.ErrInvalidKey) {
-			t.Error("VerifyKey of another key = ErrInvalidKey, expected ErrServersAwaited")
-		}
-	})
-}
-
 func TestSecondRestoreKeepsAKeyThatFollowedATakedownWithoutAnOrder(t *testing.T) {
 	t.Parallel()
 	etcd, digest, takedowns := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("key")), map[string]metadata.Takedown{"s": {Epoch: 5}}

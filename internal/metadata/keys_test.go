@@ -72,6 +72,11 @@ func (k *keyLoss) runStep(step string) {
 		k.stop()
 	case "wipe-server":
 		k.options.RetainedKeys = nil
+	case "replace-server":
+		k.stop()
+		k.options.Position, k.options.RetainedKeys = metadata.Position{}, nil
+		k.startServer()
+		k.waitForRetention()
 	case "start":
 		k.startServer()
 	case "loss":
@@ -126,6 +131,7 @@ func TestNewestKeyOutlastsALoss(t *testing.T) {
 		"only an owner has the first key":        {"backup", "key", "upload", "loss", "fence", "stop", "restore", "start"},
 		"only a server has the second takedown":  {"key", "takedown", "key", "backup", "takedown", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
 		"the backup's takedown precedes the key": {"key", "takedown", "backup", "key", "key", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
+		"only a later server has the key":        {"key", "backup", "key", "replace-server", "stop", "loss", "restore", "start"},
 		"the server starts after the restore":    {"key", "backup", "key", "stop", "loss", "restore", "start"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -139,7 +139,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 			return err
 		}
 		m.retainedKeysFile = newStateFile(keysPath, func() *map[string]metadata.StreamKey { return m.metadata.ListRetainedKeys() }, m.Logger)
-		m.addServices(m.retainedKeysFile.saveChanges, func(ctx context.Context) error {
+		m.addServices(m.saveRetainedKeys, func(ctx context.Context) error {
 			return newStateFile(historyPath, m.metadata.GetRetainedHistory, m.Logger).saveChanges(ctx)
 		})
 	}

@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/jsonfile"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -108,6 +109,18 @@ func (f *stateFile[State]) waitUntilSaved(ctx context.Context, isSufficient func
 			return fmt.Errorf("wait for a write of %s: %w", f.path, ctx.Err())
 		}
 	}
+}
+
+// saveRetainedKeys keeps m.retainedKeysFile current. A restore discards the node's memory, so the last write then includes the keys in use.
+func (m *member) saveRetainedKeys(ctx context.Context) error {
+	fileContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), metadata.ErrRestored) {
+			m.metadata.RetainKeysInUse()
+		}
+		cancel()
+	})
+	return m.retainedKeysFile.saveChanges(fileContext)
 }
 
 // saveRecord implements ingest.Options.SaveRecord.

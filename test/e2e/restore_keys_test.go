@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -48,4 +50,32 @@ func TestStoredTakedownRevokesItsKeyAfterARestore(t *testing.T) {
 		t.Errorf("upload with the revoked key = %d, expected 401", status)
 	}
 	waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "next", 0)
+}
+
+func TestKeyInUseOutlastsARestoreDuringAPauseOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	backupPath := filepath.Join(t.TempDir(), "backup.json")
+	c.RunCommand("etcd", "backup", backupPath)
+	key, ids := c.CreateKey("show"), c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	waitForUploadStatus(t, c, http.StatusCreated, "show", key, "first", 0)
+	for _, id := range ids {
+		c.SignalNode(id, syscall.SIGSTOP)
+	}
+	c.KillNode(etcdID)
+	c.ReplaceDisk(etcdID, t.TempDir())
+	c.RestartNodes(etcdID)
+	c.RunCommand("etcd", "restore", backupPath)
+	for _, id := range ids {
+		c.SignalNode(id, syscall.SIGCONT)
+	}
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		for _, id := range ids {
+			if startCount := strings.Count(c.ReadLog(id), "node started"); startCount < 2 {
+				return fmt.Errorf("start count of %s = %d, expected 2", id, startCount)
+			}
+		}
+		return nil
+	})
+	waitForUploadStatus(t, c, http.StatusCreated, "show", key, "first", 1)
 }
