@@ -115,15 +115,19 @@ func checkPortIsFree(port int) error {
 	return listener.Close()
 }
 
-// WaitUntilHealthy polls /healthz at baseURL until it answers 200, process exits or ctx ends. It also accepts a
-// server that is api.NodeRecovering, which may await servers that the caller starts next.
+// WaitUntilHealthy polls /healthz at baseURL until it answers 200, process exits or ctx ends.
 func WaitUntilHealthy(ctx context.Context, baseURL string, process *subprocess.Process) error {
+	return WaitUntilStarted(ctx, baseURL, process, func() bool { return false })
+}
+
+// WaitUntilStarted is WaitUntilHealthy, but also accepts a server that is api.NodeRecovering while acceptsRecovering returns true.
+func WaitUntilStarted(ctx context.Context, baseURL string, process *subprocess.Process, acceptsRecovering func() bool) error {
 	client := http.Client{Timeout: time.Second}
 	for {
 		if response, err := client.Get(baseURL + "/healthz"); err == nil {
 			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
-			if response.StatusCode == http.StatusOK || bytes.Contains(body, []byte("server is "+api.NodeRecovering)) {
+			if response.StatusCode == http.StatusOK || (bytes.Contains(body, []byte("server is "+api.NodeRecovering)) && acceptsRecovering()) {
 				return nil
 			}
 		}

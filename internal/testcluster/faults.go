@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/jsonfile"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -80,7 +82,8 @@ func (c *Cluster) ReplaceDisk(id, snapshot string) {
 	c.checkError(os.CopyFS(c.GetNode(id).DataDir, os.DirFS(snapshot)))
 }
 
-// RestartNodes starts the stopped nodes ids again, and waits until all of them are healthy.
+// RestartNodes starts the stopped nodes ids again, and waits until all of them are healthy. It also accepts a server that has
+// recorded a loss of etcd's data, because that one may await servers which the test starts later.
 func (c *Cluster) RestartNodes(ids ...string) {
 	c.t.Helper()
 	processes := make([]*subprocess.Process, len(ids))
@@ -95,7 +98,11 @@ func (c *Cluster) RestartNodes(ids ...string) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
 	defer cancel()
 	for index, id := range ids {
-		if err := devcluster.WaitUntilHealthy(ctx, c.GetNode(id).URL, processes[index]); err != nil {
+		isRecoveryPending := func() bool {
+			history, _ := jsonfile.ReadValue[metadata.RetainedHistory](filepath.Join(c.GetFlag(id, "data-dir"), "retained-history.json")) // It may not exist yet.
+			return history.IsRecoveryPending
+		}
+		if err := devcluster.WaitUntilStarted(ctx, c.GetNode(id).URL, processes[index], isRecoveryPending); err != nil {
 			c.t.Fatalf("restart node %q: %v", id, err)
 		}
 	}
