@@ -32,6 +32,9 @@ func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listin
 	}
 	now, listing := time.Now(), segment.Listing{Segments: make([]segment.Listed, len(response.Segments)), IsComplete: response.MissingCount == 0}
 	listing.ExpiredNumbers = response.ExpiredNumbers
+	if response.EndNumber != 0 {
+		listing.End = segment.BroadcastEnd{LastNumber: response.EndNumber, ReturnDeadline: now.Add(time.Duration(response.ReturnDelayNanos))}
+	}
 	for index, described := range response.Segments {
 		remaining := ownership.Retention
 		if index < len(response.RemainingNanos) {
@@ -77,7 +80,7 @@ func (s *Service) listSegments(ctx context.Context, stream string) (*ingestpb.De
 
 // requestListing returns the most complete listing of a current holder of route, or nil. It asks
 // both holders at once, and after one answer waits at most readHedgeDelay for a better one. That includes
-// the expiry times of a holder whose retention has not started again.
+// the expiry times of a holder whose retention has not started again, and the return deadline of one that has seen the end earlier.
 func (s *Service) requestListing(ctx context.Context, stream string, route *ingestpb.Route) (best *ingestpb.DescribeResponse) {
 	if route.GetOwner() == "" {
 		return nil
@@ -102,7 +105,7 @@ func (s *Service) requestListing(ctx context.Context, stream string, route *inge
 			if listing.GetCurrent() {
 				best = mergeListings(best, listing)
 			}
-			if best != nil && best.MissingCount == 0 && !best.HasRestartedRetention {
+			if best != nil && best.MissingCount == 0 && !best.HasRestartedRetention && best.ReturnDelayNanos <= 0 {
 				return best
 			}
 			if listing != nil {
@@ -127,6 +130,9 @@ func mergeListings(first, second *ingestpb.DescribeResponse) *ingestpb.DescribeR
 			merged.ExpiredNumbers = make(map[int64]uint64)
 		}
 		merged.ExpiredNumbers[seconds] = max(merged.ExpiredNumbers[seconds], number)
+	}
+	if other.EndNumber > merged.EndNumber || other.EndNumber == merged.EndNumber && other.ReturnDelayNanos < merged.ReturnDelayNanos {
+		merged.EndNumber, merged.ReturnDelayNanos = other.EndNumber, other.ReturnDelayNanos
 	}
 	if len(merged.RemainingNanos) != len(merged.Segments) || len(other.RemainingNanos) != len(other.Segments) {
 		return merged // An earlier release sends no expiry times.

@@ -55,6 +55,8 @@ type Listing struct {
 	IsComplete bool
 	// ExpiredNumbers has, for each duration in rounded seconds, the highest such segment that a holder has expired.
 	ExpiredNumbers map[int64]uint64
+	// End is zero while the stream is live, and from a holder of an earlier release.
+	End BroadcastEnd
 }
 
 // Listed describes a segment of the window.

@@ -14,6 +14,11 @@ import (
 
 func TestSessionKeepsItsEndListAfterTheRestartOfAllServers(t *testing.T) {
 	t.Parallel()
+	checkEndListAfterRestart(t, false)
+}
+
+// checkEndListAfterRestart restarts both servers after a playlist has ended. With changesServer, the next reload goes to the other one.
+func checkEndListAfterRestart(t *testing.T, changesServer bool) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	broadcast := startScriptedBroadcast(t, c, "show")
 	broadcast.uploadRange(0, 2)
@@ -30,6 +35,9 @@ func TestSessionKeepsItsEndListAfterTheRestartOfAllServers(t *testing.T) {
 	ids := c.ListIDs(cluster.RoleServer)
 	for _, id := range ids {
 		c.KillNode(id)
+		if changesServer {
+			session.playlistURL = strings.Replace(session.playlistURL, c.GetNode(server).URL, c.GetNode(id).URL, 1)
+		}
 	}
 	c.RestartNodes(ids...)
 	testwait.WaitUntil(t, progressTimeout, func() error {
@@ -42,4 +50,9 @@ func TestSessionKeepsItsEndListAfterTheRestartOfAllServers(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestSessionKeepsItsEndListAtAnotherServerAfterTheRestartOfBothHolders(t *testing.T) {
+	t.Parallel()
+	checkEndListAfterRestart(t, true)
 }

@@ -73,12 +73,14 @@ type streamIndex struct {
 	newest  *segment.Segment
 	changed <-chan struct{}
 	seenBy  map[uint64]bool
-	// isLive is true if the latest snapshot has not ended. endedAt is when that was last seen to change.
+	// isLive is true if the latest snapshot has not ended. Otherwise endedAt is when this server first saw the end.
 	isLive  bool
 	endedAt time.Time
-	// newestSavedAt is newest.SavedAt, or the time of its first snapshot if it had the window's age then.
-	// A restarted holder gives that age to a segment of any age.
+	// newestSavedAt is the segment.EstimateSaveTime of newest at its first snapshot.
 	newestSavedAt time.Time
+	// listedEnd is from the holders, which may have seen the end earlier. answeredAt is when their latest listing began.
+	listedEnd  segment.BroadcastEnd
+	answeredAt time.Time
 }
 
 // description is what a playlist needs of a segment.
@@ -117,14 +119,14 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 	}
 	newest := snapshot.GetNewest()
 	if i.newest == nil || newest.Number > i.newest.Number {
-		i.newest, i.seenBy, i.newestSavedAt = newest, make(map[uint64]bool), newest.SavedAt
-		if time.Since(newest.SavedAt) >= segment.WindowDuration {
-			i.newestSavedAt = time.Now()
-		}
+		i.newest, i.seenBy, i.newestSavedAt = newest, make(map[uint64]bool), segment.EstimateSaveTime(newest.SavedAt, time.Now())
+		i.isLive = true // An earlier end is not that of newest.
 	}
 	if newest.Number == i.newest.Number {
 		if i.isLive && snapshot.Ended {
 			i.endedAt = time.Now()
+		} else if !i.isLive && !snapshot.Ended {
+			i.listedEnd = segment.BroadcastEnd{}
 		}
 		i.changed, i.isLive = snapshot.Changed, !snapshot.Ended
 	}
@@ -244,7 +246,10 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	for seconds, number := range listing.ExpiredNumbers {
 		i.addExpiredNumber(seconds, number)
 	}
-	i.listedThrough = newestNumber
+	if end := listing.End; end.LastNumber > i.listedEnd.LastNumber || end.LastNumber == i.listedEnd.LastNumber && end.ReturnDeadline.Before(i.listedEnd.ReturnDeadline) {
+		i.listedEnd = end
+	}
+	i.listedThrough, i.answeredAt = newestNumber, i.listedAt
 	if !listing.IsComplete {
 		return
 	}

@@ -2,6 +2,7 @@ package playback
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -29,7 +30,7 @@ func TestReloadOfAnEndedPlaylistDoesNotBlock(t *testing.T) {
 			if strings.Contains(playlist, "#EXT-X-ENDLIST") != isClosed || hasBlocked == isClosed {
 				t.Errorf("the reload has blocked = %v with playlist %q, expected %v", hasBlocked, playlist, !isClosed)
 			}
-			time.Sleep(endListDelay * 2 / 3)
+			time.Sleep(segment.EndListDelay * 2 / 3)
 		}
 	})
 }
@@ -40,7 +41,7 @@ func TestBlockedReloadEndsThePlaylistOnlyWithAProofFromAfterTheDelay(t *testing.
 			f := newFixture(t)
 			f.saveSegments(3, nil)
 			f.changeState(func() { f.hasEnded = true })
-			requestedAt := time.Now().Add(endListDelay - time.Second)
+			requestedAt := time.Now().Add(segment.EndListDelay - time.Second)
 			f.expectListed(t, f.buildPath(1, playlistFile), 1, 3)
 			f.changeState(func() { f.proofAge = proofAge })
 			f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, respond delivery.ReloadHandler) {
@@ -72,7 +73,7 @@ func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T
 			if listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3); listed.Endlist != expected {
 				t.Errorf("playlist %d has EXT-X-ENDLIST = %v, expected %v", reloadIndex, listed.Endlist, expected)
 			}
-			time.Sleep(endListDelay * 2 / 3)
+			time.Sleep(segment.EndListDelay * 2 / 3)
 		}
 	})
 }
@@ -81,9 +82,9 @@ func TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder(t *testing.T
 func restartAfterEndList(t *testing.T) (f, restarted *fixture, path string) {
 	f = newFixture(t)
 	f.saveSegments(3, nil)
-	f.changeState(func() { f.hasEnded = true })
+	f.endBroadcast()
 	path = f.buildPath(1, playlistFile)
-	time.Sleep(endListDelay + time.Second)
+	time.Sleep(segment.EndListDelay + time.Second)
 	if !f.expectListed(t, path, 1, 3).Endlist {
 		t.Fatal("the playlist lacks EXT-X-ENDLIST before the restart")
 	}
@@ -102,7 +103,7 @@ func TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders(t *testing.T) {
 		}
 		restarted.saveSegments(1, nil)
 		if restarted.expectListed(t, path, 1, 4).Endlist {
-			t.Errorf("the playlist has EXT-X-ENDLIST at the end of the next broadcast, expected it after %v", endListDelay)
+			t.Errorf("the playlist has EXT-X-ENDLIST at the end of the next broadcast, expected it after %v", segment.EndListDelay)
 		}
 		restarted.service.catalog.removeIdleState(time.Now().Add(endedPlaylistRetention + time.Second))
 		if ended := restarted.service.ListEndedPlaylists(); len(ended) != 0 {
@@ -111,9 +112,50 @@ func TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders(t *testing.T) {
 	})
 }
 
+// endBroadcast ends the broadcast at holders that keep the time of the end.
+func (f *fixture) endBroadcast() {
+	f.changeState(func() {
+		last := f.saved[len(f.saved)-1]
+		f.hasEnded, f.listedEnd = true, segment.BroadcastEnd{LastNumber: last.Number, ReturnDeadline: segment.ComputeReturnDeadline(last.SavedAt, time.Now())}
+	})
+}
+
 func TestPlaylistKeepsItsEndAtAServerWithoutItsRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		f, restarted, path := restartAfterEndList(t)
+		restarted.changeState(func() { restarted.listedEnd = f.listedEnd })
+		if !restarted.expectListed(t, path, 1, 3).Endlist {
+			t.Error("the playlist has lost EXT-X-ENDLIST at a server without EndedPlaylists")
+		}
+	})
+}
+
+func TestPlaylistKeepsItsEndAtAServerThatLastSawTheBroadcastLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveSegments(3, nil)
+		f.joinOtherPlayer(t)
+		f.endBroadcast()
+		time.Sleep(segment.EndListDelay + time.Second)
+		path := f.buildPath(1, playlistFile)
+		f.changeState(func() { f.listErr = errors.New("no holder") })
+		time.AfterFunc(2*time.Second, func() { f.changeState(func() { f.listErr = nil }) })
+		if !f.expectListed(t, path, 1, 3).Endlist {
+			t.Error("the first playlist of a moved session lacks EXT-X-ENDLIST")
+		}
+		f.saveSegments(1, nil)
+		time.Sleep(segment.EndListDelay + time.Second)
+		if f.expectListed(t, path, 1, 4).Endlist {
+			t.Errorf("the playlist has EXT-X-ENDLIST at the end of the next broadcast, expected it after %v", segment.RestartDelay)
+		}
+	})
+}
+
+// The holders restart between the last save and the end, so only the session's first server knows the segment's age.
+func TestPlaylistKeepsItsEndIfBothHoldersRestartBeforeTheyStoreIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		_, restarted, path := restartAfterEndList(t)
+		restarted.endBroadcast()
 		listed := restarted.expectListed(t, path, 1, 3)
 		knownissue.ExpectFailure(t, func(t testing.TB) {
 			if !listed.Endlist {
@@ -127,13 +169,13 @@ func TestServerThatHasNotSeenASilentBroadcastEndLeavesTimeForItsSuccessor(t *tes
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.saveSegments(3, nil)
-		time.Sleep(endListDelay + time.Second)
-		f.changeState(func() { f.hasEnded = true })
-		listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if listed.Endlist {
-				t.Errorf("the playlist has EXT-X-ENDLIST at the end of the broadcast, expected it after %v", restartDelay)
+		time.Sleep(segment.EndListDelay + time.Second)
+		f.endBroadcast()
+		for _, expected := range []bool{false, false, true} {
+			if actual := f.expectListed(t, f.buildPath(1, playlistFile), 1, 3).Endlist; actual != expected {
+				t.Errorf("EXT-X-ENDLIST = %v at %v before the return deadline, expected %v", actual, time.Until(f.listedEnd.ReturnDeadline), expected)
 			}
-		})
+			time.Sleep(segment.RestartDelay * 2 / 3)
+		}
 	})
 }

@@ -43,6 +43,8 @@ type fixture struct {
 	// unlistedCount is the number of oldest segments that ListWindow omits.
 	unlistedCount int
 	proofAge      time.Duration
+	// listedEnd is the End of each listing.
+	listedEnd segment.BroadcastEnd
 	// ageError makes the replica's segment seem older than it is.
 	ageError time.Duration
 	// slotExpiresAt is the latest time to which the slot has been extended.
@@ -167,7 +169,7 @@ func (f *fixture) ListWindow(context.Context, string) (segment.Listing, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listCount++
-	listing := segment.Listing{IsComplete: f.unlistedCount == 0, ExpiredNumbers: make(map[int64]uint64)}
+	listing := segment.Listing{IsComplete: f.unlistedCount == 0, ExpiredNumbers: make(map[int64]uint64), End: f.listedEnd}
 	for _, saved := range f.saved[f.unlistedCount:] {
 		if time.Since(saved.SavedAt) <= retention {
 			listing.Segments = append(listing.Segments, segment.Listed{Info: saved.Info, ExpiresAt: saved.SavedAt.Add(retention)})

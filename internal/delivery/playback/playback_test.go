@@ -140,9 +140,9 @@ func TestPlaylistEndsOnlyIfNoBroadcastFollows(t *testing.T) {
 		if status := f.sendGet("/hls/show/index.m3u8").Code; status != http.StatusNotFound {
 			t.Errorf("entry status = %d, expected 404", status)
 		}
-		time.Sleep(endListDelay)
+		time.Sleep(segment.EndListDelay)
 		if !f.expectListed(t, target, 1, 3).Endlist {
-			t.Errorf("playlist has no EXT-X-ENDLIST after %v", endListDelay)
+			t.Errorf("playlist has no EXT-X-ENDLIST after %v", segment.EndListDelay)
 		}
 	})
 }

@@ -13,10 +13,6 @@ const (
 	liveSegmentCount       = 15
 	minLiveDuration        = 30 * time.Second
 	minTargetDurationCount = 3
-	// endListDelay keeps the playlist open after the last segment of a broadcast, and restartDelay after its end.
-	// Players stop for good at EXT-X-ENDLIST, and a broadcaster that restarts ends its broadcast first.
-	endListDelay = 15 * time.Second
-	restartDelay = 5 * time.Second
 )
 
 // progress describes the latest playlist of a session on this server.
@@ -70,11 +66,14 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		listed.targetDuration = max(listed.targetDuration, index.findLongestDuration(startNumber, oldestNumber))
 	}
 	start, isLongEnough := listed.slideStart()
+	listed.hasEnded = snapshot.Ended && c.isPastRestart(path.stream, snapshot.EndProvenAt) // The broadcaster may have returned since that proof.
 	switch {
 	case hasHole && (!isLive || !isLongEnough || (hasPrevious && previous.lastNumber+1 < infos[0].Number)):
 		return mediaPlaylist{}, errListingNeeded
 	case !isLive && time.Since(index.listedAt) > maxListAge:
 		return mediaPlaylist{}, errListingNeeded
+	case !hasPrevious && snapshot.Ended && !listed.hasEnded && index.answeredAt.Before(index.endedAt):
+		return mediaPlaylist{}, errListingNeeded // The session's previous server may have sent EXT-X-ENDLIST.
 	case !hasPrevious && !isProven:
 		return mediaPlaylist{}, errProofNeeded
 	case isLive:
@@ -88,10 +87,6 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		skips.addTag(listed.infos, previous.lastNumber)
 		skips.applyTags(listed.infos)
 	}
-	if c.endedPlaylists[path.stream].lastNumber == index.newest.Number {
-		index.newestSavedAt = index.newest.SavedAt // An earlier playlist has shown that endListDelay has passed.
-	}
-	listed.hasEnded = snapshot.Ended && index.isPastRestart(snapshot.EndProvenAt) // The broadcaster may have returned since that proof.
 	if listed.hasEnded {
 		c.endedPlaylists[path.stream] = endedPlaylist{lastNumber: newest.Number, listedAt: index.usedAt}
 	}
@@ -102,9 +97,13 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	return listed, nil
 }
 
-// isPastRestart reports whether the broadcaster of an ended stream has had its time to return by instant.
-func (i *streamIndex) isPastRestart(instant time.Time) bool {
-	return instant.Sub(i.newestSavedAt) > endListDelay && instant.Sub(i.endedAt) > restartDelay
+// isPastRestart reports whether the broadcaster of an ended stream has had its time to return by instant. An earlier
+// playlist, a holder or this server's own observation can show that. It requires c.mu, and an index with a segment.
+func (c *catalog) isPastRestart(stream string, instant time.Time) bool {
+	index := c.indexes[stream]
+	return c.endedPlaylists[stream].lastNumber == index.newest.Number ||
+		index.listedEnd.LastNumber == index.newest.Number && instant.After(index.listedEnd.ReturnDeadline) ||
+		instant.After(segment.ComputeReturnDeadline(index.newestSavedAt, index.endedAt))
 }
 
 // hasEndedPlaylist reports whether the playlists of stream have EXT-X-ENDLIST, by the latest snapshot that any has used.
@@ -112,7 +111,7 @@ func (c *catalog) hasEndedPlaylist(stream string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index := c.indexes[stream]
-	return index != nil && index.newest != nil && !index.isLive && index.isPastRestart(time.Now())
+	return index != nil && index.newest != nil && !index.isLive && c.isPastRestart(stream, time.Now())
 }
 
 // beginSession records that the session of path has had no playlist yet, unless it continues one on this server.

@@ -235,14 +235,14 @@ func TestEndOfASilentBroadcastLeavesTimeForItsSuccessor(t *testing.T) {
 		f := newFixture(t)
 		f.saveSegments(3, nil)
 		target := f.buildPath(1, playlistFile)
-		time.Sleep(2 * endListDelay)
+		time.Sleep(2 * segment.EndListDelay)
 		f.expectListed(t, target, 1, 3)
 		f.hasEnded = true
 		for _, expected := range []bool{false, true} {
 			if actual := f.expectListed(t, target, 1, 3).Endlist; actual != expected {
 				t.Errorf("EXT-X-ENDLIST = %v, expected %v", actual, expected)
 			}
-			time.Sleep(restartDelay + time.Millisecond)
+			time.Sleep(segment.RestartDelay + time.Millisecond)
 		}
 	})
 }

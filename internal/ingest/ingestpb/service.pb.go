@@ -510,8 +510,12 @@ type DescribeResponse struct {
 	HasRestartedRetention bool `protobuf:"varint,40,opt,name=has_restarted_retention,json=hasRestartedRetention,proto3" json:"has_restarted_retention,omitempty"`
 	// For each duration in rounded seconds, the highest such segment that the server has expired.
 	ExpiredNumbers map[int64]uint64 `protobuf:"bytes,41,rep,name=expired_numbers,json=expiredNumbers,proto3" json:"expired_numbers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last segment of the broadcast if that has ended, and otherwise 0.
+	EndNumber uint64 `protobuf:"varint,42,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	// The time until segment.BroadcastEnd.ReturnDeadline of that end. It is negative after the deadline.
+	ReturnDelayNanos int64 `protobuf:"zigzag64,43,opt,name=return_delay_nanos,json=returnDelayNanos,proto3" json:"return_delay_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -598,6 +602,20 @@ func (x *DescribeResponse) GetExpiredNumbers() map[int64]uint64 {
 		return x.ExpiredNumbers
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetEndNumber() uint64 {
+	if x != nil {
+		return x.EndNumber
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetReturnDelayNanos() int64 {
+	if x != nil {
+		return x.ReturnDelayNanos
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -897,7 +915,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12+\n" +
 	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
 	"\vsave_record\x18\x05 \x01(\bR\n" +
-	"saveRecord\"\xd3\x03\n" +
+	"saveRecord\"\xa0\x04\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
@@ -906,7 +924,10 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\x12\x1b\n" +
 	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x126\n" +
 	"\x17has_restarted_retention\x18( \x01(\bR\x15hasRestartedRetention\x12]\n" +
-	"\x0fexpired_numbers\x18) \x03(\v24.bitlark.ingest.DescribeResponse.ExpiredNumbersEntryR\x0eexpiredNumbers\x1aA\n" +
+	"\x0fexpired_numbers\x18) \x03(\v24.bitlark.ingest.DescribeResponse.ExpiredNumbersEntryR\x0eexpiredNumbers\x12\x1d\n" +
+	"\n" +
+	"end_number\x18* \x01(\x04R\tendNumber\x12,\n" +
+	"\x12return_delay_nanos\x18+ \x01(\x12R\x10returnDelayNanos\x1aA\n" +
 	"\x13ExpiredNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +

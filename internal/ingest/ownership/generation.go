@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // HeldStream is what a server keeps on disk about a stream, in case the metadata store loses it.
@@ -29,6 +30,9 @@ type HeldStream struct {
 	// idleSincePrecision. Both are zero unless the broadcast is overdue.
 	IdleSince  time.Time `json:"idle_since,omitzero"`
 	IdleNumber uint64    `json:"idle_number,omitempty"`
+	// EndNumber and ReturnDeadline are segment.Listing.End. The latter is a wall clock time, rounded down to TickInterval.
+	EndNumber      uint64    `json:"end_number,omitempty"`
+	ReturnDeadline time.Time `json:"return_deadline,omitzero"`
 }
 
 // The precisions limit the writes of an otherwise unchanged HeldStream.
@@ -68,6 +72,9 @@ func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	}
 	if len(s.window.expiredNumbers) > 0 {
 		held.ExpiredNumbers = maps.Clone(s.window.expiredNumbers)
+	}
+	if s.end.LastNumber != 0 {
+		held.EndNumber, held.ReturnDeadline = s.end.LastNumber, s.node.getWallTime(s.end.ReturnDeadline).Truncate(TickInterval)
 	}
 	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
 		held.IdleSince, held.IdleNumber = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.number
@@ -119,6 +126,7 @@ func (n *Node) ListHeldStreams() []HeldStream {
 func (s *stream) restoreHeldStream(held HeldStream) {
 	s.heldBeforeStart, s.repair.heldExpiredThrough = &held, held.ExpiredThrough
 	maps.Copy(s.window.expiredNumbers, held.ExpiredNumbers)
+	s.end = segment.BroadcastEnd{LastNumber: held.EndNumber, ReturnDeadline: s.node.now.Add(held.ReturnDeadline.Sub(s.node.now))}
 	s.formerOverdueMark = overdueMark{held.Record.Epoch, held.IdleNumber, held.IdleSince}
 	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
 	for key := range s.window.entries {

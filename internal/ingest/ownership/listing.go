@@ -62,7 +62,7 @@ func (n *Node) ListPartnersToMerge(now time.Time) map[string]cluster.NodeID {
 }
 
 // MergePartnerListing keeps what this server's listings need without the partner: the durations of the expired
-// segments, and the expiry of those whose retention has started again. It changes no retention.
+// segments, the time of an end, and the expiry of segments whose retention has started again. It changes no retention.
 func (n *Node) MergePartnerListing(now time.Time, name string, listing *ingestpb.DescribeResponse) {
 	n.beginEvent(now)
 	s := n.findHeldStream(name, listing.GetRoute().GetEpoch())
@@ -70,6 +70,7 @@ func (n *Node) MergePartnerListing(now time.Time, name string, listing *ingestpb
 		return
 	}
 	s.window.mergedListing = mergedListing{epoch: s.record.Epoch, isComplete: len(s.listMissing()) == 0}
+	s.lowerReturnDeadline(listing.EndNumber, now.Add(time.Duration(listing.ReturnDelayNanos)))
 	for seconds, number := range listing.ExpiredNumbers {
 		s.window.expiredNumbers[seconds] = max(s.window.expiredNumbers[seconds], number)
 	}

@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -37,6 +38,7 @@ type stream struct {
 
 	window window
 	repair repair
+	end    segment.BroadcastEnd
 	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
 	unresolvedSince map[uint64]time.Time
 	// receiptWriteCount is the number of receipts that are being written.
@@ -130,6 +132,7 @@ func (s *stream) advanceState() {
 	s.queryWitnesses()
 	s.advanceRepair()
 	s.advanceRead()
+	s.updateBroadcastEnd()
 }
 
 // isIdle reports whether the state may be discarded.
