@@ -150,12 +150,21 @@ func (d *decision) addCandidate(f *file) {
 	} else if isAmbiguous {
 		c.isContinuation, c.isSuspect, c.isProved, c.isObsolete = false, true, false, true
 	} else if f.RunName != 0 && !c.isContinuation {
-		c.isSuspect = d.hasLowerName(f)
-		c.isProved = !c.isSuspect
-		c.isObsolete = (c.isSuspect && d.current.newestAt.After(f.StartedAt)) ||
-			slices.ContainsFunc(d.listRuns(), func(own *run) bool { return own.mayHaveSent(f) && (own.hasEnded() || !own.leadsTo(f)) })
+		d.classifyNamedFile(c)
 	}
 	d.candidates = append(d.candidates, c)
+}
+
+// classifyNamedFile judges a file with a run name that does not continue the current run. If a run with that name has passed
+// it over maxRequestDelay ago, a restart can have reused the name. That run has then stopped, and the restart has a first file.
+func (d *decision) classifyNamedFile(c *candidate) {
+	f := c.file
+	hasPassed := func(own *run) bool { return own.mayHaveProduced(f) && (own.hasEnded() || !own.leadsTo(f)) }
+	mayBeLate := slices.ContainsFunc(d.listRuns(), hasPassed)
+	c.isSuspect = d.hasLowerName(f) || (mayBeLate && !f.isFirst())
+	c.isProved = !c.isSuspect
+	c.isObsolete = ((d.hasLowerName(f) || mayBeLate) && d.current.newestAt.After(f.StartedAt)) ||
+		slices.ContainsFunc(d.listRuns(), func(own *run) bool { return hasPassed(own) && !own.hasPassedLongBefore(f) })
 }
 
 // hasLowerName reports whether f names an earlier run than the current one. Only a series of its files, after that one has stopped, makes it resume.

@@ -153,10 +153,13 @@ func (r *run) hasCopyOf(f *file) bool {
 }
 
 // mayHaveSent reports whether f can be a late or repeated file of the run.
-func (r *run) mayHaveSent(f *file) bool {
+func (r *run) mayHaveSent(f *file) bool { return !r.hasPassedLongBefore(f) && r.mayHaveProduced(f) }
+
+// mayHaveProduced is mayHaveSent without the limit of maxRequestDelay.
+func (r *run) mayHaveProduced(f *file) bool {
 	_, isSaved := r.inWindow[f.Index]
 	switch {
-	case !r.isRecent() || r.hasPassedLongBefore(f) || !r.hasFormatOf(f) || (r.hasEnded() && f.Index > *r.EndIndex):
+	case !r.isRecent() || !r.hasFormatOf(f) || (r.hasEnded() && f.Index > *r.EndIndex):
 		return false
 	case isSaved:
 		return r.hasCopyOf(f) || (f.needsSection() && r.SectionHash == nil)
