@@ -20,10 +20,16 @@ if (/^((.+\.)?localhost|127(\.\d+){3}|\[::1\])$/.test(location.hostname)) {
 /**
  * hls.js seeks to liveSyncPosition from any position outside the playlist. The last frames of the newest segment
  * can lie after the playlist's end, and that seek would replay video.
+ * hls.js also keeps that position a target duration from the end, which exceeds liveSyncDuration after one long segment.
  */
 export class ForwardSyncHls extends Hls {
   get liveSyncPosition() {
-    return (this.media?.currentTime ?? 0) > (this.latestLevelDetails?.edge ?? Infinity) ? null : super.liveSyncPosition;
+    const position = super.liveSyncPosition;
+    const edge = this.latestLevelDetails?.edge;
+    if (position === null || edge === undefined) {
+      return position;
+    }
+    return (this.media?.currentTime ?? 0) > edge ? null : Math.max(position, edge - (this.config.liveSyncDuration ?? Infinity));
   }
 }
 
