@@ -10,6 +10,6 @@
 **Fix.** A last segment that already has the window's age when a server first lists it has an unknown age. The 15 s then count from that first playlist.
 Doing so for every segment was rejected: it would delay the [finished playlist of a rewind session](bug-endlist-at-restart.md) by 15 s at each new server.
 
-**Cost.** That delay remains after the restart of a holder, unless the server [has sent the tag before](bug-endlist-withdrawn.md).
+**Cost.** That delay remains only if [neither the server nor a holder has a record of the end](bug-endlist-withdrawn.md).
 
 **Test.** `TestPlaylistStaysOpenForItsBroadcasterAfterTheRestartOfAHolder`.

@@ -15,7 +15,28 @@ The delay does not start again for that number. The tag still needs a proof of t
 
 **Cost.** One more state file, which 074a7c2 does not read. It is written only when it changes, and no playlist waits for the write.
 
-**Open.** After a restart of both holders, a server without that record still delays the tag: one that crashed within 0.5 s of its first ended playlist, one that lost its disk, or one to which the session has moved.
-That needs the record at the holders and in the replication protocol, which was not tried. `TestPlaylistKeepsItsEndAtAServerWithoutItsRecord` is the expected failure.
-
 **Tests.** `TestPlaylistKeepsItsEndAfterTheRestartOfBothHolders`, `TestSessionKeepsItsEndListAfterTheRestartOfAllServers`.
+
+## At another server
+
+**How it showed.** A server without that record still delayed the tag. A later model-run test saw seven playlists lose it after a move.
+
+**Cause.** Each server counted both delays from its own observations. The age of the last segment is unknown if a restarted holder has sent it, and a server without reloads sees the end late.
+
+**Fix.** Each holder computes the deadline when it sees the end, keeps it in `held-streams.json`, takes an earlier one from its partner, and sends it with a listing.
+A server that is new to a session, and would leave an ended playlist open, first gets a listing from after its own sight of the end.
+
+| 12 ended sessions each reload at two other servers, one run each. Playlists without the tag, of 24 | Before | Now |
+|---|---|---|
+| No restart, or one after the tag | 0 | 0 |
+| All three servers restart after the tag | 23 | 0 |
+| The two other servers restart 3 s before the end | 17 | 0 |
+
+**Cost.** That first playlist can wait for a listing, and gets 503 without one. The stored deadline is a wall clock time, so a forward step during a holder's restart shortens the wait. A backward step cannot extend it beyond 15 s.
+074a7c2 ignores the new fields, and sends none.
+
+**Open.** The fix does not help if both holders restart between the last save and their write of the end, which takes up to 0.5 s. A third server may then know the segment's age, and send the tag before their deadline.
+`TestPlaylistKeepsItsEndIfBothHoldersRestartBeforeTheyStoreIt` is the expected failure. By reading, the deadlines of two servers also differ by the duration of a listing.
+
+**Tests.** `TestPlaylistKeepsItsEndAtAServerWithoutItsRecord`, `TestPlaylistKeepsItsEndAtAServerThatLastSawTheBroadcastLive`, `TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers`,
+`TestSessionKeepsItsEndListAtAnotherServerAfterTheRestartOfBothHolders`.
