@@ -9,6 +9,8 @@
 **Fix.** `classifyNamedFile` asks whether a run with that name can have produced the file at any time. Such a file is dropped once the current run has saved a later request.
 Unless it is a first file, it also needs the proof of a running encoder. Removing the limit for named runs was rejected: a restart with the same name and input would lose its first files.
 
+**Measured,** one run with four real ffmpeg processes, MPEG-TS and fMP4, with file 0 or 3 late by 220 s. Each late file got 409, and no other was rejected.
+
 **Cost.** After a run of over 210 s, a restart that reuses its name and loses its first file needs three files in a row.
 
 **Limit.** A first file that is over 210 s late still starts a broadcast if its run has stopped, or sends nothing in the next 8 s. A restart with the same name and input sends the same request.

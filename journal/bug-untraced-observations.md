@@ -54,7 +54,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A backup that is made while a restore awaits servers lacks the keys that only their disks have | By reading, at d28f9c4 |
 | A node that stalls for over 2 s in a fence [misses the restore with its keys](bug-restore-cuts-off-key-write-back.md). That a server with an empty disk served a missed takedown in a fence is [fixed](bug-missed-takedown-after-etcd-loss.md#a-majority-was-not-sufficient) | By reading, at f640765 |
 | 19 of about 37,000 reloads took 2.5 to 3.0 s, above the watch page's timeout. The 15 that were traced included a redirect | Five runs with faults at 12338f5 |
-| Seven playlists lost `EXT-X-ENDLIST`, although the holders never restarted together. The six that were traced followed a move | The same runs |
+| Seven playlists lost `EXT-X-ENDLIST`, although the holders never restarted together. The six that were traced followed a move | The same runs. [One cause is reproduced and fixed](bug-endlist-withdrawn.md#at-another-server). Two further runs of that workload before the fix, and two after it, lost no tag |
 | Two new, empty servers completed the majority of a holder that had missed a takedown | Once, after 0abbdba. [Fixed](bug-missed-takedown-after-etcd-loss.md#a-majority-was-not-sufficient): no majority ends the wait |
 | A restore may start while a server still lists a large table of takedowns, because that causes no write | By reading, at f640765 |
 | With 600 concurrent callers, takedowns almost stopped after about 16,700, and one failed for 60 s | Once at f640765, on busy cores. One repetition did not stall: 30,000 took about a minute, at a rate that fell from 860 to 440 per second. 997 calls got 503, and the slowest takedown needed 18.6 s with its repetitions. By reading, `ApplyTakedowns` and each write of `takedowns.json` copy the whole table |
