@@ -195,7 +195,7 @@ func (v *shapedViewer) readBody(response *http.Response, abandon func(), report 
 		v.reportFailure("segment %d with gap %q follows segment %d", number, gap, v.lastNumber)
 	}
 	if v.checkSkip(number); v.owedNumber == 0 {
-		v.owedNumber, v.hasMarker = number+1, true
+		v.owedNumber, v.hasMarker = number+1, v.lastNumber == 0 || expectedGap != "" // A join counts as a marker.
 	} else if !v.hasMarker && number > v.owedNumber { // A marker counts only if its own body, or a refusal, follows.
 		v.owedNumber, v.hasMarker = number, true
 	}
