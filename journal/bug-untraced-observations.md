@@ -35,7 +35,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A metadata node exited with 1 after SIGTERM | Once. [Reproduced and fixed](bug-metadata-exit-status.md) |
 | Five running broadcasts got `broadcast-interrupted` for 30 s, although all servers ran | Once in 49 runs, after a cut, a power failure and one empty disk |
 | Unnamed ffmpeg runs lost files and got wrong sections while saves took 7 to 40 s | Five overloaded runs, four with pauses, at 0ee05e0 and later. Not repeated on idle cores |
-| A viewer's 410 and `EXT-X-ENDLIST` do not wait until both holders have stored the end | By reading, at 8cc9ea1 |
+| A viewer's 410 and `EXT-X-ENDLIST` do not wait until both holders have stored the end | By reading, at 8cc9ea1. The tag now [comes at least 5 s after the end](bug-endlist-at-restart.md), and holders write their state every 0.5 s. The 410 still does not wait |
 | A join got 204 three seconds after the broadcast's end; four late HLS joiners got raid headers | Two runs with faults at 0ee05e0 |
 | Viewers skipped a fresh backlog, with a marker, while a region was down; 16 deliveries to stock viewers were late | Runs with overlapping faults at 0ee05e0 |
 | Writes to etcd resumed after 4.4 to 6.6 s when one member paused while another started | 3 of 8 trials at 0ee05e0, without a control |
@@ -46,7 +46,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
 | 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms. [Reproduced with a paused directory node, and fixed](bug-refusal-hides-takedown.md) |
 | A damaged copy counts as a copy until it is read | By reading, at c0ef4fe. [Reproduced, and fixed unless the log is large](bug-damaged-copy-counts.md) |
-| A holder's incomplete listing during a repair could lower a target duration (`addListing`) | By reading, at c0ef4fe |
+| A holder's incomplete listing during a repair could lower a target duration (`addListing`) | Reproduced in the package's fixture, where 9 falls to 2, and not tried on real processes. An incomplete listing raises `listedThrough` too. `TestTargetDurationOutlastsAnIncompleteListing` is the expected failure. No fix was tried |
 | A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe. [Reproduced and fixed](bug-drain-guards.md#the-guard-ignored-hosts) |
 | A first upload that got 401 seems to have left an empty live broadcast. After a restart, joins got the ended broadcast's last segment | Once, in seed 43111 at d28f9c4. [Reproduced and fixed](bug-refused-upload-starts-broadcast.md) |
 | Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4. [Reproduced and fixed](bug-health-calls-live-stream-offline.md) |
