@@ -328,3 +328,23 @@ func TestSecondRestoreKeepsAKeyThatFollowedATakedownWithoutAnOrder(t *testing.T)
 		}
 	})
 }
+
+// A server copies earlier replacements only to a new data-dir, and a drain hands none over.
+func TestReplacementOutlastsTheServersThatRanDuringIt(t *testing.T) {
+	t.Parallel()
+	k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
+	k.options = k.etcd.NewOptions(t, newMember("a"))
+	// After "wipe-server", the server has a position and no retained key, like one that was stopped during the replacement.
+	for _, step := range []string{"start", "key", "backup", "key", "stop", "wipe-server", "start", "stop", "loss", "restore", "start"} {
+		k.runStep(step)
+	}
+	actual := k.server.VerifyKey(t.Context(), "s", k.keys[0])
+	if !errors.Is(actual, metadata.ErrInvalidKey) {
+		requireSuccess(t, actual)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual == nil {
+			t.Error("VerifyKey of the revoked key = nil, expected ErrInvalidKey")
+		}
+	})
+}
