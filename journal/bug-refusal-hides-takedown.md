@@ -6,8 +6,9 @@
 
 **Cause.** A server consulted its own takedowns only after a directory node had confirmed that the stream was offline.
 
-**Fix.** Before it refuses a viewer, it checks whether a takedown covers that viewer's last segment.
+**Failed attempt.** With 851bd30, a server answered 410 instead of a refusal if a takedown covered the viewer's last segment. An independent, model-run test then got 410 from a drained server
+while a new broadcast was live, and 200 for the same request elsewhere, in 2 of 2 runs. The commit is reverted.
 
-**Cost.** Such a viewer also gets 410 instead of 503 if a new broadcast has begun. It has to join again.
+**Result.** Without a directory node, such a server cannot tell whether a new broadcast has begun. Its 503 delivers no segment and makes the viewer ask again, so it stays.
 
-**Test.** `TestResumeAfterTakedownGetsTheEndAtADrainedServerWithoutADirectoryAnswer`.
+**Test.** `TestResumeAfterTakedownIsRefusedAtADrainedServerWithoutADirectoryAnswer`.

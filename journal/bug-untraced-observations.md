@@ -44,7 +44,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | An unnamed fast ffmpeg run was saved before the named one that preceded it | Once in 983 files, at c0ef4fe |
 | After an upgrade of a stopped cluster that had also lost etcd, the next broadcast got 12 times 409 `stream-busy` | Traced in 2 of 2 runs. 074a7c2 stores an acknowledged end up to 500 ms late, so a kill in that time leaves a live record for the restore. It did not show after SIGTERM, or with d28f9c4 alone |
 | A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
-| 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms. [Reproduced with a paused directory node, and fixed](bug-refusal-hides-takedown.md) |
+| 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms. [Reproduced with a paused directory node](bug-refusal-hides-takedown.md), where 503 is the only safe answer |
 | A damaged copy counts as a copy until it is read | By reading, at c0ef4fe. [Reproduced, and fixed unless the log is large](bug-damaged-copy-counts.md) |
 | A holder's incomplete listing during a repair could lower a target duration (`addListing`) | Reproduced in the package's fixture, where 9 falls to 2, and not tried on real processes. An incomplete listing raises `listedThrough` too. `TestTargetDurationOutlastsAnIncompleteListing` is the expected failure. No fix was tried |
 | A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe. [Reproduced and fixed](bug-drain-guards.md#the-guard-ignored-hosts) |

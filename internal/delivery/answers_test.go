@@ -172,7 +172,8 @@ func TestResumeAfterTakedownGetsTheEnd(t *testing.T) {
 	})
 }
 
-func TestResumeAfterTakedownGetsTheEndAtADrainedServerWithoutADirectoryAnswer(t *testing.T) {
+// A server that cannot ask a directory node does not know whether a new broadcast has followed the takedown.
+func TestResumeAfterTakedownIsRefusedAtADrainedServerWithoutADirectoryAnswer(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		server := f.servers["b"]
 		link := replaceServer(f.joinViewers("a", 1)[0], "b")
@@ -181,9 +182,8 @@ func TestResumeAfterTakedownGetsTheEndAtADrainedServerWithoutADirectoryAnswer(t 
 		if err := server.DrainViewers(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		f.expectStatus(link, http.StatusServiceUnavailable)
 		server.options.Hub.ApplyTakedown(testStream, 2, 100)
-		f.expectStatus(link, http.StatusGone)
+		f.expectStatus(link, http.StatusServiceUnavailable)
 	})
 }
 

@@ -38,15 +38,10 @@ func (s *Session) admitViewer(ctx context.Context) error {
 
 // newOfflineProblem is the answer for a stream that is not live, and has nothing for the viewer in its window.
 func (s *Session) newOfflineProblem() *api.Problem {
-	if s.isEndedByTakedown() {
+	if s.Token != "" && s.service.options.Hub.IsTakenDown(s.Stream, s.after) {
 		return api.NewEndedProblem(s.Stream, s.after)
 	}
 	return api.NewOfflineProblem(s.Stream)
-}
-
-// isEndedByTakedown reports whether a takedown covers the last segment that the viewer has.
-func (s *Session) isEndedByTakedown() bool {
-	return s.Token != "" && s.service.options.Hub.IsTakenDown(s.Stream, s.after)
 }
 
 // routeEntry asks the directory whether this server, which has capacity, should start a replica for

@@ -93,9 +93,6 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		return s.newRedirect(target, string(reason))
 	}
-	if s.isEndedByTakedown() { // This answer needs neither a slot nor a directory node.
-		return api.NewEndedProblem(s.Stream, s.after)
-	}
 	if request.Kind != placement.ViewerNew {
 		return s.newRefusal(reason).WithRetryAfter(service.slots.scheduleRetry())
 	}
