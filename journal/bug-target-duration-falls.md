@@ -47,3 +47,22 @@ The redirect also ended blocking reloads for the session. It gained nothing, and
 Writing each rise to etcd before a playlist shows it would make the histories differ, but would stop playback during an etcd outage. It was not built.
 
 **Test.** `TestTargetDurationOutlastsTheLossOfItsSegmentAndOfTheServer` is an expected failure.
+
+## After an incomplete listing
+
+This was found by reading, and is open. `addListing` accepts a listing that lacks segments, so the value also falls if only a holder without the longest segment answers.
+
+**Attempt: require a complete listing.** `continuePlaylist` compared `completeThrough` instead of `listedThrough`. The expected failure's request then got 503, and the package's other tests passed.
+On three servers, a session had 40 segments, one of them of 9 s. All servers were killed, and both copies of one segment were damaged. After the restart, that segment was requested, and the session reloaded six times. One run each:
+
+| Damaged segment | Without the change | With it |
+|---|---|---|
+| That of 9 s | 200, with 2 instead of 9 | 503 |
+| One of 2 s | 200, with the correct 9 | 503 |
+
+The 503 lasted until the runs ended, over 30 s later, although new segments were saved. By reading, it lasts until the damaged segment expires. One lost segment that no live player needs any more
+would thus stop each older session that changes servers, for up to 5 minutes. That is worse than the lower value, so the change was removed.
+
+No narrower 503 separates the two rows: the server lacks exactly the missing segment's duration, as in the two histories above.
+
+**Test.** `TestTargetDurationOutlastsAnIncompleteListing` is an expected failure.

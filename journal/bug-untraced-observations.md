@@ -46,7 +46,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A drain failed, and 14 fetches got no answer | One run at c0ef4fe, on saturated cores |
 | 10 of 18 resumes of a taken-down stream at drained servers got `no-capacity` instead of 410 | One run at d172aec, with a round trip of 200 ms. [Reproduced with a paused directory node](bug-refusal-hides-takedown.md), where 503 is the only safe answer |
 | A damaged copy counts as a copy until it is read | By reading, at c0ef4fe. [Reproduced, and fixed unless the log is large](bug-damaged-copy-counts.md) |
-| A holder's incomplete listing during a repair could lower a target duration (`addListing`) | Reproduced in the package's fixture, where 9 falls to 2, and not tried on real processes. An incomplete listing raises `listedThrough` too. `TestTargetDurationOutlastsAnIncompleteListing` is the expected failure. No fix was tried |
+| A holder's incomplete listing during a repair could lower a target duration (`addListing`) | [Reproduced; the attempted fix failed](bug-target-duration-falls.md#after-an-incomplete-listing) |
 | A drain is accepted while the other host's only remaining server is down, and may then block new broadcasts | By reading, at c0ef4fe. [Reproduced and fixed](bug-drain-guards.md#the-guard-ignored-hosts) |
 | A first upload that got 401 seems to have left an empty live broadcast. After a restart, joins got the ended broadcast's last segment | Once, in seed 43111 at d28f9c4. [Reproduced and fixed](bug-refused-upload-starts-broadcast.md) |
 | Health said `live: false` with a save that was 0.6 s old | Once, just after a partition, in seed 4313 at d28f9c4. [Reproduced and fixed](bug-health-calls-live-stream-offline.md) |

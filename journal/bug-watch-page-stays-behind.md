@@ -8,6 +8,17 @@
 
 **Fix.** `ForwardSyncHls` keeps the position within `liveSyncDuration` of the end. Nothing changes while the target duration is below that.
 
-**Not changed.** After a reload without a new segment, hls.js waits half a target duration. With later segments of 2.4 to 4 s, the same test saw 3 of 5 pages stall for that reason. No fix was tried, and it has no test.
-
 **Test.** `TestWatchPageReturnsToTheNewestSegmentAfterAVeryLongOne`.
+
+## Slow reloads
+
+**How it showed.** With later segments of 2.4 to 4 s, the same test saw 3 of 5 pages stall. Pages also played taken-down video, or the source of a raid, for up to 12 s.
+
+**Cause.** After a reload without a new segment, hls.js waits half a target duration. It has no setting for that.
+
+**Fix.** While hls.js handles a loaded playlist, which is when it schedules the next reload, `ForwardSyncHls` shows it a target duration of at most 4 s. It then restores the value, which the page's stall timeout needs.
+With ffmpeg, one segment of 30 s and later ones of 3 s, six pages played the old video for up to 11.0 s after a takedown or raid before the fix, and up to 2.0 s after it, in one run each. The stalls were not measured again.
+
+**Cost.** A page of a stream with long segments now reloads about as often as one with segments of 2 s. Other pages that use hls.js keep that library's behavior.
+
+**Test.** `TestWatchPageNoticesATakedownAfterALongSegment`. Without the fix, the page stops after 11.9 s.

@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/testcluster"
@@ -19,15 +22,47 @@ func TestWatchPageReturnsToTheNewestSegmentAfterAVeryLongOne(t *testing.T) {
 	checkLatencyAfterLongSegment(t, 14)
 }
 
+// After a reload without a new segment, hls.js waits for half a target duration, which is 14 s here.
+func TestWatchPageNoticesATakedownAfterALongSegment(t *testing.T) {
+	t.Parallel()
+	const maxDelay = 8 * time.Second
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	segments := encodeBrowserSegments(t, 40, "64x36", "-c:a", "aac")
+	continueBroadcast := startSegmentBroadcast(t, c, "show", segments[:3], 3)
+	page := openWindow(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	page.waitForText("#status", "Waiting for the broadcaster")
+	page.runScript(`{
+		const emit = Hls.prototype.emit;
+		Hls.prototype.emit = function (event, name, data) {
+			const result = emit.call(this, event, name, data);
+			window.hasUnchangedReload ||= event === Hls.Events.LEVEL_LOADED && data.details.fragments.length === 4 && data.details.misses > 0;
+			return result;
+		};
+	}`)
+	continueBroadcast([]media.Segment{concatenateSegments(segments[3:17])}, 1)
+	runInWindow(page, chromedp.Poll[bool]("window.hasUnchangedReload"))
+	c.RunCommand("takedown", "show")
+	takenDownAt := time.Now()
+	page.waitForText("#status", "The stream is offline")
+	if delay := time.Since(takenDownAt); delay > maxDelay {
+		t.Errorf("the page stopped %v after the takedown, expected at most %v", delay, maxDelay)
+	}
+}
+
+func concatenateSegments(parts []media.Segment) (joined media.Segment) {
+	for _, part := range parts {
+		joined.Body, joined.Duration = append(joined.Body, part.Body...), joined.Duration+part.Duration
+	}
+	return joined
+}
+
 // checkLatencyAfterLongSegment joins partCount segments into one.
 func checkLatencyAfterLongSegment(t *testing.T, partCount int) {
 	browser := startBrowser(t)
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	segments := encodeBrowserSegments(t, 110, "160x90", "-c:a", "aac")
-	var long media.Segment
-	for _, part := range segments[3 : 3+partCount] {
-		long.Body, long.Duration = append(long.Body, part.Body...), long.Duration+part.Duration
-	}
+	long := concatenateSegments(segments[3 : 3+partCount])
 	continueBroadcast := startSegmentBroadcast(t, c, "show", segments[:3], 3)
 	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
 	page.waitForText("#status", "Waiting for the broadcaster")

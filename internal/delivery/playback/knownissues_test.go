@@ -1,10 +1,7 @@
 package playback
 
 import (
-	"net/http"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/knownissue"
@@ -27,29 +24,5 @@ func TestTargetDurationOutlastsAnIncompleteListing(t *testing.T) {
 		if actual != 9 {
 			t.Errorf("target duration = %d with a listing that lacks segment 1, expected 9", actual)
 		}
-	})
-}
-
-// A watch page that has played segments 1 to 3 joins again for the next broadcast.
-func TestJoinOfABroadcastWithLongSegmentsOmitsThePreviousBroadcast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.saveSegments(3, func(next *segment.Segment) { next.Duration = 10 * time.Second })
-		time.Sleep(time.Minute)
-		f.saveSegments(1, func(next *segment.Segment) { next.Duration, next.Discontinuity = 10*time.Second, true })
-		entry := f.sendGet("/hls/show/index.m3u8")
-		if entry.Code != http.StatusOK {
-			t.Fatalf("entry = %d %s, expected 200", entry.Code, entry.Body)
-		}
-		lines := strings.Fields(entry.Body.String())
-		playlist := f.sendGet(lines[len(lines)-1]).Body.String()
-		if !strings.Contains(playlist, "\n4.ts") {
-			t.Fatalf("playlist = %q, expected segment 4", playlist)
-		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if strings.Contains(playlist, "\n3.ts") {
-				t.Errorf("playlist = %q, expected a start at segment 4", playlist)
-			}
-		})
 	})
 }

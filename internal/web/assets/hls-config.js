@@ -2,7 +2,7 @@
 
 import { BODY_TIMEOUT_MS, PLAYLIST_TIMEOUT_MS, SEGMENT_TIMEOUT_MS } from "./session.js";
 
-/** @import { HlsConfig, LevelDetails, LoaderCallbacks, LoaderConfiguration, LoaderContext, LoadPolicy } from "hls.js" */
+/** @import { default as HlsInstance, HlsConfig, LevelDetails, LevelLoadedData, LoaderCallbacks, LoaderConfiguration, LoaderContext, LoadPolicy } from "hls.js" */
 /** @import { Session } from "./session.js" */
 
 /** The length of a live playlist. */
@@ -10,6 +10,7 @@ const RECENT_SEGMENT_COUNT = 15;
 const MIN_SEGMENT_SECONDS = 2;
 /** The length of the window. */
 const WINDOW_SECONDS = 300;
+const MAX_RELOAD_INTERVAL_SECONDS = 4;
 
 // While navigator.onLine is false, hls.js neither repeats a failed request nor changes its server, and has no setting for that.
 // The value says nothing about a cluster on loopback. For any other, that wait lets the buffer play through an outage.
@@ -30,6 +31,23 @@ export class ForwardSyncHls extends Hls {
       return position;
     }
     return (this.media?.currentTime ?? 0) > edge ? null : Math.max(position, edge - (this.config.liveSyncDuration ?? Infinity));
+  }
+
+  /**
+   * While it handles LEVEL_LOADED, hls.js schedules the next reload after half or all of the target duration, and has no setting for that.
+   * Only a reload shows a new segment, a takedown or a raid.
+   * @type {HlsInstance["trigger"]}
+   */
+  trigger(event, data) {
+    if (event !== Hls.Events.LEVEL_LOADED) {
+      return super.trigger(event, data);
+    }
+    const { details } = /** @type {LevelLoadedData} */ (data);
+    const { targetduration } = details;
+    details.targetduration = Math.min(targetduration, MAX_RELOAD_INTERVAL_SECONDS);
+    const hasListeners = super.trigger(event, data);
+    details.targetduration = targetduration;
+    return hasListeners;
   }
 }
 

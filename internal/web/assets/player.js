@@ -39,6 +39,10 @@ export class Player {
   #isPaused = false;
   /** @type {Position | undefined} Where the next join continues. */
   #position;
+  /** The last segment of the latest broadcast of this stream that has played to its end, or 0. */
+  #playedNumber = 0;
+  /** Whether audio and video share one SourceBuffer, as in fMP4. */
+  #hasMuxedBuffer = false;
   /** The current media playlist, which identifies the slot, or "". */
   #playlistUrl = "";
   /** The node of the current session or join. */
@@ -76,7 +80,10 @@ export class Player {
       }
     });
     video.addEventListener("error", () => this.#retryJoin(describeMediaError(video.error?.message ?? "")));
-    video.addEventListener("ended", () => this.#waitForBroadcast("The broadcast has ended"));
+    video.addEventListener("ended", () => {
+      this.#playedNumber = this.#hls?.latestLevelDetails?.endSN ?? this.#playedNumber;
+      this.#waitForBroadcast("The broadcast has ended");
+    });
     setInterval(() => this.#checkProgress(), 1000);
     setInterval(() => this.#reloadEndedPlaylist(), OFFLINE_RETRY_MS);
     this.#awaitSession(initialSession);
@@ -120,7 +127,7 @@ export class Player {
 
   joinStream() {
     this.#status ||= "Joining";
-    this.#awaitSession(openSession(this.#buildEntryUrl(this.stream, this.isLive), this.#position));
+    this.#awaitSession(openSession(this.#buildEntryUrl(this.stream, this.isLive), this.#position, this.#playedNumber));
   }
 
   /** Stops playback and releases the slot. */
@@ -179,6 +186,7 @@ export class Player {
     }
     this.#resetPosition();
     this.stream = target;
+    this.#playedNumber = 0;
     this.query.delete("signature");
     this.#status = "Joining";
     this.#playSession(session);
@@ -252,6 +260,7 @@ export class Player {
       if (!initialTracks) {
         initialTracks = names;
         this.hasAudio = Boolean(tracks.audio ?? tracks.audiovideo);
+        this.#hasMuxedBuffer = Boolean(tracks.audiovideo);
       } else if (names !== initialTracks) {
         this.#rejectedFragment ??= loadingFragment;
         hls.pauseBuffering(); // The buffer plays out, and the playlist still reloads.
@@ -404,7 +413,18 @@ export class Player {
       this.#status = "";
       this.#failureCount = 0;
       this.#progressAt = performance.now();
+      this.#flushDecoderAfterGap();
       this.#previousTime = video.currentTime;
+    }
+  }
+
+  /** Chromium plays the audio across a gap in the video, and shows no further frame until a seek. hls.js handles that only for separate buffers. */
+  #flushDecoderAfterGap() {
+    const { buffered, currentTime } = this.#video;
+    for (let index = 1; this.#hasMuxedBuffer && index < buffered.length; index++) {
+      if (this.#previousTime < buffered.start(index) && buffered.start(index) <= currentTime) {
+        this.#video.currentTime = currentTime;
+      }
     }
   }
 

@@ -51,14 +51,15 @@ function fetchEntry(entryUrl) {
  * Returns the time in playlist that is nearest to position, and the URI of its segment.
  * @param {string} playlist
  * @param {Position} [position] Default: the start of the last segment but one.
+ * @param {number} [playedNumber] The default start is after this segment, if playlist has a later one.
  */
-function findStart(playlist, position) {
+function findStart(playlist, position, playedNumber = 0) {
   const marginSeconds = 0.1; // The tracks of a segment start and end at slightly different times.
   let end = 0;
   const segments = [...playlist.matchAll(/#EXTINF:(.+),\n(.+)/g)].map(([, duration, uri]) => ({ uri, start: end, end: (end += Number(duration)) }));
   const requestedSeconds = position
     ? (segments.find(({ uri }) => parseInt(uri) >= position.segmentNumber)?.start ?? end) + position.offsetSeconds
-    : (segments.at(-2)?.start ?? 0);
+    : Math.max(segments.at(-2)?.start ?? 0, segments.find(({ uri }) => parseInt(uri) > playedNumber)?.start ?? 0);
   const hasExpiredPosition = position !== undefined && position.segmentNumber < parseInt(segments[0].uri);
   const startSeconds = hasExpiredPosition ? marginSeconds : Math.max(Math.min(requestedSeconds, end - marginSeconds), marginSeconds);
   return { startSeconds, hasExpiredPosition, uri: (segments.findLast(({ start }) => start <= startSeconds) ?? segments[0]).uri };
@@ -68,9 +69,10 @@ function findStart(playlist, position) {
  * Resolves once the viewer has a slot and a media playlist. Rejects with a StatusError or a network error.
  * @param {string} entryUrl
  * @param {Position} [position]
+ * @param {number} [playedNumber] See findStart.
  * @returns {Promise<Session>}
  */
-export async function openSession(entryUrl, position) {
+export async function openSession(entryUrl, position, playedNumber) {
   /** @type {Session["downloads"]} */
   const downloads = new Map();
   /** @type {(url: string, response: Response, extraTags?: string) => Promise<string>} */
@@ -84,7 +86,7 @@ export async function openSession(entryUrl, position) {
   const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl), startTag)).trim().split("\n").at(-1) ?? "";
   const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
   const playlist = await readPlaylist(variantUrl, playlistResponse);
-  const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position);
+  const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position, playedNumber);
   const url = new URL(uri, playlistResponse.url).href;
   const download = fetchResponse(url, SEGMENT_TIMEOUT_MS).then(async (response) => ({ response, data: await response.arrayBuffer() }));
   downloads.set(url, download);

@@ -1,0 +1,28 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"bitlark.example/bitlark/internal/testcluster"
+)
+
+// The next broadcast has only one segment, so the session starts with two that the page has played.
+func TestWatchPageDoesNotReplayThePreviousBroadcast(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	key, segments := c.CreateKey("show"), encodeBrowserSegments(t, 12, "64x36", "-c:a", "aac")
+	publisher := publishVideo(t, c, "show", key, segments[:3])
+	page := openWindow(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	page.waitForText("#details", "Server")
+	requireNoError(t, publisher.Close(t.Context()))
+	page.waitForText("#status", "The stream is offline")
+	page.recordFrameTimes()
+	publishVideo(t, c, "show", key, segments[4:5])
+	runInWindow(page, chromedp.Poll[bool](`frameTimes.some((seconds) => seconds > 8.5)`))
+	if seconds := runInWindow(page, chromedp.Evaluate[float64](`Math.min(...frameTimes)`)); seconds < 7 {
+		t.Errorf("the page showed the frame of %.1f s again, expected only those from 8 s", seconds)
+	}
+}
