@@ -64,5 +64,6 @@ The 503 lasted until the runs ended, over 30 s later, although new segments were
 would thus stop each older session that changes servers, for up to 5 minutes. That is worse than the lower value, so the change was removed.
 
 No narrower 503 separates the two rows: the server lacks exactly the missing segment's duration, as in the two histories above.
+Waiting only while one holder has not answered was not built. It would also wait while that holder is dead.
 
 **Test.** `TestTargetDurationOutlastsAnIncompleteListing` is an expected failure.
