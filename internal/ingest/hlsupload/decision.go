@@ -157,10 +157,12 @@ func (d *decision) addCandidate(f *file) {
 
 // classifyNamedFile judges a file with a run name that does not continue the current run. If a run with that name has passed
 // it over maxRequestDelay ago, a restart can have reused the name. That run has then stopped, and the restart has a first file.
+// A file that continues an earlier run can be late too, also if the current run has the same name or none.
 func (d *decision) classifyNamedFile(c *candidate) {
 	f := c.file
 	hasPassed := func(own *run) bool { return own.mayHaveProduced(f) && (own.hasEnded() || !own.leadsTo(f)) }
-	mayBeLate := slices.ContainsFunc(d.listRuns(), hasPassed)
+	isSuperseded := func(own *run) bool { return own.mayHaveProduced(f) && !d.current.isReplacedBy(f) }
+	mayBeLate := slices.ContainsFunc(d.listRuns(), hasPassed) || slices.ContainsFunc(d.earlier, isSuperseded)
 	c.isSuspect = d.hasLowerName(f) || (mayBeLate && !f.isFirst())
 	c.isProved = !c.isSuspect
 	c.isObsolete = ((d.hasLowerName(f) || mayBeLate) && d.current.newestAt.After(f.StartedAt)) ||
