@@ -27,5 +27,19 @@ A server with an earlier listing then starts the playlist later than one without
 Storing each segment's remaining time (reasoned) would still be wrong by the downtime, and would rewrite the state file of an idle stream twice a second.
 `TestListingKeepsTheExpiryIfBothHoldersRestartTogether` is an expected failure.
 
+**Attempt: wall clock times.** `held-streams.json` got each segment's expiry in Unix seconds, and a restarted holder listed that time if it was the earlier one. The retention did not change.
+The expected failure's promise then held. Three servers were killed 60 s after a session's first segments. With the change, a new rewind playlist omitted those from 300 s on; without it, they were still listed at 319 s (one run each).
+A step of the clock during the restart was simulated in virtual time, by shifting the stored times of 100 segments:
+
+| Step | Listed as unexpired | Error of the oldest expiry |
+|---|---|---|
+| None | 100 | 0 |
+| 15 minutes forward | 0 | 15 minutes early |
+| 15 minutes back | 100 | 200 s late, as without the change |
+
+Machines that start with a fast clock would thus drop an intact window from the rewind playlist, whose length must not depend on the wall clock. A process cannot tell that step from 15 minutes of downtime,
+after which the same answer is correct. The stream's entry also grew from 271 to 1,780 bytes, and `TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders` failed, because segments kept ageing across its restarts. The change was removed.
+A clock that counts from the machine's boot was not tried; it would cover only restarts without a reboot.
+
 **Tests.** `TestListingKeepsTheExpiryAcrossARestartOfOneHolder`, `TestListingReturnsNoSegmentToTheWindowAfterARestartOfBothHolders`,
 `TestListingKeepsTheExpiryIfOnlyTheRestartedHolderAnswers`, `TestListingKeepsTheExpiryAcrossARollingRestart`. Without the merge, the last two list an expiry that is 70 s late, in virtual time.
