@@ -18,11 +18,21 @@ func (s *stream) needsConfirmation(request *queuedRequest, outcome *Outcome) boo
 	isIgnoredEnd := request.End && !outcome.Redirected && !hasEnded(s.record, request.BroadcastID)
 	isCompetitor := outcome.Problem != nil && outcome.Problem.Type == api.ProblemStreamBusy
 	isLateRetry := outcome.Number != 0 && !request.retainedAt.IsZero()
-	return (isIgnoredEnd || isCompetitor || isLateRetry) && !s.isConfirmed(request)
+	return (isIgnoredEnd || isCompetitor || isLateRetry || outcome.Number != 0 && s.isUnconfirmedTail(request)) && !s.isConfirmed(request)
+}
+
+// isUnconfirmedTail reports whether request uploads the tail of the record, and the backup may not have entered the epoch.
+// The backup writes its receipt when it enters the epoch, so the acknowledgement waits.
+func (s *stream) isUnconfirmedTail(request *queuedRequest) bool {
+	tail := s.record.Tail
+	return s.role == roleOwner && s.confirmedAt.IsZero() && !request.End && request.BroadcastID == tail.BroadcastID && request.Index == tail.Index
 }
 
 // isConfirmed relies on the order of one connection: the backup gets a Retain before a later ping.
 func (s *stream) isConfirmed(request *queuedRequest) bool {
+	if s.isUnconfirmedTail(request) {
+		return false
+	}
 	if !request.retainedAt.IsZero() {
 		return s.confirmedAt.After(request.retainedAt)
 	}

@@ -11,21 +11,34 @@ import (
 	"bitlark.example/bitlark/internal/knownissue"
 )
 
-func TestRestartedOwnerServesTheSegmentOfATakeoverAlone(t *testing.T) {
+// readTakeoverTailAfterCrash crashes both holders at the acknowledgement of a takeover's tail, and restarts the one with holderIndex.
+func readTakeoverTailAfterCrash(t *testing.T, holderIndex int, backupWriteDelay time.Duration) ingestpb.ReadStatus {
+	t.Helper()
 	sim := startIdleBroadcast(t)
 	sim.hasLostData = true // Keeps every disk intact.
 	owner, epoch := sim.listHolders()[0], sim.record.Epoch
 	sim.listHolders()[1].crashProcess(time.Hour)
-	number := sim.waitForOutcome(owner.submitRequest(newRequest("a", 1))).Number
+	upload := owner.submitRequest(newRequest("a", 1))
+	for deadline := sim.now.Add(10 * time.Second); sim.record.Epoch == epoch && sim.now.Before(deadline); {
+		sim.runFor(100 * time.Microsecond)
+	}
+	sim.listHolders()[1].diskHangsUntil = sim.now.Add(backupWriteDelay)
+	number := sim.waitForOutcome(upload).Number
 	if tail := sim.record.Tail; number != 2 || tail.Number != 2 || tail.Epoch != epoch {
 		t.Fatalf("number = %d with record %+v, expected a takeover with the tail 2", number, sim.record)
 	}
 	sim.metadataDownUntil = sim.now.Add(time.Hour)
-	sim.listHolders()[1].crashProcess(time.Hour)
-	owner.crashProcess(0)
+	holders := sim.listHolders()
+	holders[1-holderIndex].crashProcess(time.Hour)
+	holders[holderIndex].residue = disk{} // A power loss drops the unfinished writes.
+	holders[holderIndex].crashProcess(0)
 	sim.runFor(time.Second)
-	if actual := owner.node.LookUpSegment(sim.now, streamName, number).Status; actual != ingestpb.ReadStatus_READ_STATUS_STORED {
-		t.Errorf("status of number %d = %v, expected it to be stored", number, actual)
+	return holders[holderIndex].node.LookUpSegment(sim.now, streamName, number).Status
+}
+
+func TestRestartedOwnerServesTheSegmentOfATakeoverAlone(t *testing.T) {
+	if actual := readTakeoverTailAfterCrash(t, 0, 0); actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+		t.Errorf("status of number 2 = %v, expected it to be stored", actual)
 	}
 }
 
@@ -55,6 +68,43 @@ func TestRestoreKeepsASegmentThatOnlyALostBackupHasDelivered(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if actual := owner.node.LookUpSegment(sim.now, streamName, 2).Status; actual != ingestpb.ReadStatus_READ_STATUS_STORED {
 			t.Errorf("status of number 2 = %v, expected it to be stored", actual)
+		}
+	})
+}
+
+func TestRestartedBackupServesTheSegmentOfATakeoverAlone(t *testing.T) {
+	if actual := readTakeoverTailAfterCrash(t, 1, 0); actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+		t.Errorf("status of number 2 = %v, expected it to be stored", actual)
+	}
+}
+
+func TestRestartedBackupWithASlowDiskServesTheSegmentOfATakeoverAlone(t *testing.T) {
+	actual := readTakeoverTailAfterCrash(t, 1, time.Second)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+			t.Errorf("status of number 2 = %v, expected it to be stored", actual)
+		}
+	})
+}
+
+// The owner has a pending segment that its backup has never received.
+func TestRestoreContinuesABroadcastWhoseBackupHasLostItsDisk(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.hasLostData = true
+	owner, backup := sim.listHolders()[0], sim.listHolders()[1]
+	sim.metadataDownUntil = sim.now.Add(5 * time.Second)
+	backup.crashProcess(5 * time.Second)
+	backup.disk, backup.residue = disk{}, disk{}
+	owner.submitRequest(newRequest("a", 1))
+	sim.runFor(4 * time.Second)
+	sim.restoreProvisionally(sim.record)
+	sim.record.IsProvisional = false
+	sim.runFor(20 * time.Second)
+	outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
+	sim.requireNoViolation(t)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if outcome.Problem != nil {
+			t.Errorf("retry has problem %v, expected it to be saved", outcome.Problem)
 		}
 	})
 }
