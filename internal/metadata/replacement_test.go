@@ -15,7 +15,7 @@ import (
 )
 
 // replacementCase describes a new process with the ID of the server "a", which does not answer.
-type replacementCase struct{ hasSameAddress, hasDataDirectory, isConnectionRefused bool }
+type replacementCase struct{ hasSameAddress, hasDataDirectory, hasStopped bool }
 
 // startReplacement returns once the process has registered, or has begun its third attempt.
 func startReplacement(t *testing.T, test replacementCase) (replacement, bystander *metadata.Client, isRegistered bool) {
@@ -33,7 +33,7 @@ func startReplacement(t *testing.T, test replacementCase) (replacement, bystande
 	}
 	var attemptCount atomic.Int64
 	options.IsRunning = func(context.Context, cluster.Member) bool { attemptCount.Add(1); return false }
-	options.HasStopped = func(context.Context, cluster.Member) bool { return test.isConnectionRefused }
+	options.HasStopped = func(context.Context, cluster.Member) bool { return test.hasStopped }
 	replacement, err := metadata.NewClient(options)
 	requireSuccess(t, err)
 	peertest.StartService(t, replacement.Run)
@@ -58,7 +58,7 @@ func TestReplacementOfASilentServerWaitsForItsRemoval(t *testing.T) {
 
 func TestReplacementOfAStoppedServerNeedsNoRemoval(t *testing.T) {
 	t.Parallel()
-	if _, _, isRegistered := startReplacement(t, replacementCase{isConnectionRefused: true}); !isRegistered {
+	if _, _, isRegistered := startReplacement(t, replacementCase{hasStopped: true}); !isRegistered {
 		t.Error("the replacement waits, although its predecessor has stopped")
 	}
 }

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"encoding/binary"
-	"errors"
-	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -41,11 +39,11 @@ func newBootProbe(options peer.Options) func(context.Context, cluster.Member) bo
 	}
 }
 
-// newStopProbe returns a metadata.Options.HasStopped that dials with options.
+// newStopProbe returns a metadata.Options.HasStopped that dials with options. ECONNREFUSED is no proof, because a firewall can cause it.
 func newStopProbe(options peer.Options) func(context.Context, cluster.Member) bool {
 	return func(ctx context.Context, registered cluster.Member) bool {
 		bootID, err := readBootID(ctx, options, registered)
-		return errors.Is(err, syscall.ECONNREFUSED) || err == nil && bootID != registered.BootID
+		return err == nil && bootID != registered.BootID
 	}
 }
 

@@ -159,8 +159,9 @@ func TestSecondProcessWithOneIDFails(t *testing.T) {
 	c.CheckCommandFails(expected+c.GetFlag(original.ID, "peer-address"), c.GetNode("copy").Argv[1:]...)
 	waitForServerState(t, c, original.ID, api.NodeServing)
 
-	// A paused process cannot be told from a dead one, so it loses the ID and exits when it resumes.
+	// A paused process cannot be told from a dead one, so it can be removed, loses the ID and exits when it resumes.
 	c.SignalNode(original.ID, syscall.SIGSTOP)
+	testwait.WaitUntil(t, progressTimeout, func() error { return c.NewCommand("remove", original.ID).Run() })
 	c.RestartNodes("copy")
 	c.SignalNode(original.ID, syscall.SIGCONT)
 	c.WaitForExit(original.ID, progressTimeout)
