@@ -114,6 +114,9 @@ func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTa
 
 // recoverTakedowns returns a handler that refuses playback while other servers may have takedowns that etcd has lost.
 func (s *server) recoverTakedowns(next http.Handler) http.Handler {
+	if len(s.metadata.GetRetainedHistory().Servers) == 0 { // A recovery in the fence has awaited no former server, but the restore names them.
+		s.process.areTakedownsRecovered.Store(false)
+	}
 	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsRecoveryPending() }
 	transport := s.network.NewHTTPTransport(admin.Protocol)
 	recovery := admin.TakedownRecovery{

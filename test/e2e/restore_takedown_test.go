@@ -104,7 +104,7 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst, i
 }
 
 func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
-	for _, variant := range []string{"in the fence", "after the restore", "empty disk", "data-dir of 074a7c2"} {
+	for _, variant := range []string{"in the fence", "after the restore", "empty disk", "empty disk through the restore", "data-dir of 074a7c2"} {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
@@ -126,7 +126,7 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 			c.WipeDisk(etcdID)
 			c.RestartNodes(etcdID)
 			for _, id := range outdated {
-				if variant == "empty disk" && id != stream.Backup {
+				if strings.HasPrefix(variant, "empty disk") && id != stream.Backup {
 					c.WipeDisk(id)
 				} else if variant == "data-dir of 074a7c2" {
 					if err := os.Remove(filepath.Join(c.GetFlag(id, "data-dir"), "retained-history.json")); err != nil {
@@ -138,6 +138,13 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 				c.RunCommand("etcd", "restore", backupPath)
 			}
 			c.RestartNodes(outdated...)
+			if variant == "empty disk through the restore" {
+				emptyServer := outdated[1-slices.Index(outdated, stream.Backup)]
+				waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "")
+				c.RunCommand("etcd", "restore", backupPath)
+				waitForStateFile(t, c, emptyServer, "retained-history.json", "number_floor", true)
+				waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "")
+			}
 			for _, id := range slices.Repeat(outdated, 2) {
 				if status, _, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", nil); status != http.StatusServiceUnavailable {
 					t.Fatalf("segment 1 at %s = %d, expected 503", id, status)
