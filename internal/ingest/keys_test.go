@@ -42,10 +42,12 @@ func TestOwnerLoadsItsKeyWithoutAnUpload(t *testing.T) {
 type revokingMetadata struct {
 	Metadata
 	isRevoked, isKeyReplaced *atomic.Bool
+	swapDelay                time.Duration
 }
 
 func (m revokingMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error) {
 	m.isRevoked.CompareAndSwap(false, record.BroadcastID == "revoked")
+	time.Sleep(m.swapDelay)
 	return m.Metadata.SwapStream(ctx, record)
 }
 
@@ -61,17 +63,20 @@ func (m revokingMetadata) VerifyKey(_ context.Context, stream, key string) error
 }
 
 func TestFirstUploadThatGets401LeavesNoLiveBroadcast(t *testing.T) {
-	for earlierCount := range uint64(2) {
+	for _, test := range []struct {
+		earlierCount uint64
+		swapDelay    time.Duration
+	}{{0, 0}, {1, 0}, {0, 300 * time.Millisecond}, {1, 300 * time.Millisecond}} {
 		runInBubble(t, func(t *testing.T) {
 			c, isRevoked, isKeyReplaced := startCluster(t, 1, 2), new(atomic.Bool), new(atomic.Bool)
 			c.changeOptions = func(options *Options) {
-				options.Metadata = revokingMetadata{options.Metadata, isRevoked, isKeyReplaced}
+				options.Metadata = revokingMetadata{options.Metadata, isRevoked, isKeyReplaced, test.swapDelay}
 			}
 			for index, server := range c.servers {
 				server.stop()
 				c.startServer(index, memfs.New())
 			}
-			if earlierCount > 0 {
+			if test.earlierCount > 0 {
 				c.servers[0].publishSegments(t, 0, 0)
 				time.Sleep(2 * time.Minute) // That broadcast ends.
 			}
@@ -81,7 +86,7 @@ func TestFirstUploadThatGets401LeavesNoLiveBroadcast(t *testing.T) {
 				t.Fatalf("record = %+v, expected it not to be live", record)
 			}
 			isKeyReplaced.Store(true)
-			c.servers[0].expectSaved(t, "revoked", 0, http.StatusCreated, earlierCount+1)
+			c.servers[0].expectSaved(t, "revoked", 0, http.StatusCreated, test.earlierCount+1)
 		})
 	}
 }

@@ -146,6 +146,9 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
 	case request.assigned == entryKey{} && request.IsKeyCurrent != nil && !request.IsKeyCurrent(cmp.Or(s.roleRevision, s.record.Revision)):
+		if s.access.swap != nil { // It may start the broadcast of request, which Outcome.Record must show.
+			return nil
+		}
 		return &Outcome{NeedsKey: true}
 	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
 		return nil
