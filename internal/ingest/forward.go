@@ -185,6 +185,9 @@ func (s *Service) listUploadURLs(stream string, route *ingestpb.Route) []string 
 			urls = append(urls, member.PublicURL)
 		}
 	}
+	if len(urls) == 0 && owner.PublicURL != "" { // After a restore all may be recovering, which stops only playback.
+		return []string{owner.PublicURL}
+	}
 	return urls
 }
 

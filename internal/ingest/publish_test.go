@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -179,5 +180,18 @@ func TestRetryRestartsRetention(t *testing.T) {
 		server.expectSaved(t, "a", 0, http.StatusOK, 1)
 		time.Sleep(segment.WindowDuration)
 		server.expectWindow(t, 30)
+	})
+}
+
+func TestAcknowledgementNamesTheOwnerWhileAllServersAreRecovering(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		for index := range c.servers {
+			c.metadata.updateMember(index, func(member *cluster.Member) { member.CertificateUnusable = true })
+		}
+		actual := c.servers[0].expectSaved(t, "a", 0, http.StatusCreated, 1).UploadURLs
+		if owner, _ := c.getHolders(); len(actual) != 1 || actual[0] != owner.options.Self.PublicURL {
+			t.Errorf("upload URLs = %v, expected the owner's", actual)
+		}
 	})
 }
