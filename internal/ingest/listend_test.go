@@ -3,6 +3,7 @@ package ingest
 import (
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
@@ -38,6 +39,7 @@ func TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers(t *testing.T) {
 				end := segment.BroadcastEnd{LastNumber: 1, ReturnDeadline: time.Now().Add(segment.EndListDelay)}
 				time.Sleep(2 * time.Second)
 				c.servers[0].endBroadcast(t, "a")
+				synctest.Wait() // The answer does not wait for the backup, which may answer a listing first.
 				c.expectListedEnd(t, end)
 				time.Sleep(2 * time.Second)
 				replaceProcesses(c)
@@ -48,6 +50,7 @@ func TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers(t *testing.T) {
 				time.Sleep(2 * segment.EndListDelay)
 				c.expectListedEnd(t, segment.BroadcastEnd{})
 				c.servers[0].endBroadcast(t, "b")
+				synctest.Wait()
 				c.expectListedEnd(t, segment.BroadcastEnd{LastNumber: 2, ReturnDeadline: time.Now().Add(segment.RestartDelay)})
 			})
 		})
