@@ -156,3 +156,4 @@ the cores. The load generator was 1.2 s late, and the run had 1,380 violations. 
 `TestMovesResumeGraduallyAfterCongestion` and `TestTokenOutlastsOnlyTheCongestionOfMostServers`. `TestEveryViewerReturnsAfterARestartAtAnyLoad` guards the limit of handshakes, which did not change.
 
 `TestViewersReturnWithinTheExcusedTimeAfterARestart`, `TestDisplacedViewersResumeInTimeOnBusyCores`, `TestRefusedJoinsDelayNoAdmittedViewerOnBusyCores` and `TestViewersRecoverInTimeBehindADeepPacketQueue` are expected failures. All are models around the real rules.
+So is `TestEvacuatedViewersDoNotTimeOutAtARunningServer`, in which the real limit of handshakes alone causes timeouts at a running server. It does not show that the runs with millions of viewers had that cause.

@@ -1,7 +1,7 @@
 # Split votes prolong etcd's election (open)
 
 **Found by** the project's own fault runs. In 1 of 12 cuts of a region, the two remaining etcd members split their votes five times. The election took 5.3 s, and streams with a holder in that region were stale meanwhile.
-The promises excuse that, so it has no expected failure.
+The promises excuse that. The expected failure is `TestMembersThatDrawEqualTimeoutsElectALeaderInTime`: raft itself, with the product's timeouts and forced equal draws, has no leader after 6 s and 9 terms.
 
 **Cause.** In raft 3.7.0, `reset` draws each timeout from `crypto/rand`, anew for every term: 10 to 19 ticks of 50 ms here. So members share no seed. But a pre-vote binds nobody, so two members whose timeouts end within about the delay
 between them both pass it, and both vote for themselves. The range of 450 ms is only two of the longest round trips.

@@ -50,3 +50,13 @@ early reset too, which met the bound if the link collapsed before the body. It w
 Until it ends, a dip is the same as a collapse, and refusing both drops a viewer whose body would be in time (`TestMeasuringViewerKeepsItsBodyThroughADipOfItsLink`). After a collapse late in a body, no refusal can arrive in time at all.
 
 **Tests.** `TestViewerResumesInTimeAfterAnyFailureOfItsServer` and `TestMeasuringViewerWhoseLinkCollapsesIsRefusedInTime`, with expected failures for the open cases, and `TestSaturatedServerRepeatsIts102WithinTheViewersTimeout`.
+
+## The original 6 s across a server's failure: open
+
+Since 074a7c2 the 6 s need a link of twice the bitrate. In `TestViewerOnAnAdequateLinkStaysFreshAcrossAPauseOfItsServer`, an expected failure, a body of 1.8 s stops before its last byte, and the segment arrives after 6.43 s.
+The viewer would have to ask elsewhere before its timeout. Earlier releases did, and [opened 71,000 connections for 7,600 viewers](corrected-promises.md) in one CPU shortage. No new attempt was made.
+
+## A slow link's segment after 6.3 s: open
+
+[One lab run](delivery-rules.md) had a body that began at an age of 2.3 s and took 4 s. In virtual time, an idle server reset all eight such polls and resumes at 5 s. Four joins completed at 6.32 s, which a first body may.
+A busy server extends the deadline for a link that it last measured as adequate: `TestBusyServerCompletesNoLateBodyOnALinkThatHasSlowed` is an expected failure on that choice. Whether the lab's case was either of these is unknown. No fix was tried.
