@@ -13,3 +13,11 @@ A swap that compares the key was considered and not built, because the key can a
 **Cost.** One more swap in that race. The stream is live between the two swaps, and until the timeout if the owner or etcd fails just then, like any broadcast whose first save fails. The key was valid when the upload arrived.
 
 **Tests.** `TestFirstUploadThatGets401LeavesNoLiveBroadcast`, `TestStartOfABroadcastWithASegmentIsNotCanceled`.
+
+## A 401 during the swap
+
+**Found by** an independent, model-run test of that fix: 2 of 11 streams stayed live. If the key changed while the swap was in flight, the 401 preceded the record that showed the start.
+
+**Fix.** The refusal waits for the swap. None of 28 streams then stayed live. The test has two cases with a slow swap. A cancellation without that wait passed two real runs, but failed the test, because it could precede the swap too.
+
+**Lead, by reading only.** If the swap names another owner, that one refuses the redirected upload at its first check of the key and cancels nothing. A cancellation there would be open to requests without any valid key.

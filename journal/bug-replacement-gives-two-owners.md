@@ -7,9 +7,9 @@ and the old owner answered 404 for the other side's segments. After a partition 
 
 **Cause.** Registration took an unanswered probe for a stopped process. Jumps, votes and revocations all take a new boot ID for proof that the old process has ended.
 
-**Fix.** A server with an empty `data-dir` and a new `peer-address` registers only if the old address refuses the connection or answers with another boot ID, or after `bitlark remove`. Until then it waits and logs why.
+**Fix.** A server with an empty `data-dir` and a new `peer-address` registers only if the old address answers with another boot ID, or after `bitlark remove`. Until then it waits and logs why.
 The case then had one owner and no 404, with three and with nine servers, and the original kept running. The variant of 380 s was not repeated. A replacement still waited after its own restart, and served 2.6 s after the removal.
-A refused connection, a moved disk, and an empty disk at the same address needed no removal.
+A moved disk and an empty disk at the same address needed no removal.
 
 | Option | Why not |
 |---|---|
@@ -17,9 +17,19 @@ A refused connection, a moved disk, and an empty disk at the same address needed
 | Also wait with a used `data-dir` | Every container that restarts with its volume and a new address would need an operator |
 | Also wait at the same address | The probe reaches the new process. Every replaced disk would need an operator |
 
-**Cost.** An empty replacement of a silent host needs `bitlark remove`, or a new `id`.
+**Cost.** An empty replacement at a new address needs `bitlark remove`, or a new `id`.
 
 **Still open.** The last two rows: a DNS name that moves to the replacement, or a copy of a running server's disk. Each gives the same observations as an ordinary restart.
 `TestReplacementWithTheAddressOrACopiedDiskOfASilentServerWaits` is the expected failure. By reading, the rule also needs the old registration, which an etcd that has lost its data lacks.
 
 **Tests.** `TestReplacementOfASilentServerWaitsForItsRemoval`, `TestReplacementOfAStoppedServerNeedsNoRemoval`.
+
+## A firewall that rejects
+
+**Found by** an independent, model-run test of the first fix, which took a refused connection for proof of a stopped process. With nftables `reject` instead of `drop`, both sides acknowledged uploads in 2 of 2 runs.
+
+**Fix.** `ECONNREFUSED` is no longer proof. In one run of that case, the stream had one owner and 27 of 27 fetches got 200. The cost is a `bitlark remove` also after a crash on a reachable host.
+
+**Test.** `TestRefusedConnectionDoesNotProveThatAServerHasStopped`.
+
+**Leads, by reading only.** `Revoker.isGone` and `pollUploads` take a refused connection to a node without a lease for its end. Behind such a firewall, a revocation could be confirmed while a holder still saves, and a health report could omit `incomplete`.
