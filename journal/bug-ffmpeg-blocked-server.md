@@ -25,5 +25,26 @@ With two such clusters on three cores, saves took up to 15 s, and 12 and 49 of 1
 
 A second independent, model-run test of the fix lost 1 of 1,080 files with a cut, and none with a pause, on shared cores. That file got 409 after 11.4 s, and its neighbours took 8 to 12 s.
 In a simulation with files of 2 s, a run's first file is saved if its server is blocked for 10 s after its arrival, and lost from 11 s on: its successor has then waited its 8 s at another server, and starts the run.
-No acknowledged file is lost. A longer wait was not tried. It would leave the successor as little as 2 s of its 15 s for its own save, and stall the stream for as long whenever the other server has crashed.
+No acknowledged file is lost.
 `TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer` is the expected failure.
+
+**Attempt.** In `computeDelay`, a named file waited 13 s for a recorded predecessor instead of 8 s. That passes the expected failure and the package's other tests.
+On real processes, one file of an ffmpeg run went to a server whose packets to both holders were dropped. One run of each case:
+
+| Case | Present code | Attempt |
+|---|---|---|
+| Blocked for 12 s | The file gets 409 | All saved |
+| Blocked for 17 s | Not run | The file gets 503 |
+| The server is killed after 3 s | The file is lost, and its successor waits 8.0 s | The file is lost, and its successor waits 13.1 s |
+
+The successor then has 2 s left, which is too little to start a run far from etcd. In a simulation whose first file never leaves its server, these of the 15 later files were lost too:
+
+| Round trip to etcd's leader | 80 ms | 150 ms | 250 ms | 300 ms | 400 ms |
+|---|---|---|---|---|---|
+| Present code | 0 | 0 | 0 | 0 | 1 |
+| Attempt | 0 | 1 | 4 | 2 | 3 |
+
+It moves the limit by 5 s, and loses files at healthy servers, so it was dropped.
+
+**No wait removes the limit.** Only the blocked server has the body, ffmpeg does not repeat it, and the others cannot tell whether that server will return.
+If they wait without a limit, its crash stops the stream. If they save the successor, the file can no longer be saved in order.

@@ -63,8 +63,21 @@ The tests of a blocked server now begin with a stream that has a record, because
 ## Open: from about 400 ms
 
 The first files can still get 503, as in that one real run. The simulation omits calls, and saves two runs of 12 files whole up to 700 ms. At 800 ms it can lose all of the second run, and at 1.3 s it saves nothing.
-No further fix was tried. `TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd` is the expected failure, at 1.1 s.
+`TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd` is the expected failure, at 1.1 s.
 
 ## Effect on restarts during a fault
 
 After the first fix, the real test of named restarts at 80 ms lost 0 of 1,080 files in two runs with cuts and one with pauses. A fourth run, with cuts, shared its four cores with other clusters and lost 797. Its saves took over 15 s before the first fault.
+
+**Attempt.** A file got 45 s instead of 15 s (`saveTimeout`), and a directory node waited 50 s for a server instead of 20 s (`attemptTimeout`).
+The real runs had four ffmpeg streams with two named runs each, at one server behind a proxy that delayed its connection to a single etcd member. A read at a follower takes up to four round trips, so 1.6 s stands for 400 ms. One run of each:
+
+| Setting | Lost with the present code | Lost with the attempt |
+|---|---|---|
+| Simulated, 800 ms, 1.1 s and 1.2 s | 12 of 24 | 0 |
+| Simulated, 1.3 s | 24 of 24 | 24 |
+| Real, proxy's round trip 1.6 s | 0 of 96, longest wait 12.8 s | 0, 14.2 s |
+| Real, 2.4 s and 3.2 s | 96 of 96 | 96, each after 45 s or more |
+
+It passes the expected failure, but saved no further file in these real runs. The call that fails at 2.4 s was not traced, and delays between 1.6 and 2.4 s, where it may help, were not run.
+It also triples the time for which each body is held during an outage. It was dropped.

@@ -13,6 +13,38 @@ Unless it is a first file, it also needs the proof of a running encoder. Removin
 
 **Cost.** After a run of over 210 s, a restart that reuses its name and loses its first file needs three files in a row.
 
-**Limit.** A first file that is over 210 s late still starts a broadcast if its run has stopped, or sends nothing in the next 8 s. A restart with the same name and input sends the same request.
-
 **Tests.** `TestFileOfANamedRunIsRejectedAfterAnyDelay`, in which 7 of 8 cases fail without the fix, and `TestRestartThatReusesTheNameOfALongRunLosesNothing`.
+
+## Second fix: the next run has the same name, or none
+
+The same test delayed the last file of a killed named run by 20 s. Its old video was saved as the newest segment of the next run, and an fMP4 run with the same name got 400 from then on.
+
+**Cause.** A file that continued an earlier run was suspect only if its name was lower than the current one. Otherwise it resumed its run alone, after 8 s.
+
+**Fix.** Any file that an earlier run can have produced may be late, unless its name is higher than that of a named current run.
+
+**Measured** with 14 real ffmpeg streams, one run each. Before, the 4 streams of this case failed. Now their late file gets 409, and no other of their files is rejected. The other 10 streams pass both times.
+
+**Cost.** A stalled named run that an unnamed one, or one with its name, has followed needs three files in a row to resume, and gets 409 while that run sends.
+
+**Tests.** `TestLastFileOfAKilledNamedRunIsRejectedWithAnyNameOfTheNextRun`, in which 8 of 12 cases fail without the fix, and `TestStalledNamedRunResumesAfterAnUnnamedRun`.
+
+## Open: a late first file
+
+A first file that is over 210 s late starts a broadcast if its run has stopped, or sends nothing in the next 8 s. `TestVeryLateFirstFileOfAStoppedNamedRunStartsNoBroadcast` is the expected failure.
+
+**Attempt.** The limit of 210 s was removed for named runs. One run with real ffmpeg, a run of four files, and a delay of 224 s:
+
+| Case | Present code | Attempt |
+|---|---|---|
+| Late first file, MPEG-TS | Saved | 409 |
+| Late first file, fMP4 | 400 | 409 |
+| Restart with the same name and input, either container | 6 of 6 files saved | 2 of 6. Four got 200 with their old numbers |
+
+It exchanges a fault of a proxy for a loss without any fault, so it was dropped.
+
+**No rule is exact.** An MPEG-TS restart with the same name and input that is killed between its first file and its playlist sends the same request at the same time. One must be saved and the other rejected.
+A rule can only select the error. Requiring a playlist or a successor would select the other one, and was not built.
+
+The same holds after any delay if the late file is the only one of its run, and the next run has the same name or none. No server knows the killed run, so the file passes for a new encoder.
+In a simulation, MPEG-TS saves it between the next run's files. `TestLateOnlyFileOfANamedRunDoesNotInterruptARunWithTheSameName` is the expected failure. A higher name for the next run avoids it.

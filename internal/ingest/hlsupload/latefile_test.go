@@ -106,3 +106,22 @@ func TestVeryLateFirstFileOfAStoppedNamedRunStartsNoBroadcast(t *testing.T) {
 		}
 	})
 }
+
+// No server knows the killed run, so its file equals the first file of a restart.
+func TestLateOnlyFileOfANamedRunDoesNotInterruptARunWithTheSameName(t *testing.T) {
+	encodings := []encodedRun{encodeRun(t, 'a', false), encodeRun(t, 'b', false)}
+	drawn, random := backlogCase{}, rand.New(rand.NewPCG(0, 0))
+	drawn.addPacedRun(random, process{encodedRun: encodings[0], fileCount: 1, runName: 1}, getRealTimeOffset)
+	drawn.addPacedRun(random, process{encodedRun: encodings[1], fileCount: 16, runName: 1, startAt: fileDuration}, getRealTimeOffset)
+	drawn.delayFile("a0", 10500*time.Millisecond)
+	cluster, responses := drawn.sendRequests(t)
+	saved := labelSaved(cluster, encodings)
+	if !slices.Contains(saved, "b0") || !slices.Contains(saved, "b15") {
+		t.Fatalf("saved %v, expected the first and last files of the second run\n%s", saved, responses)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if slices.Contains(saved, "a0") {
+			t.Errorf("saved %v, expected no a0", saved)
+		}
+	})
+}
