@@ -47,4 +47,5 @@ It exchanges a fault of a proxy for a loss without any fault, so it was dropped.
 A rule can only select the error. Requiring a playlist or a successor would select the other one, and was not built.
 
 The same holds after any delay if the late file is the only one of its run, and the next run has the same name or none. No server knows the killed run, so the file passes for a new encoder.
-In a simulation, MPEG-TS saves it between the next run's files. `TestLateOnlyFileOfANamedRunDoesNotInterruptARunWithTheSameName` is the expected failure. A higher name for the next run avoids it.
+In a simulation it is saved between the next run's files, and an fMP4 run with the same name gets the killed run's section from then on. `TestLateOnlyFileOfANamedRunDoesNotInterruptARunWithTheSameName` is the expected failure. A higher name for the next run avoids it.
+An attempt rejected every named file that the current run had outlasted. In the simulation that fixed all four cases, but a restart that overlapped the old process by 3.5 s lost its first two files, without any fault. It was dropped, and not run on real processes.
